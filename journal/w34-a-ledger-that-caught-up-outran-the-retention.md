@@ -12,5 +12,4 @@ Found by a tester of H42's fix, on real processes.
 
 **Cost.** The journal of a ledger that is faster than the clock keeps all that it saved in the last ten minutes, by default, unless its disk is full. If the ledger then falls silent, that stays until it sends again. No format changed.
 
-So a history that is fed at full speed is not trimmed for its first ten minutes. The reproduction of [W6](w6-local-journal-never-judged-after-damage.md) waits three for a trim, and can no longer set itself up.
-To count a retention by how far the whole cluster has come, and not by the clock, would tell such a history from a ledger that catches up. A node does not know that yet, and it has not been built.
+It also kept a history that was fed at full speed from being trimmed, which was [P41](p41-a-fast-history-was-not-trimmed.md).

@@ -44,7 +44,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 3),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 14),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 15),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -54,7 +54,10 @@ final class Membership {
     return layout.hubOf(participant) == self;
   }
 
-  /** The last epoch that any node has ended. Nodes say so only if there are rules that need it. */
+  /**
+   * The last epoch that any node has ended. Unless there are rules that need it, nodes say so only
+   * with their low watermarks.
+   */
   long ended() {
     return ended;
   }
@@ -107,7 +110,8 @@ final class Membership {
       sessions.apply(hub).tellLowWatermark(own);
     }
     for (int node : shared != sharedLowWatermark ? ownNodes : new int[0]) {
-      sessions.apply(node).tellLowWatermark(shared);
+      // Only a low watermark above 0 shows that everybody has said how far it has come.
+      sessions.apply(node).tellLowWatermark(shared, shared > 0 ? ended : -1);
     }
     partitionLowWatermark = own;
     sharedLowWatermark = shared;

@@ -683,6 +683,7 @@ public final class NodeMonitor implements Monitor {
   private void announceLowWatermark(long lowWatermark) {
     ownLowWatermark = lowWatermark;
     sessions.with(hub).tellLowWatermark(lowWatermark);
+    sessions.with(hub).tellEnded(settler.ended(), settler.closed());
     release();
   }
 
@@ -735,6 +736,9 @@ public final class NodeMonitor implements Monitor {
         }
         if (notices.lowWatermark() != Notices.NO_LOW_WATERMARK) {
           sharedLowWatermark = notices.lowWatermark();
+          if (notices.ended() >= 0) {
+            settler.noteEndedAnywhere(notices.ended(), policy.nowMs());
+          }
           release();
         }
       }

@@ -11,7 +11,8 @@ import obligo.monitor.protocol.MessageModel.Flag;
  *
  * @param lowWatermark the first epoch that the owners whom the sender speaks for can still ask
  *     about, or {@link #NO_LOW_WATERMARK}
- * @param ended the last epoch that any of the sender's nodes has ended, or -1
+ * @param ended the last epoch that any of the sender's nodes has ended, or -1. A hub tells its own
+ *     nodes that of the whole cluster, with each low watermark
  * @param anyClosed whether any of them has closed
  * @param ownerLag about how many epochs the sender's owner is behind its own settler
  * @param crowding how much room the sender has for the receiver's obligations

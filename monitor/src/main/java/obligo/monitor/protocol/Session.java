@@ -107,6 +107,12 @@ public final class Session {
     sendLazily();
   }
 
+  /** A node is in no hurry to hear how far the others have come. */
+  public void tellLowWatermark(long epoch, long endedAnywhere) {
+    ended = Math.max(ended, endedAnywhere);
+    tellLowWatermark(epoch);
+  }
+
   /** See {@link Notices#ended}. */
   public void tellEnded(long epoch, boolean closed) {
     if (epoch > ended || closed != anyClosed) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * read from the low watermark of its time, which can be far behind the present one.
  *
  * <p>A retention must pass both in epochs and in time, since a ledger that catches up runs through
- * many in moments.
+ * many in moments. Time runs faster while this node keeps up with a cluster that outruns the clock,
+ * as one that is fed its history does.
  *
  * <pre>
  * past = count (heardAt lowWatermark)...
@@ -29,10 +30,13 @@ final class PastLowWatermarks {
   private final List<Heard> recent = new ArrayList<>();
   private long oldest;
 
-  /** The time since the first {@link #delay}, as of the last. */
+  /** The time since it was first told any, as of the last, with all that the cluster has gained. */
   private long elapsedMs;
 
-  private @Nullable Long beganMs;
+  private @Nullable Long lastMs;
+
+  /** When epoch 0 began, if the newest epoch that it has heard of was on time. */
+  private @Nullable Long originMs;
 
   PastLowWatermarks(SavedEpochs journal, int epochMs) {
     this.epochMs = epochMs;
@@ -44,8 +48,8 @@ final class PastLowWatermarks {
    * long, since it takes no more epochs.
    */
   long delay(long lowWatermark, long nowMs) {
-    beganMs = beganMs == null ? nowMs : beganMs;
-    elapsedMs = nowMs - beganMs;
+    elapsedMs += lastMs == null ? 0 : nowMs - lastMs;
+    lastMs = nowMs;
     int size = recent.size();
     if (lowWatermark > (size == 0 ? oldest : recent.getLast().lowWatermark)) {
       long spacing = journal.retention() / IN_RETENTION;
@@ -59,6 +63,18 @@ final class PastLowWatermarks {
       oldest = recent.removeFirst().lowWatermark;
     }
     return oldest;
+  }
+
+  /**
+   * Epochs count as time if they are beyond all that the clock and the other nodes had reached. The
+   * first news may be as old as the others' checkpoints, so a margin is added to it.
+   */
+  void noteEndedAnywhere(long epoch, long nowMs) {
+    if (originMs == null) {
+      originMs = nowMs - (epoch + SavedEpochs.retentionMarginOf(journal)) * epochMs;
+    }
+    elapsedMs += Math.max(0, originMs + Math.min(epoch, journal.next()) * epochMs - nowMs);
+    originMs = Math.min(originMs, nowMs - epoch * epochMs);
   }
 
   void save(ByteWriter out) {

@@ -395,6 +395,11 @@ public final class Settler implements ObligationHandler {
     return oldStates.whenSaved();
   }
 
+  /** Takes the last epoch that any node of the cluster has ended. */
+  public void noteEndedAnywhere(long epoch, long nowMs) {
+    lowWatermarks.noteEndedAnywhere(epoch, nowMs);
+  }
+
   /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */
   public void releaseBefore(long epoch, long nowMs) {
     long lowWatermark = Math.min(epoch, next);

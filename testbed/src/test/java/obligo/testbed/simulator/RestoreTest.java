@@ -498,6 +498,16 @@ class RestoreTest {
   }
 
   @Test
+  void butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes() {
+    var cluster = started(paidWithin(2));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+
+    cluster.trade(6_000, Ledger.EPOCH_MS / 10);
+
+    assertThat(cluster.virtual.journal(BANK).first()).isBetween(3_000L, 5_000L);
+  }
+
+  @Test
   void andItsMonitorWasReplacedMeanwhile() {
     var cluster = withABankThatIsFarBehind();
     Copy[] log = cluster.copyTheLog();

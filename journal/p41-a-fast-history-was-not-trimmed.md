@@ -1,0 +1,15 @@
+# P41: a history that was fed at full speed was not trimmed
+
+Found by a developer, on real processes.
+
+**How it showed.** The reproduction of [W6](w6-local-journal-never-judged-after-damage.md) sends 30,000 epochs in three minutes, and waits for a journal to be trimmed. None was, so it could not set itself up.
+
+**Cause.** Since [W34](w34-a-ledger-that-caught-up-outran-the-retention.md), a retention had to pass by the clock too. A node could not tell a ledger that catches up with the others from a cluster in which all run fast.
+
+**Fix.** With each low watermark a node tells its hub the last epoch that it has ended, and the hub tells its nodes the last that any has. Epochs count as time where a node's own go beyond all that
+the clock and the other nodes had reached (`PastLowWatermarks`). A ledger that catches up, or one that leaps while this node's does not, gains it nothing.
+
+**Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it. W34's tests still pass, and W6's reproduction runs and passes again.
+
+**Cost.** `monitor-packets` changed, so all processes must be upgraded together. Stored data did not change. A node sends one more small packet for each checkpoint.
+If every ledger catches up at once after the whole cluster was stopped, that counts as time, so the retention must cover the stop too for a copy from before it.
