@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -50,6 +51,7 @@ public final class WallClockLedger implements AutoCloseable {
   private final Ledger ledger;
   private final Timetable timetable;
   private final InstantSource clock;
+  private final Consumer<Duration> sleep;
 
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
@@ -58,29 +60,36 @@ public final class WallClockLedger implements AutoCloseable {
   /** The latest epoch in which it has looked at the clock. The open one may be later. */
   private long latestSeen;
 
+  /** Whether some of the open epoch went unwatched, so that it must end as a gap. */
+  private boolean missedPart;
+
   private boolean restated;
   private boolean needsRestate;
   private boolean closed;
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
-  WallClockLedger(Ledger ledger, Timetable timetable, InstantSource clock) {
+  WallClockLedger(
+      Ledger ledger, Timetable timetable, InstantSource clock, Consumer<Duration> sleep) {
     this.ledger = ledger;
     this.timetable = timetable;
     this.clock = clock;
-    Instant now = clock.instant();
-    latestSeen = epochOrNoneAt(now);
-    if (!now.isBefore(timetable.origin()) || !ledger.position().equals(Position.START)) {
-      // Nobody watched since the last seal, and that includes the beginning of the present epoch.
-      declareGapThrough(Math.max(timetable.epochAt(now), ledger.position().epoch()));
+    this.sleep = sleep;
+    long present = presentEpoch();
+    if (present >= 0 && ledger.position().epoch() == present + 1) {
+      sleep.accept(untilEndOf(present));
+    }
+    latestSeen = presentEpoch();
+    if (latestSeen >= 0 || !ledger.position().equals(Position.START)) {
+      missUntil(latestSeen);
     }
   }
 
   /**
-   * Takes over a ledger. All epochs from its position through the present one are declared a gap,
-   * and events recorded during the rest of the present one go in the next.
+   * Takes over a ledger. All epochs from its position through the present one are a gap. If the
+   * present one has been ended already, this waits for the next.
    */
   public static WallClockLedger start(Ledger ledger, Timetable timetable, InstantSource clock) {
-    WallClockLedger started = new WallClockLedger(ledger, timetable, clock);
+    var started = new WallClockLedger(ledger, timetable, clock, WallClockLedger::sleepFor);
     Thread.ofPlatform().daemon().name("ledger-clock").start(started::keepTime);
     return started;
   }
@@ -98,16 +107,16 @@ public final class WallClockLedger implements AutoCloseable {
   /**
    * Makes every state known again after a gap: each key is off, but for those that these events
    * turn on. Record nothing between reading the source's state and this call. If the open epoch has
-   * events, it ends now as a gap, and the rest of its events go in the next.
+   * events or was missed in part, it is a gap, and this waits for the next, as do all who record.
    */
   public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
     endPastEpochs();
-    if (!events.isEmpty() || ledger.position().offset() > 0) {
-      // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
-      send(Batch.End.GAP);
+    // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
+    if (missedPart || !events.isEmpty() || ledger.position().offset() > 0) {
+      awaitNextEpoch();
     }
     restated = true;
-    needsRestate = false;
+    needsRestate = missedPart;
     turningOn.forEach(this::add);
     CompletableFuture<Position> result = saved.copy();
     send(Batch.End.MORE);
@@ -173,33 +182,61 @@ public final class WallClockLedger implements AutoCloseable {
     }
   }
 
-  /** Never more than an epoch, as the clock may step either way while we sleep. */
   private synchronized Duration untilNextTick() {
-    Duration left = Duration.between(clock.instant(), timetable.endOf(ledger.position().epoch()));
+    return untilEndOf(ledger.position().epoch());
+  }
+
+  /** Never more than an epoch, as the clock may step either way while we sleep. */
+  private Duration untilEndOf(long epoch) {
+    Duration left = Duration.between(clock.instant(), timetable.endOf(epoch));
     return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
   }
 
-  private void endPastEpochs() {
-    long present = epochOrNoneAt(clock.instant());
-    long open = ledger.position().epoch();
-    boolean missedOne = present > latestSeen + 1;
-    latestSeen = Math.max(latestSeen, present);
-    if (missedOne && present >= open) {
-      // Nobody watched from some time in the open epoch until now.
-      send(Batch.End.GAP);
-      declareGapThrough(present);
-    } else if (present > open) {
-      send(Batch.End.SEAL);
+  private static void sleepFor(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  private long epochOrNoneAt(Instant instant) {
-    return instant.isBefore(timetable.origin()) ? -1 : timetable.epochAt(instant);
+  /** To end the open epoch early would save the rest of its events in the wrong one. */
+  private void awaitNextEpoch() {
+    long open = ledger.position().epoch();
+    missedPart = true;
+    sleep.accept(untilEndOf(open));
+    endPastEpochs();
+    if (ledger.position().epoch() == open) {
+      send(Batch.End.GAP); // The clock is behind, perhaps by much.
+    }
   }
 
-  private void declareGapThrough(long epoch) {
+  private void endPastEpochs() {
+    long present = presentEpoch();
+    if (present > latestSeen + 1) {
+      missUntil(present);
+    } else if (present > ledger.position().epoch()) {
+      send(missedPart ? Batch.End.GAP : Batch.End.SEAL);
+    }
+    latestSeen = Math.max(latestSeen, present);
+  }
+
+  /** It is -1 before the origin. */
+  private long presentEpoch() {
+    Instant now = clock.instant();
+    return now.isBefore(timetable.origin()) ? -1 : timetable.epochAt(now);
+  }
+
+  /** Nobody watched from some time in the open epoch until some time in this one. */
+  private void missUntil(long present) {
+    if (!events.isEmpty() && ledger.position().epoch() < present) {
+      send(Batch.End.GAP);
+    }
+    if (ledger.position().epoch() < present) {
+      var _ = ledger.endThrough(present - 1, Batch.End.GAP);
+    }
+    missedPart = true;
     needsRestate = true;
-    var _ = ledger.endThrough(epoch, Batch.End.GAP);
   }
 
   private void send(Batch.End end) {
@@ -225,5 +262,6 @@ public final class WallClockLedger implements AutoCloseable {
     eventsBytes = 0;
     saved = new CompletableFuture<>();
     restated = false;
+    missedPart &= end == Batch.End.MORE;
   }
 }

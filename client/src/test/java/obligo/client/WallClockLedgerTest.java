@@ -26,6 +26,7 @@ class WallClockLedgerTest {
   private final StubJournal journal = new StubJournal();
   @AutoClose private final StubProcess node = new StubProcess(journal);
   private long nowMillis;
+  private long oversleptMillis;
 
   @Test
   void sealsEachEpochOnceItIsOver() {
@@ -52,7 +53,35 @@ class WallClockLedgerTest {
     }
     assertThat(saved())
         .containsExactly(
-            "0 SEAL [50]", "1 GAP [150]", "2-3 GAP []", "4 MORE [350]", "4 SEAL []", "5 GAP [500]");
+            "0 SEAL [50]", "1 GAP [150]", "2 GAP []", "3 GAP [350]", "4 SEAL []", "5 GAP [500]");
+  }
+
+  @Test
+  void anEventIsSavedInTheEpochInWhichItIsRecordedWhateverCameBefore() {
+    try (WallClockLedger ledger = startAt(120)) {
+      recordAt(ledger, 130);
+      recordAt(ledger, 410);
+      var _ = ledger.restate(List.of());
+      recordAt(ledger, nowMillis);
+    }
+    try (WallClockLedger ledger = startAt(nowMillis)) {
+      recordAt(ledger, nowMillis);
+    }
+
+    assertThat(journal.saved().stream().mapToInt(batch -> batch.events().size()).sum())
+        .isEqualTo(4);
+    for (Batch batch : journal.saved()) {
+      assertThat(batch.events()).allMatch(event -> event.words()[0] / 100 == batch.epoch());
+    }
+  }
+
+  @Test
+  void aRestatementInAnEpochThatWasMissedInPartDoesNotCount() {
+    try (WallClockLedger ledger = startAt(50)) {
+      oversleptMillis = 150;
+      var _ = ledger.restate(List.of());
+      assertThat(ledger.needsRestate()).isTrue();
+    }
   }
 
   @Test
@@ -62,22 +91,28 @@ class WallClockLedgerTest {
     }
     try (WallClockLedger ledger = startAt(350)) {
       var _ = ledger.restate(List.of(paid(7)));
-      recordAt(ledger, 360);
-      tickAt(ledger, 400);
+      recordAt(ledger, 410);
+      tickAt(ledger, 420);
       recordAt(ledger, 500);
     }
     assertThat(saved())
         .containsExactly(
-            "0 GAP [50]", "1-3 GAP []", "4 MORE [7]", "4 MORE [360]", "4 SEAL []", "5 GAP [500]");
-    assertThat(journal.saved().get(2).restate()).isTrue();
+            "0 GAP [50]",
+            "1-2 GAP []",
+            "3 GAP []",
+            "4 MORE [7]",
+            "4 MORE [410]",
+            "4 SEAL []",
+            "5 GAP [500]");
+    assertThat(journal.saved().get(3).restate()).isTrue();
   }
 
   @Test
-  void soIsOneThatBeginsWhileTheLedgerIsAheadOfTheClock() {
+  void soIsOneThatBeginsInTheLedgersFirstEpoch() {
     try (WallClockLedger ledger = startAt(70)) {
       recordAt(ledger, 230);
     }
-    assertThat(saved()).containsExactly("0 GAP []", "1 GAP []", "2 GAP []", "3 GAP [230]");
+    assertThat(saved()).containsExactly("0-1 GAP []", "2 GAP [230]");
   }
 
   @Test
@@ -85,7 +120,7 @@ class WallClockLedgerTest {
     try (WallClockLedger ledger = startAt(-30)) {
       recordAt(ledger, 130);
     }
-    assertThat(saved()).containsExactly("0 GAP []", "1 GAP []", "2 GAP [130]");
+    assertThat(saved()).containsExactly("0 GAP []", "1 GAP [130]");
   }
 
   @Test
@@ -119,7 +154,7 @@ class WallClockLedgerTest {
   @Test
   void splitsALongDowntime() {
     startAt(15_000_000).close();
-    assertThat(saved()).containsExactly("0-100000 GAP []", "100001-150000 GAP []", "150001 GAP []");
+    assertThat(saved()).containsExactly("0-100000 GAP []", "100001-149999 GAP []", "150000 GAP []");
   }
 
   @Test
@@ -132,7 +167,8 @@ class WallClockLedgerTest {
       recordAt(ledger, 400);
     }
     assertThat(saved())
-        .containsExactly("0-2 GAP []", "3 MORE [310, 20]", "3 SEAL [399]", "4 GAP [400]");
+        .containsExactly(
+            "0-1 GAP []", "2 GAP []", "3 MORE [310, 20]", "3 SEAL [399]", "4 GAP [400]");
   }
 
   @Test
@@ -141,7 +177,7 @@ class WallClockLedgerTest {
     try (WallClockLedger ledger = startAt(10)) {
       recordAt(ledger, 20);
     }
-    assertThat(saved()).containsExactly("0-4 GAP []", "5 GAP []", "6 GAP []", "7 GAP [20]");
+    assertThat(saved()).containsExactly("0-3 GAP []", "4 GAP []", "5 GAP [20]");
   }
 
   @Test
@@ -198,7 +234,11 @@ class WallClockLedgerTest {
 
   private WallClockLedger startAt(long millis) {
     nowMillis = millis;
-    return new WallClockLedger(open(), TIMETABLE, () -> Instant.ofEpochMilli(nowMillis));
+    return new WallClockLedger(
+        open(),
+        TIMETABLE,
+        () -> Instant.ofEpochMilli(nowMillis),
+        time -> nowMillis += time.toMillis() + oversleptMillis);
   }
 
   private void tickAt(WallClockLedger ledger, long millis) {
