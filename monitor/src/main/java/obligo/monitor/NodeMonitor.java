@@ -647,9 +647,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   private boolean prepareCheckpoint(EventOwner owner) {
+    long oldBefore =
+        settler.closed() ? FOREVER : policy.epoch() - context.tuning().checkpointEpochs();
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
-            policy.epoch() - context.tuning().checkpointEpochs(),
+            oldBefore,
             budget.checkpointBytes(context.alone() ? context.layout().nodesOf(hub).length : 1));
   }
 

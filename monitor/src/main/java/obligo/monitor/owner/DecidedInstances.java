@@ -122,8 +122,9 @@ final class DecidedInstances {
     return FOREVER;
   }
 
+  /** A closed node's epochs stand still, so its instances would be brief for ever. */
   private boolean isBrief(long epoch) {
-    return journal.next() - epoch <= SavedEpochs.retentionMarginOf(journal);
+    return !journal.closed() && journal.next() - epoch <= SavedEpochs.retentionMarginOf(journal);
   }
 
   /** Journals keep the events of the younger ones. */

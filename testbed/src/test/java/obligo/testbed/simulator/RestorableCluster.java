@@ -3,8 +3,10 @@ package obligo.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
@@ -56,6 +58,7 @@ final class RestorableCluster {
   final VirtualCluster virtual;
   private final Layout layout;
   private final List<Logged> logged = new ArrayList<>();
+  private final Set<Integer> retired = new HashSet<>();
   private long epoch;
   private long bankEpoch;
   private int term;
@@ -133,9 +136,12 @@ final class RestorableCluster {
   }
 
   void closeLedgers() {
-    for (int node = 0; node <= BANK; node++) {
-      virtual.save(node, Batch.closing(new Position(epoch, 0)));
-    }
+    IntStream.rangeClosed(0, BANK).forEach(this::retire);
+  }
+
+  void retire(int node) {
+    retired.add(node);
+    virtual.save(node, Batch.closing(new Position(epoch, 0)));
   }
 
   /** The ledgers send nothing for so long that all else comes to rest. */
@@ -229,7 +235,9 @@ final class RestorableCluster {
   }
 
   private void save(int node, int type, long id) {
-    virtual.save(node, Batch.sealed(epoch, List.of(event(type, id))));
+    if (!retired.contains(node)) {
+      virtual.save(node, Batch.sealed(epoch, List.of(event(type, id))));
+    }
     bankEpoch = node == BANK ? epoch + 1 : bankEpoch;
   }
 

@@ -543,6 +543,27 @@ class RestoreTest {
     assertThat(cluster.verdicts("brief", BANK, 0, 1_000)).containsExactly(MET);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void aRetiredNodesOpenInstanceHoldsNoJournalBack(int ageAtTheClose) {
+    String rule =
+        "rule kept on s: sale(id == 40) at t1 expect always[0,5000] not refund(id == s.id) at bank";
+    var cluster = new RestorableCluster(rule, OFTEN_CHECKPOINTS);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(40 + ageAtTheClose);
+    cluster.retire(1);
+    cluster.trade(4_800);
+    assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(3_000);
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(500);
+    cluster.restart(1);
+
+    cluster.restore(log);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertThat(cluster.verdicts("kept", 1, 0, 100)).containsExactly(MET);
+  }
+
   @Test
   void whatIsKeptForThatGoesInTheEndThoughMonitorsKeepRestarting() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
