@@ -138,6 +138,9 @@ public final class Ledger implements AutoCloseable {
   /** The refusal of the last epoch that was full. Its position is where that epoch is cut off. */
   private @Nullable Refused full;
 
+  /** The last epoch that it has ended as a gap unasked, or -1. */
+  private long lastLostEpoch = -1;
+
   private Ledger(Endpoints endpoints, String name, Options options) {
     this.endpoints = endpoints;
     this.options = options;
@@ -289,6 +292,10 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  synchronized long lastLostEpoch() {
+    return lastLostEpoch;
+  }
+
   static Position position(Json json) {
     return new Position(json.get("epoch").integer(), (int) json.get("offset").integer());
   }
@@ -400,6 +407,7 @@ public final class Ledger implements AutoCloseable {
   /** Fails the oldest batch, and sends in its place what it says beside its events. */
   private void leaveOut(Entry entry, Refused refusal) {
     Position at = refusal.position().orElseThrow();
+    noteLost(at.epoch());
     Batch batch = codecs.batches.decode(entry.bytes());
     List<Batch> rest = new ArrayList<>();
     if (batch.end() != Batch.End.MORE) {
@@ -431,9 +439,14 @@ public final class Ledger implements AutoCloseable {
     if (!options.declaresLossAGap() || backlog.start().offset() > 0) {
       throw refusal;
     }
+    noteLost(backlog.start().epoch() - 1);
     for (Batch gap : empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP).reversed()) {
       backlog.addFirst(new Encoded(gap, codecs.batches).entry());
     }
+  }
+
+  private synchronized void noteLost(long epoch) {
+    lastLostEpoch = Math.max(lastLostEpoch, epoch);
   }
 
   private void fail(RuntimeException cause) {

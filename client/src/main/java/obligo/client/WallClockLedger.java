@@ -63,6 +63,9 @@ public final class WallClockLedger implements AutoCloseable {
   /** Whether some of the open epoch went unwatched, so that it must end as a gap. */
   private boolean missedPart;
 
+  /** The epoch that the last restatement began. */
+  private long restatedEpoch;
+
   private boolean restated;
   private boolean needsRestate;
   private boolean closed;
@@ -116,6 +119,7 @@ public final class WallClockLedger implements AutoCloseable {
       awaitNextEpoch();
     }
     restated = true;
+    restatedEpoch = ledger.position().epoch();
     needsRestate = missedPart;
     turningOn.forEach(this::add);
     CompletableFuture<Position> result = saved.copy();
@@ -123,9 +127,12 @@ public final class WallClockLedger implements AutoCloseable {
     return result;
   }
 
-  /** Whether it has declared a gap since the last {@link #restate}, so that states are unknown. */
+  /**
+   * Whether there has been a gap since the last {@link #restate}, so that states are unknown. That
+   * includes one that its ledger has declared, by {@link Ledger.Options#declaringLossAGap}.
+   */
   public synchronized boolean needsRestate() {
-    return needsRestate;
+    return needsRestate || ledger.lastLostEpoch() >= restatedEpoch;
   }
 
   /**

@@ -32,6 +32,8 @@ final class StubJournal implements HttpHandler {
   private final List<Integer> requestSizes = new ArrayList<>();
   private Vocabulary vocabulary = VOCABULARY;
   private int mostBatches = Integer.MAX_VALUE;
+  private int mostEvents = Integer.MAX_VALUE;
+  private boolean wasEpochFull;
 
   static Event paid(long amount) {
     return new Event(0, new long[] {amount}, Event.NO_TEXTS);
@@ -58,6 +60,11 @@ final class StubJournal implements HttpHandler {
   /** A request with more batches gets a 413. */
   synchronized void takeAtMost(int batches) {
     mostBatches = batches;
+  }
+
+  /** So does one that would give an epoch more events. */
+  synchronized void takeEventsAnEpoch(int events) {
+    mostEvents = events;
   }
 
   synchronized void loseDisk() {
@@ -89,6 +96,8 @@ final class StubJournal implements HttpHandler {
             answer(exchange, 200);
           } else if (requestSizes.getLast() > mostBatches) {
             StubProcess.answer(exchange, 413, "{\"detail\": \"send less at a time\"}");
+          } else if (wasEpochFull) {
+            answer(exchange, 413, "\"limit\": \"max_epoch_events\", ");
           } else {
             answer(exchange, 409);
           }
@@ -103,7 +112,11 @@ final class StubJournal implements HttpHandler {
   synchronized boolean save(HttpExchange exchange) throws IOException {
     var request = new BatchRequest(vocabulary).read(exchange.getRequestBody().readAllBytes());
     requestSizes.add(request.size());
-    if (request.size() > mostBatches) {
+    wasEpochFull =
+        request.stream()
+            .map(NodeBatch::batch)
+            .anyMatch(batch -> batch.offset() + batch.events().size() > mostEvents);
+    if (request.size() > mostBatches || wasEpochFull) {
       return false;
     }
     List<Batch> after = new ArrayList<>(saved);
@@ -121,12 +134,16 @@ final class StubJournal implements HttpHandler {
   }
 
   private void answer(HttpExchange exchange, int status) throws IOException {
+    answer(exchange, status, "");
+  }
+
+  private void answer(HttpExchange exchange, int status, String fields) throws IOException {
     Position at = position(saved);
     StubProcess.answer(
         exchange,
         status,
-        "{\"detail\": \"out of order\", \"epoch\": %d, \"offset\": %d}"
-            .formatted(at.epoch(), at.offset()));
+        "{%s\"detail\": \"out of order\", \"epoch\": %d, \"offset\": %d}"
+            .formatted(fields, at.epoch(), at.offset()));
   }
 
   private static Position position(List<Batch> batches) {

@@ -136,6 +136,42 @@ class WallClockLedgerTest {
     }
   }
 
+  @Test
+  void alsoIfTheGapIsForWhatTheNodeHasLost() {
+    Ledger inner = openDeclaringLossAGap();
+    try (WallClockLedger ledger = startAt(-1, inner)) {
+      ledger.restate(List.of(paid(7))).join();
+      tickAt(ledger, 0);
+      tickAt(ledger, 100);
+      inner.flush();
+      journal.loseDisk();
+      tickAt(ledger, 200);
+      inner.flush();
+
+      assertThat(saved()).first().isEqualTo("0 GAP []");
+      assertThat(ledger.needsRestate()).isTrue();
+      ledger.restate(List.of(paid(7))).join();
+      assertThat(ledger.needsRestate()).isFalse();
+    }
+  }
+
+  @Test
+  void orForAnEpochThatWasFull() {
+    journal.takeEventsAnEpoch(1);
+    Ledger inner = openDeclaringLossAGap();
+    try (WallClockLedger ledger = startAt(-1, inner)) {
+      ledger.restate(List.of(paid(7))).join();
+      recordAt(ledger, 50);
+      tickAt(ledger, 100);
+      inner.flush();
+
+      assertThat(saved()).containsExactly("0 MORE [7]", "0 GAP []");
+      assertThat(ledger.needsRestate()).isTrue();
+      ledger.restate(List.of(paid(7))).join();
+      assertThat(ledger.needsRestate()).isFalse();
+    }
+  }
+
   /** The mark turns keys off as its epoch begins, so earlier events of that would outlast it. */
   @Test
   void aRestatementBeginsAnEpoch() {
@@ -232,10 +268,19 @@ class WallClockLedgerTest {
     return Ledger.open(StubProcess.endpoints(node), "r0");
   }
 
+  private Ledger openDeclaringLossAGap() {
+    var options = Ledger.Options.DEFAULT.withKeepBytes(0).declaringLossAGap();
+    return Ledger.open(StubProcess.endpoints(node), "r0", options);
+  }
+
   private WallClockLedger startAt(long millis) {
+    return startAt(millis, open());
+  }
+
+  private WallClockLedger startAt(long millis, Ledger ledger) {
     nowMillis = millis;
     return new WallClockLedger(
-        open(),
+        ledger,
         TIMETABLE,
         () -> Instant.ofEpochMilli(nowMillis),
         time -> nowMillis += time.toMillis() + oversleptMillis);
