@@ -99,6 +99,7 @@ public final class NodeMonitor implements Monitor {
   private long sharedLowWatermark;
   private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
+  private volatile boolean knowsTheRules;
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
     Tuning tuning = context.tuning();
@@ -216,6 +217,11 @@ public final class NodeMonitor implements Monitor {
   /** Any thread may ask. */
   public Pressure pressure() {
     return pressure;
+  }
+
+  /** Whether the rules of its {@link #pressure} have come from the log. Any thread may ask. */
+  public boolean knowsTheRules() {
+    return knowsTheRules;
   }
 
   @Override
@@ -409,6 +415,7 @@ public final class NodeMonitor implements Monitor {
             settler.typesThatAddKeys(),
             nextEpoch(),
             plans.rulebook());
+    knowsTheRules = true;
     return isLeft;
   }
 

@@ -58,6 +58,29 @@ class NewEventsTest {
   }
 
   @Test
+  void aRestartedNodeDoesNotDenyItWhileTheLogIsAway() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      long start = Json.parse(apply(cluster).body()).get("start").integer();
+      cluster.post("a", "{'node':'a','epoch':0,'through':%d}".formatted(start - 1));
+      assertThat(cluster.post("a", refundAt(start)).statusCode()).isEqualTo(200);
+      List<String> nodes = List.of("a", "b", "c");
+      LOGS.forEach(cluster::stop);
+      nodes.forEach(cluster::stop);
+      nodes.forEach(cluster::start);
+      String next = "{'node':'a','epoch':%d}".formatted(start + 1);
+      Await.until("a has a leader", () -> cluster.post("a", next).statusCode() == 200);
+
+      assertThat(cluster.get("a", "/v1/instances?node=a&key=" + ID).body())
+          .contains("No answer came from a.");
+
+      LOGS.forEach(cluster::start);
+      Await.until(
+          "it is found",
+          () -> cluster.get("a", "/v1/instances?node=a&key=" + ID).body().contains("asked_for"));
+    }
+  }
+
+  @Test
   void aClusterThatTakesUndeclaredTypesRefusesIt() throws IOException {
     try (var cluster =
         new LocalServers(folder, Settings.DEFAULT.withUndeclaredTypes(true)).startAll()) {

@@ -233,6 +233,12 @@ public final class JournalReplica extends Replica {
     return batches;
   }
 
+  /** Until its monitor has heard from the log, it cannot tell what an added event is. */
+  public boolean knowsTheRules() {
+    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
+        && monitor.knowsTheRules();
+  }
+
   @Override
   Rulebook rulebook() {
     return monitors.monitor().orElse(null) instanceof NodeMonitor monitor

@@ -16,7 +16,6 @@ import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
-import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
@@ -73,10 +72,13 @@ final class Records {
 
   void key(Request request) throws IOException {
     Inquiry.Key asked = parse(request, Inquiry.Key.class);
-    Search search = new Search(vocabulary(), asked.key());
     Span epochs = new Span(asked.from(), asked.to());
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
-    fromJournal(request, asked, (journal, mayGoOn) -> search.in(journal, epochs, limit, mayGoOn));
+    fromJournal(
+        request,
+        asked,
+        (journal, mayGoOn) ->
+            new Search(vocabulary(), asked.key()).in(journal, epochs, limit, mayGoOn));
   }
 
   void matches(Request request) throws IOException {
@@ -84,7 +86,6 @@ final class Records {
     if (asked.lookups().size() > MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
     }
-    RuleSet declared = host.newestRules();
     Span epochs = new Span(asked.from(), asked.to());
     fromJournal(
         request,
@@ -92,7 +93,7 @@ final class Records {
         (journal, mayGoOn) -> {
           InquiryQueue.refuseIfLate(mayGoOn);
           return new JournalQuery(
-                  declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
+                  host.newestRules(), asked.lookups(), cluster.offset().internal(journal), mayGoOn)
               .ask(epochs);
         });
   }
@@ -177,8 +178,11 @@ final class Records {
       Request request, I asked, BiFunction<SavedEpochs, BooleanSupplier, Record> answer)
       throws IOException {
     int node = numberOf(cluster, asked.node());
-    Optional<SavedEpochs> journal =
-        host.journal(node).filter(JournalReplica::confirmLead).flatMap(JournalReplica::saved);
+    Optional<JournalReplica> leader = host.journal(node).filter(JournalReplica::confirmLead);
+    if (leader.isPresent() && !leader.get().knowsTheRules()) {
+      throw Problem.unavailable(asked.node() + " has yet to hear which events are declared");
+    }
+    Optional<SavedEpochs> journal = leader.flatMap(JournalReplica::saved);
     if (journal.isPresent()) {
       var types = new AddedTypes(() -> vocabulary().schema());
       var numbered = new TranslatedEpochs(journal.get(), types::numbered);
