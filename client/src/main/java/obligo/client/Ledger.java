@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger implements AutoCloseable {
   private static final long REQUEST_BYTES = 1 << 20;
   private static final Duration SILENCE_BEFORE_PROBING = Duration.ofMillis(200);
+
+  private static final Duration WAIT_NAMING_ALL = Duration.ofSeconds(3);
   private static final Duration OPENING_SILENCE = Duration.ofSeconds(1);
 
   /**
@@ -128,7 +130,8 @@ public final class Ledger implements AutoCloseable {
 
   /**
    * Whether a request names only the declarations that it needs, since a restore may have undone
-   * later ones. Until one is refused it names them all, which is less work for the node.
+   * later ones, or the node may be unable to ask about them. Until one is refused, or waits for
+   * long, it names them all, which is less work for the node.
    */
   private boolean namesOnlyWhatItNeeds;
 
@@ -367,7 +370,14 @@ public final class Ledger implements AutoCloseable {
             .POST(BodyPublishers.ofByteArray(body));
     try {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
-      seeker.text(call.probing(positionPath), Seeker.FOREVER);
+      seeker.text(
+          call.probing(positionPath), namesOnlyWhatItNeeds ? Seeker.FOREVER : WAIT_NAMING_ALL);
+    } catch (Unavailable noAnswer) {
+      if (namesOnlyWhatItNeeds) {
+        throw noAnswer;
+      }
+      namesOnlyWhatItNeeds = true;
+      return;
     } catch (Refused refusal) {
       if (refusal.isRequestTooLarge() && entries.size() > 1) {
         mostInARequest = entries.size() / 2;

@@ -240,6 +240,16 @@ class LedgerTest {
   }
 
   @Test
+  void sendsTheFirstEventsToANodeThatCannotAskAboutAddedOnes() {
+    journal.declare("refund");
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      journal.restartWithoutTheLog();
+
+      assertThat(ledger.send(epoch(0))).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
   void stopsIfTheNodeLostMoreThanIsKept() {
     try (Ledger ledger = open(Options.DEFAULT.withKeepBytes(TWO_BATCHES_BYTES))) {
       sendOneByOne(ledger, 0, 5);

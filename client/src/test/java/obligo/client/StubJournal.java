@@ -34,6 +34,7 @@ final class StubJournal implements HttpHandler {
   private int mostBatches = Integer.MAX_VALUE;
   private int mostEvents = Integer.MAX_VALUE;
   private boolean wasEpochFull;
+  private int refusalOfDeclarations = 400;
 
   static Event paid(long amount) {
     return new Event(0, new long[] {amount}, Event.NO_TEXTS);
@@ -85,6 +86,12 @@ final class StubJournal implements HttpHandler {
     vocabulary = new Vocabulary(new Schema(types), VOCABULARY.topology());
   }
 
+  /** It then knows only the first events, and cannot ask about others. */
+  synchronized void restartWithoutTheLog() {
+    declare();
+    refusalOfDeclarations = 503;
+  }
+
   @Override
   public synchronized void handle(HttpExchange exchange) throws IOException {
     switch (exchange.getRequestURI().getPath()) {
@@ -102,7 +109,8 @@ final class StubJournal implements HttpHandler {
             answer(exchange, 409);
           }
         } catch (NotDeclared _) {
-          StubProcess.answer(exchange, 400, "{\"detail\": \"other declarations\"}");
+          StubProcess.answer(
+              exchange, refusalOfDeclarations, "{\"detail\": \"other declarations\"}");
         }
       }
     }

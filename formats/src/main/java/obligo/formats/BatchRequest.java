@@ -2,7 +2,9 @@ package obligo.formats;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ public final class BatchRequest {
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
   private final long fingerprint;
+  private final Map<Integer, Long> sentFingerprints = new ConcurrentHashMap<>();
   private final Deferred<Set<Long>> earlier = new Deferred<>(this::earlierFingerprints);
 
   public BatchRequest(Vocabulary vocabulary) {
@@ -49,7 +52,8 @@ public final class BatchRequest {
    * The same for batches that have only the first so many types. Later ones then need not agree.
    */
   public byte[] write(int node, List<byte[]> encodedBatches, int types) {
-    return body(fingerprintOfFirst(types), node, encodedBatches);
+    return body(
+        sentFingerprints.computeIfAbsent(types, this::fingerprintOfFirst), node, encodedBatches);
   }
 
   private static byte[] body(long fingerprint, int node, List<byte[]> encodedBatches) {
