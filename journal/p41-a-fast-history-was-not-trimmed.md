@@ -7,9 +7,10 @@ Found by a developer, on real processes.
 **Cause.** Since [W34](w34-a-ledger-that-caught-up-outran-the-retention.md), a retention had to pass by the clock too. A node could not tell a ledger that catches up with the others from a cluster in which all run fast.
 
 **Fix.** With each low watermark a node tells its hub the last epoch that it has ended, and the hub tells its nodes the last that any has. Epochs count as time where a node's own go beyond all that
-the clock and the other nodes had reached (`PastLowWatermarks`). A ledger that catches up, or one that leaps while this node's does not, gains it nothing.
+the clock and the other nodes had reached (`PastLowWatermarks`). A ledger that catches up gains it nothing.
+At first one that leapt did, at its own node, and a tester showed that a copy of 40 s could then not be restored. So the cluster's low watermark must outrun the clock by as much.
 
-**Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it. W34's tests still pass, and W6's reproduction runs and passes again.
+**Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it, and `oneLedgerThatLeapsIsNoSuchHistory` without the second part. W34's tests still pass, and W6's reproduction runs and passes again.
 
 **Cost.** `monitor-packets` changed, so all processes must be upgraded together. Stored data did not change. A node sends one more small packet for each checkpoint.
 If every ledger catches up at once after the whole cluster was stopped, that counts as time, so the retention must cover the stop too for a copy from before it.

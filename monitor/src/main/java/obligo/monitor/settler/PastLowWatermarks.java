@@ -38,6 +38,9 @@ final class PastLowWatermarks {
   /** When epoch 0 began, if the newest epoch that it has heard of was on time. */
   private @Nullable Long originMs;
 
+  /** The same, if the cluster's last low watermark was. */
+  private long slowestOriginMs;
+
   PastLowWatermarks(SavedEpochs journal, int epochMs) {
     this.epochMs = epochMs;
     this.journal = journal;
@@ -66,15 +69,19 @@ final class PastLowWatermarks {
   }
 
   /**
-   * Epochs count as time if they are beyond all that the clock and the other nodes had reached. The
-   * first news may be as old as the others' checkpoints, so a margin is added to it.
+   * Epochs count as time if they are beyond all that the clock and the other nodes had reached, and
+   * the slowest node has outrun the clock as much. The first news may be as old as the others'
+   * checkpoints, so a margin is added to it.
    */
-  void noteEndedAnywhere(long epoch, long nowMs) {
+  void noteCluster(long lowWatermark, long ended, long nowMs) {
+    long slowestOrigin = nowMs - Math.min(lowWatermark, ended) * epochMs;
     if (originMs == null) {
-      originMs = nowMs - (epoch + SavedEpochs.retentionMarginOf(journal)) * epochMs;
+      originMs = nowMs - (ended + SavedEpochs.retentionMarginOf(journal)) * epochMs;
     }
-    elapsedMs += Math.max(0, originMs + Math.min(epoch, journal.next()) * epochMs - nowMs);
-    originMs = Math.min(originMs, nowMs - epoch * epochMs);
+    long ownGainMs = originMs + Math.min(ended, journal.next()) * epochMs - nowMs;
+    elapsedMs += Math.max(0, Math.min(ownGainMs, slowestOriginMs - slowestOrigin));
+    originMs = Math.min(originMs, nowMs - ended * epochMs);
+    slowestOriginMs = slowestOrigin;
   }
 
   void save(ByteWriter out) {

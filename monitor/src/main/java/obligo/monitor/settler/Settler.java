@@ -395,9 +395,9 @@ public final class Settler implements ObligationHandler {
     return oldStates.whenSaved();
   }
 
-  /** Takes the last epoch that any node of the cluster has ended. */
-  public void noteEndedAnywhere(long epoch, long nowMs) {
-    lowWatermarks.noteEndedAnywhere(epoch, nowMs);
+  /** Takes the cluster's low watermark, and the last epoch that any of its nodes has ended. */
+  public void noteCluster(long lowWatermark, long endedAnywhere, long nowMs) {
+    lowWatermarks.noteCluster(lowWatermark, endedAnywhere, nowMs);
   }
 
   /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */

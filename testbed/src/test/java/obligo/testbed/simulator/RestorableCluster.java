@@ -135,6 +135,12 @@ final class RestorableCluster {
     virtual.runFor(Ledger.EPOCH_MS);
   }
 
+  /** The bank's ledger seals so many epochs at once. */
+  void theBankLeaps(int epochs) {
+    bankEpoch += epochs;
+    virtual.save(BANK, new Batch(epoch, 0, List.of(), Batch.End.SEAL, bankEpoch - 1, false, false));
+  }
+
   void closeLedgers() {
     IntStream.rangeClosed(0, BANK).forEach(this::retire);
   }

@@ -508,6 +508,24 @@ class RestoreTest {
   }
 
   @Test
+  void oneLedgerThatLeapsIsNoSuchHistory() {
+    var cluster =
+        new RestorableCluster(
+            "rule seen on p: paid at bank expect not refund at bank", OFTEN_CHECKPOINTS);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(100);
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(100);
+    cluster.theBankLeaps(5_000);
+    IntStream.range(0, 200).forEach(_ -> cluster.tradeWhileTheBankSends(0));
+
+    cluster.restore(log);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertThat(cluster.verdicts("seen", BANK, 0, 200)).hasSize(200);
+  }
+
+  @Test
   void andItsMonitorWasReplacedMeanwhile() {
     var cluster = withABankThatIsFarBehind();
     Copy[] log = cluster.copyTheLog();
