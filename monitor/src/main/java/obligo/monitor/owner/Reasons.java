@@ -56,6 +56,7 @@ final class Reasons {
         continue;
       }
       NodeAnswer[] nodeAnswers = answers.nodeAnswers(id);
+      RulePlan.Window window = rule.windows()[i];
       List<String> found = new ArrayList<>();
       List<String> unknown = new ArrayList<>();
       for (NodeAnswer nodeAnswer : nodeAnswers) {
@@ -70,13 +71,16 @@ final class Reasons {
         String where = nodeAnswers.length > 1 ? name + " " : "";
         list(epochs(nodeAnswer, query, MatchSeries.ON, first, last), where, anchor, found);
         if (query.index().ofState()) {
-          list(epochs(nodeAnswer, query, MatchSeries.UNKNOWN, first, last), where, anchor, unknown);
+          // Outside its own window a key's value is not told, and so looks unknown after a gap.
+          long from = anchor + window.first();
+          long to = plus(anchor, window.last());
+          list(epochs(nodeAnswer, query, MatchSeries.UNKNOWN, from, to), where, anchor, unknown);
         }
       }
       if (!found.isEmpty()) {
         parts.add(query.name() + " at " + listed(found, ", "));
       } else if (unknown.isEmpty()) {
-        absence(query, rule.windows()[i], answers, anchor).ifPresent(parts::add);
+        absence(query, window, answers, anchor).ifPresent(parts::add);
       }
       if (!unknown.isEmpty() && (undecided || found.isEmpty())) {
         parts.add(query.name() + " unknown at " + listed(unknown, ", "));

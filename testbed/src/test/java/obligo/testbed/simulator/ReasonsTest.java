@@ -104,6 +104,28 @@ class ReasonsTest {
     assertThat(reasons).containsExactly("primary unknown at +0");
   }
 
+  @Test
+  void norIsOneThatIsKnownAgainCalledUnknown() {
+    List<String> reasons = new ArrayList<>();
+    VirtualCluster cluster =
+        start(
+            """
+            event up(id: int) event down(id: int) event look(id: int) event waiver(id: int)
+            state primary(id) from up to down
+            rule r on l: look at a
+              expect primary(id == l.id) at b or once[0,10] waiver(id == l.id) at b
+            """,
+            reasons);
+    cluster.save(1, new Batch(0, 0, List.of(), Batch.End.GAP, 3, false, false));
+    cluster.save(1, Batch.sealed(4, List.of(new Event(1, new long[] {7}, Event.NO_TEXTS))));
+    cluster.save(1, new Batch(5, 0, List.of(), Batch.End.SEAL, 60, false, false));
+    cluster.save(0, new Batch(0, 0, List.of(), Batch.End.SEAL, 49, false, false));
+    cluster.save(0, Batch.sealed(50, List.of(new Event(2, new long[] {7}, Event.NO_TEXTS))));
+    cluster.runFor(2_000);
+
+    assertThat(reasons).containsExactly("no primary; no waiver");
+  }
+
   /** A hold comes in epoch 0, and each other event in the given epoch, at a node of its own. */
   private static String reasonOf(String formula, Map<String, Integer> epochs) {
     var text = new StringBuilder("rule r on h: hold at a expect " + formula);
