@@ -199,10 +199,14 @@ public final class WallClockLedger implements AutoCloseable {
     return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
   }
 
+  /** An interrupt is left for the caller, since to wake early would move events. */
   private static void sleepFor(Duration time) {
-    try {
-      Thread.sleep(time);
-    } catch (InterruptedException e) {
+    boolean interrupted = false;
+    for (long end = System.nanoTime() + time.toNanos(); end - System.nanoTime() > 0; ) {
+      interrupted |= Thread.interrupted();
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+    if (interrupted) {
       Thread.currentThread().interrupt();
     }
   }

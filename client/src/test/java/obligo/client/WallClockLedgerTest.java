@@ -8,11 +8,15 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -262,6 +266,48 @@ class WallClockLedgerTest {
       ledger.record(paid(1)).join();
       assertThat(journal.saved()).flatMap(Batch::events).containsExactly(paid(1));
     }
+  }
+
+  @Test
+  void anInterruptDoesNotEndAnEpochEarly() {
+    var timetable = new Timetable(Instant.now(), Duration.ofMillis(500));
+    try (var ledger = WallClockLedger.start(open(), timetable, InstantSource.system())) {
+      Thread.currentThread().interrupt();
+      var saved = ledger.restate(List.of());
+      long present = timetable.epochAt(Instant.now());
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(saved.join().epoch()).isLessThanOrEqualTo(present);
+    }
+  }
+
+  @Test
+  @KnownBug("W46")
+  void anEventThatIsRecordedWhileAnotherThreadRestatesKeepsItsEpoch() throws InterruptedException {
+    var millis = new AtomicLong(50);
+    var started = new AtomicReference<WallClockLedger>();
+    Thread other =
+        Thread.ofPlatform()
+            .unstarted(
+                () -> {
+                  var _ = started.get().record(paid(50));
+                });
+    Consumer<Duration> sleep =
+        time -> {
+          other.start();
+          while (other.isAlive() && other.getState() != Thread.State.BLOCKED) {
+            Thread.onSpinWait();
+          }
+          millis.addAndGet(time.toMillis());
+        };
+    try (var ledger =
+        new WallClockLedger(open(), TIMETABLE, () -> Instant.ofEpochMilli(millis.get()), sleep)) {
+      started.set(ledger);
+      var _ = ledger.restate(List.of());
+      other.join();
+    }
+
+    assertThat(saved()).contains("0 GAP [50]");
   }
 
   private Ledger open() {
