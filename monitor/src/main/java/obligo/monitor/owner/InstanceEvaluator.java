@@ -41,6 +41,9 @@ public final class InstanceEvaluator {
   private static final int REVIEW_EVERY_EPOCHS = 4;
   private static final int REVIEW_EVERY_GROUPS = 20_000;
 
+  /** A hub that takes over while all ledgers are idle must find the lagging nodes too. */
+  private static final int REVIEW_EVERY_MS = 2_000;
+
   /** With its obligation, their places in the tables, and the watch of this node's own settler. */
   private static final int BYTES_A_DEPENDENCY = 300;
 
@@ -72,6 +75,7 @@ public final class InstanceEvaluator {
   private int abandoningSeen;
   private long now = -1;
   private long reviewedAt = -1;
+  private long reviewAtMs = Long.MIN_VALUE;
   private long openedSinceReview;
   private long groupBytes;
   private long groupBytesForOthers;
@@ -349,8 +353,11 @@ public final class InstanceEvaluator {
   void advanceTo(long epoch) {
     now = epoch;
     obligations.advanceTo(epoch);
-    if (epoch >= reviewedAt + REVIEW_EVERY_EPOCHS || openedSinceReview >= REVIEW_EVERY_GROUPS) {
+    if (epoch >= reviewedAt + REVIEW_EVERY_EPOCHS
+        || openedSinceReview >= REVIEW_EVERY_GROUPS
+        || (!routes.isOfANode() && policy.nowMs() >= reviewAtMs)) {
       reviewedAt = epoch;
+      reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;
       openedSinceReview = 0;
       laggingNodes.review(obligations.overdue(late()), epoch);
     }

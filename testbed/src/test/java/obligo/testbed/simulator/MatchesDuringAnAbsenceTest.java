@@ -133,6 +133,29 @@ class MatchesDuringAnAbsenceTest {
     }
   }
 
+  /** No epoch ends after the restart, so none makes the hub look for nodes that lag. */
+  @Test
+  void soTheyDoAtAHubThatRestartsWhileAllLedgersAreIdle() {
+    int rules = 30;
+    SmallCluster cluster = withBlocksThatFillTheRoom(rules);
+    for (int epoch = 1; epoch <= 2_500; epoch++) {
+      cluster.seal(0, events(ACK, rules + 1, i -> i));
+      if (epoch % EPOCHS_A_TICK == 0) {
+        cluster.tick();
+      }
+    }
+    cluster.seal(0, events(ACK, 5_001 * rules / 2, i -> 2 * (i / 5_001)));
+    cluster.idle(3);
+
+    cluster.failOver(cluster.virtual.plan().layout().hub(0), Budget.forHeap(SMALL_HEAP));
+    cluster.idle(2_000);
+
+    assertThat(cluster.verdictsOf("own").size()).isEqualTo(511);
+    for (int key = 0; key < rules; key += 2) {
+      assertThat(cluster.verdictsOf("both" + key).size()).isEqualTo(2_001);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 10_000})
   void soTheyDoWhileEpochsGoByAndTheNodeIsSlow(int epochsForOne) {
