@@ -12,4 +12,4 @@ Found by a tester of the fixes for small heaps, on real processes.
 
 **Cost.** A round of turns can pause for 10 or 20 s after a large group. That group may evict newer ones for the length of its turn.
 
-**Not shown.** A tester read that the guess would not fade while a dead settler prolongs one turn for good. Nobody has reproduced that.
+At first the guess did not fade while a dead settler prolonged one turn for good, which was [H64](h64-a-dead-settler-kept-a-guess-from-fading.md).

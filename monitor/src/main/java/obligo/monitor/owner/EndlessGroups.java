@@ -55,6 +55,9 @@ public final class EndlessGroups {
   private final Queue<Turn> turns = new ArrayDeque<>();
   private long turnBytes;
 
+  /** Those that have lasted longer than news alone can make them. Their settler may be dead. */
+  private int overdueTurns;
+
   /** What the next is guessed to take: as much as the last that left. */
   private long guessedBytes;
 
@@ -128,9 +131,11 @@ public final class EndlessGroups {
       TriggerInstances group = turn.group;
       boolean isEndless = group.isLive && takesTurns(group);
       if (isEndless && needsMoreTime(turn)) {
+        overdueTurns += turn.prolonged == MOST_PROLONGED ? 1 : 0;
         turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group), turn.prolonged + 1));
         continue;
       }
+      overdueTurns -= turn.prolonged > MOST_PROLONGED ? 1 : 0;
       group.hasTurn = false;
       turnBytes -= turn.bytes;
       if (isEndless && areWaiting()) {
@@ -183,9 +188,11 @@ public final class EndlessGroups {
     return waiting;
   }
 
-  /** Only a turn corrects the guess, so one that keeps all turns from beginning must fade. */
+  /**
+   * Only the end of a turn corrects the guess, so one that keeps turns from beginning must fade.
+   */
   private void reviewGuess(long nowMs) {
-    if (!turns.isEmpty()) {
+    if (turns.size() > overdueTurns) {
       halveGuessAtMs = nowMs + TURN_MS;
     } else if (nowMs >= halveGuessAtMs) {
       guessedBytes /= 2;

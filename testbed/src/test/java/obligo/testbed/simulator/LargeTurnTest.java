@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import obligo.backtest.Capacity;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.owner.InstanceEvaluator;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
 /** Instances with a day's deadline keep most of a node's room, and the others take turns. */
@@ -18,6 +21,7 @@ class LargeTurnTest {
       """
       rule day on r: req(n == 0) at a expect eventually[0,864000] ack(k == r.k) at here
       rule small on r: req(n == 1) at a expect eventually ack(k == r.k) at here
+      rule far on r: req(n == 3) at a expect eventually ack(k == r.k) at b
       rule large on r: req(n == 2) at a
         expect always count[-36000,0](ack(k == r.k, n > r.n) at here) <= 5000000
       """;
@@ -25,10 +29,49 @@ class LargeTurnTest {
   private static final long HOT_KEY = -2;
 
   private final SmallCluster cluster =
-      new SmallCluster(List.of("a"), RULES, Budget.forHeap(16 << 20));
+      new SmallCluster(List.of("a", "b"), RULES, Budget.forHeap(16 << 20));
 
   @Test
   void aLargeInstanceThatHasLeftDoesNotStopTheTurnsOfSmallOnes() {
+    openASmallAndALargeOne();
+
+    save(List.of(event(ACK, SMALL_KEY, 0)));
+    cluster.idle(600, 0);
+
+    assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
+  }
+
+  /** The settler has said that it must first read its journal, so that turn never ends. */
+  @Test
+  void norDoesItBesideATurnThatWaitsForADeadSettler() {
+    save(List.of(event(REQ, SMALL_KEY, 3)));
+    for (int epoch = 0; epoch < 300; epoch++) {
+      cluster.seal(1, events(ACK, 1_000, i -> i));
+    }
+    cluster.failOver(1, Capacity.ONE_CORE);
+    cluster.idle(50, 0);
+    int held = fillTheRoom();
+    save(events(REQ, held / 5, i -> held + i));
+    cluster.idle(50, 0);
+    save(events(ACK, held / 2, i -> i));
+    InstanceEvaluator owner =
+        Scales.reachedFrom(cluster.monitor(0), InstanceEvaluator.class).getFirst();
+    for (int ms = 0; ms < 30_000 && owner.deferredObligations() == 0; ms++) {
+      cluster.virtual.runFor(1);
+    }
+    cluster.virtual.leader(1).orElseThrow().stop();
+    save(events(ACK, 2 * held, i -> i));
+    cluster.idle(50, 0);
+    openASmallAndALargeOne();
+
+    save(List.of(event(ACK, SMALL_KEY, 0)));
+    cluster.idle(3_000, 0);
+
+    assertThat(owner.deferredObligations()).as("what b has left unanswered").isPositive();
+    assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
+  }
+
+  private void openASmallAndALargeOne() {
     int held = fillTheRoom();
     save(events(ACK, held / 4, i -> i));
     cluster.idle(30, 0);
@@ -38,11 +81,6 @@ class LargeTurnTest {
       save(Collections.nCopies(320, event(ACK, HOT_KEY, 5)));
     }
     cluster.idle(50, 0);
-
-    save(List.of(event(ACK, SMALL_KEY, 0)));
-    cluster.idle(600, 0);
-
-    assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
   }
 
   private int fillTheRoom() {

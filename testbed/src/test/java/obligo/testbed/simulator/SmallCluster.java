@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -61,6 +62,7 @@ final class SmallCluster {
   private final VirtualTime time = new VirtualTime();
   private final Map<Integer, IngestGate> gates = new HashMap<>();
   private final Map<Integer, Budget> budgets = new HashMap<>();
+  private final Map<Integer, Capacity> capacities = new HashMap<>();
   private final HubListener hubListener = new HubListener();
   private long hubAnsweredMs = -1;
   private int term;
@@ -88,6 +90,11 @@ final class SmallCluster {
           @Override
           public Budget budgetOf(Address seat) {
             return budgets.getOrDefault(seat.participant(), budget.alone());
+          }
+
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return capacities.getOrDefault(seat.participant(), Capacity.UNLIMITED);
           }
 
           @Override
@@ -183,6 +190,12 @@ final class SmallCluster {
   /** Gives one participant a new monitor, with a budget of its own. */
   void failOver(int participant, Budget budget) {
     budgets.put(participant, budget);
+    virtual.lead(new Address(participant, 0), ++term);
+  }
+
+  /** Gives one participant a new monitor, whose work takes time. */
+  void failOver(int participant, Capacity capacity) {
+    capacities.put(participant, capacity);
     virtual.lead(new Address(participant, 0), ++term);
   }
 
