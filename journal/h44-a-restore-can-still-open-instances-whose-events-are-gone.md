@@ -9,8 +9,6 @@ Found by the developer of the fixes of H41 and H42, and shown in virtual time.
 - more long-open instances were decided than 1/128 of the node's heap holds ([H41](h41-a-restore-opened-instances-whose-events-were-gone.md));
 - a journal's disk was full, and dropped the epochs that old instances had held back ([H42](h42-a-journal-was-trimmed-as-soon-as-it-was-let-go.md)).
 
-A copy in the last quarter of the retention is also at risk if a look-back was removed since, and the monitor then restarted ([W36](w36-a-reopened-instance-lacked-its-look-back.md)). No test shows that.
-
 **Cause.** The verdicts of those instances went with the restore, and their events with the trimming. Nothing in the cluster can tell them again.
 
 **What was changed.** Abandoning their rule did not help, since the monitor looked for each event before it gave the instance up. Now it ends those instances as `undecided`, and goes on with its other rules.

@@ -8,7 +8,8 @@ Found by a tester of the fixes of H41 and H42, on real processes.
 Journals had kept its own epoch for that, but not what it looks back on.
 
 **Fix.** Journals keep the rules' look-back before those epochs too, unless the disk is full. Only versions that the monitor has compiled count, so a look-back that was removed before its start does not.
+Since [W38](w38-a-catch-up-dropped-what-a-brief-instance-read.md) the low watermarks of the past keep that one too.
 
-**Test.** `RestoreTest.evenIfTheyLookBack`.
+**Tests.** `RestoreTest.evenIfTheyLookBack`, and `andTheLookBackWasRemovedBeforeTheMonitorsRestarted`, which fails without the fix of W38.
 
 **Cost.** With rules that look back, journals keep up to a quarter of the retention more. No format changed.

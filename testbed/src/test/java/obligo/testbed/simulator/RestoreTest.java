@@ -785,6 +785,28 @@ class RestoreTest {
     assertThat(cluster.verdicts("paid", 1, 0, 2_200)).hasSize(2_200).containsOnly(MET);
   }
 
+  @Test
+  void andTheLookBackWasRemovedBeforeTheMonitorsRestarted() {
+    var cluster = new RestorableCluster(paidWithin(2), OFTEN_CHECKPOINTS);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    long start =
+        cluster.change(
+            "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
+                + " and always[0,200] not refund(id == s.id) at bank");
+    cluster.trade(2_000);
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(2));
+    cluster.trade(600);
+    cluster.restartAll();
+    cluster.trade(390);
+
+    cluster.restore(log);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertThat(cluster.verdicts("paid", 1, start, 2_700).size()).isEqualTo(2_700 - start);
+    assertThat(cluster.verdicts("paid", 1, start, 2_700)).containsOnly(MET);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatAnAbsentNodeHeldBackIsKeptForARestoreUnlessTheDiskIsFull(boolean isFull) {
