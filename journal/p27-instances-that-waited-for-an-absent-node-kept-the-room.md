@@ -12,6 +12,6 @@ It still gets turns, so what those prove later is found. It regains its place wh
 **Tests.** In `MatchesDuringAnAbsenceTest`, `instancesThatWaitForTheNodeLeaveRoomForNewOnes`, `blocksThatWaitForTheNodeLeaveOtherRulesTheirTurns` and `soTheyDoWhileEpochsGoByAndTheNodeIsSlow` failed before.
 
 **Cost.** Only where room is short while a node lags. More instances are then sliced, so their verdicts are some 16 epochs late and their evidence lists no matches. A hub's blocks that do not fit keep taking turns, two a second, and each turn has the other nodes
-read its window again. An obligation with under 2,048 counts for each reader is still never sliced, so very many of those can fill a node's room. No format changed.
+read its window again. An obligation with under 2,048 counts for each reader is still never sliced, so very many of those can fill a node's room ([P47](p47-many-small-instances-that-wait-fill-a-node.md)). No format changed.
 
 **Checked again.** With every held obligation made to start slices, and a hub's room cut to 3,000 bytes while a node lagged, 560 seeds of `faulty`, `skewed` and `changing` found no verdict wrong, missing or doubled.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -103,6 +104,34 @@ class MatchesDuringAnAbsenceTest {
     IntStream.range(0, 8_100).forEach(_ -> cluster.seal(2, List.of()));
     cluster.idle(100, 0, 1);
     assertThat(cluster.verdictsOf("few")).hasSize(keys).containsOnlyOnce(Verdict.BROKEN);
+  }
+
+  /** Each has too few counts for slices to take less, and would have ended but for the node. */
+  @Test
+  @KnownBug("P47")
+  void soDoVeryManyWithFewCountsEach() {
+    int keys = 400;
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b", "c"),
+            """
+            rule few on r: req(n == 0) at a expect count[0,1000](ack(k == r.k) at others) <= 2000
+            rule quick on r: req(n == 1) at a expect eventually[0,3] req(k == 0) at b
+            """,
+            Budget.forHeap(4 * SMALL_HEAP));
+    cluster.seal(0, events(REQ, keys, i -> i));
+    cluster.idle(10, 0, 1, 2);
+    for (int epoch = 1; epoch <= 1_000; epoch++) {
+      cluster.seal(0, List.of());
+      cluster.seal(1, events(ACK, keys, i -> i));
+      cluster.idle(epoch % EPOCHS_A_TICK == 0 ? 1 : 0);
+    }
+    cluster.idle(100, 0, 1);
+
+    cluster.seal(0, List.of(new Event(REQ, new long[] {0, 1}, Event.NO_TEXTS)));
+    cluster.idle(1_200, 0, 1);
+
+    assertThat(cluster.verdictsOf("quick")).containsExactly(Verdict.BROKEN);
   }
 
   /** The blocks that began before the absence cannot end, and between them they fill the room. */

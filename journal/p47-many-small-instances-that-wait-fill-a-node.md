@@ -1,0 +1,13 @@
+# P47: many small instances that wait for an absent node fill their owner
+
+Found by the developer of the fix for [P27](p27-instances-that-waited-for-an-absent-node-kept-the-room.md), and shown in virtual time.
+
+**Open.** Nothing is lost.
+
+**How it shows.** With a heap of 16 MiB, 400 instances had 1,000 counts each from one node, and waited for another whose ledger was silent. An instance of a rule that did not read that ledger then had no verdict after two minutes. With no silence it had one.
+
+**Cause.** P27's fix frees room by slicing, and a slice takes little less than 2,048 counts do. So smaller obligations stay whole, and their instances cannot end.
+
+**What is left to try.** Such instances could leave memory and come back in turns, as those with no deadline do. That changes which instances an owner keeps, and has not been built.
+
+**Test.** `MatchesDuringAnAbsenceTest.soDoVeryManyWithFewCountsEach` is expected to fail.
