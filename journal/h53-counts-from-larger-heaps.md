@@ -12,7 +12,7 @@ The first answers of a message are kept, and an obligation's own counts are not 
 
 **Test.** `HotKeyAtAHubTest.countsThatOverflowTheirRoomAreGivenBack`. Its hub of 64 MiB held 19 MB of counts, and now holds 5.4. In the tester's case, hubs of 96 MiB now live, and all 30,000 verdicts come.
 
-**Cost.** What is given back is asked and sent again, perhaps several times, so those verdicts are later and take more traffic. The tester's came within 80 s of the burst. We have not proved that every obligation gets through while the overload lasts.
+**Cost.** What is given back is asked and sent again, perhaps several times, so those verdicts are later and take more traffic. The tester's came within 80 s of the burst. While an overload lasts, some may not get through at all ([P48](p48-what-a-hub-gives-back-loses-its-place.md)).
 
 **Still open.** The encoded messages have no share, and a stream keeps the buffer in which it joined its longest. `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` weighs the whole hub, which grew by 37 MB and now grows by 20.
 About half of that is encoded messages, and a quarter is the tables of its rendezvous. A bound needs the sender to know how long a message its hub can take, which is a change of the protocol.

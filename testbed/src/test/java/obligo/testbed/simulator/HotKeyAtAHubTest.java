@@ -74,6 +74,40 @@ class HotKeyAtAHubTest {
     assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::matchBytes)).isBetween(0L, HEAP / 10);
   }
 
+  @Test
+  void andAreAllAnsweredOnceTheOverloadEnds() {
+    SmallCluster cluster = overloadATinyHubFor(6);
+
+    cluster.idle(300, IntStream.range(0, NODES).toArray());
+
+    assertThat(cluster.verdictsOf("hot")).containsOnly(Verdict.MET);
+    assertThat(cluster.verdicts()).isEqualTo(6 * 4 * KEYS);
+  }
+
+  @Test
+  @KnownBug("P48")
+  void theOldestOfThemAreAnsweredWhileItLasts() {
+    SmallCluster cluster = overloadATinyHubFor(50);
+
+    assertThat(cluster.verdictsOf("hot", 0, 311).size()).isEqualTo(4 * KEYS);
+  }
+
+  /** From epoch 310 on, each epoch's requests bring more counts than the hub keeps of a message. */
+  private static SmallCluster overloadATinyHubFor(int epochs) {
+    SmallCluster cluster =
+        start("count[-300,0](ack(k == r.k) at others) == " + 301 * MEMBERS, 32 * HEAP);
+    cluster.failOver(cluster.virtual.plan().layout().hub(0), Budget.forHeap(HEAP / 16));
+    for (int epoch = 0; epoch < 310 + epochs; epoch++) {
+      for (int node = 0; node < NODES; node++) {
+        boolean isMember = node >= 1 && node <= MEMBERS;
+        boolean asks = epoch >= 310 && node == NODES - 1 - epoch % 20;
+        cluster.seal(node, events(isMember ? ACK : REQ, isMember || asks ? 4 * KEYS : 0, i -> i));
+      }
+      cluster.tick();
+    }
+    return cluster;
+  }
+
   private static long growthAmongLargerNodes(ToLongFunction<SmallCluster> weight) {
     int epochs = 1_000;
     SmallCluster cluster =
