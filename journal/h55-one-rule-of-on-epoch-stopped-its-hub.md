@@ -22,6 +22,4 @@ all the log's processes were killed before it and again while the verdicts came.
 
 **Cost.** The snapshot of a pending set changed, which is a change of `verdict-records`. A flood of verdicts for epochs that are over 128 old comes in parts, oldest first, so its last ones are later than five epochs.
 
-**What is left (H56).** Open instances that are scattered make a run each, as those of `req implies eventually ack` do if requests come now and then and no ack ever does. Those still fill the room in the end, and stop the hub's other rules.
-`status` now names the rule. `aRuleWithScatteredOpenInstancesDoesNotStopTheOthers` shows that, and is expected to fail. Such instances can be any subset of the epochs, so no coding bounds them.
-A hub would have to postpone that rule alone, which was not tried.
+**What is left.** Open instances that are scattered still fill the room in the end, which is [H56](h56-scattered-instances-fill-the-log.md).
