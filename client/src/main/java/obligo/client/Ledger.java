@@ -138,8 +138,15 @@ public final class Ledger implements AutoCloseable {
   /** How many batches fit in a request, since one was too large for the node's heap. */
   private int mostInARequest = Integer.MAX_VALUE;
 
-  /** The refusal of the last epoch that was full. Its position is where that epoch is cut off. */
-  private @Nullable Refused full;
+  /** Where an epoch is cut off, since it is full or the node has lost its beginning. */
+  private record Cut(Position at, Refused why) {
+    /** Whether a batch brings events beyond it, or comes after those. */
+    boolean leavesOut(Entry entry) {
+      return entry.start().epoch() == at.epoch() && entry.next().isAfter(at);
+    }
+  }
+
+  private @Nullable Cut cut;
 
   /** The last epoch that it has ended as a gap unasked, or -1. */
   private long lastLostEpoch = -1;
@@ -342,9 +349,8 @@ public final class Ledger implements AutoCloseable {
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
           entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
         }
-        Refused cutOff = full;
-        if (cutOff != null && isCutOff(entries.getFirst(), cutOff)) {
-          leaveOut(entries.getFirst(), cutOff);
+        if (cut instanceof Cut(Position at, Refused why) && cut.leavesOut(entries.getFirst())) {
+          leaveOut(entries.getFirst(), at, why);
         } else {
           deliver(entries.subList(0, Math.min(entries.size(), mostInARequest)));
         }
@@ -388,7 +394,7 @@ public final class Ledger implements AutoCloseable {
       } else if (entries.size() > 1) {
         sendSingly = entries.size();
       } else if (options.declaresLossAGap()) {
-        full = refusal;
+        cut = new Cut(refusal.position().orElseThrow(), refusal);
       } else {
         throw refusal;
       }
@@ -408,22 +414,15 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  /** Whether a batch brings events that a full epoch has no room for, or comes after those. */
-  private boolean isCutOff(Entry entry, Refused refusal) {
-    Position at = refusal.position().orElseThrow();
-    return entry.start().epoch() == at.epoch() && entry.next().isAfter(at);
-  }
-
   /** Fails the oldest batch, and sends in its place what it says beside its events. */
-  private void leaveOut(Entry entry, Refused refusal) {
-    Position at = refusal.position().orElseThrow();
+  private void leaveOut(Entry entry, Position at, Refused refusal) {
     noteLost(at.epoch());
     Batch batch = codecs.batches.decode(entry.bytes());
     List<Batch> rest = new ArrayList<>();
     if (batch.end() != Batch.End.MORE) {
       rest.addAll(empty(at, at.epoch(), Batch.End.GAP));
       rest.addAll(empty(new Position(at.epoch() + 1, 0), batch.through(), batch.end()));
-      full = null;
+      cut = null;
     }
     if (batch.close()) {
       rest.add(Batch.closing(rest.isEmpty() ? at : batch.next()));
@@ -446,8 +445,12 @@ public final class Ledger implements AutoCloseable {
       return;
     }
     backlog.skipToWholeEpoch();
-    if (!options.declaresLossAGap() || backlog.start().offset() > 0) {
+    if (!options.declaresLossAGap()) {
       throw refusal;
+    }
+    if (backlog.start().offset() > 0) {
+      var beginning = new Position(backlog.start().epoch(), 0);
+      cut = new Cut(wanted.isAfter(beginning) ? wanted : beginning, refusal);
     }
     noteLost(backlog.start().epoch() - 1);
     for (Batch gap : empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP).reversed()) {

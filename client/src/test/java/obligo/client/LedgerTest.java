@@ -279,6 +279,24 @@ class LedgerTest {
   }
 
   @Test
+  void andThroughTheOpenOneIfItsBeginningIsNotKept() {
+    try (Ledger ledger = open(Options.DEFAULT.withKeepBytes(0).declaringLossAGap())) {
+      sendOneByOne(ledger, 0, 2);
+      ledger.more(List.of(paid(2))).join();
+      journal.loseDisk();
+      var lost = ledger.seal(List.of(paid(2)));
+
+      assertThat(ledger.send(epoch(3))).succeedsWithin(Duration.ofSeconds(20));
+      assertThat(lost).isCompletedExceptionally();
+    }
+    assertThat(journal.saved())
+        .containsExactly(
+            new Batch(0, 0, List.of(), Batch.End.GAP, 1, false, false),
+            new Batch(2, 0, List.of(), Batch.End.GAP, 2, false, false),
+            epoch(3));
+  }
+
+  @Test
   void saysWhyItCannotOpen() {
     assertThatThrownBy(() -> Ledger.open(Endpoints.of(List.of(leader.url()), "wrong"), "r0"))
         .isInstanceOf(Refused.class)
