@@ -1,5 +1,6 @@
 package obligo.client;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.client.StubJournal.paid;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -290,7 +291,7 @@ class WallClockLedgerTest {
         Thread.ofPlatform()
             .unstarted(
                 () -> {
-                  var _ = started.get().record(paid(50));
+                  var _ = requireNonNull(started.get()).record(paid(50));
                 });
     Consumer<Duration> sleep =
         time -> {
