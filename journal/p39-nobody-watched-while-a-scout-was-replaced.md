@@ -11,3 +11,6 @@ Found by a tester of the fix for P27, on real processes.
 **Test.** `ScoutRenewalTest.whatAHealthyNodeProvesIsOnTimeWhileAScoutIsReplaced`.
 
 **Cost.** Two scouts' slices are in memory meanwhile. The healthy nodes still read the whole lag again for each new scout, which took two thirds of a core in the tester's run.
+
+**If the group overtakes the old scout.** It is recalled only with its successor, or once that has caught up, so it could ask about epochs that journals have dropped. We read that this is harmless, and no test shows it.
+Such epochs count as unknown (`Gaps`), so they prove nothing, and a scout that lacks its past drops the instance and leaves it to its group.
