@@ -349,10 +349,15 @@ public final class Ledger implements AutoCloseable {
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
           entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
         }
-        if (cut instanceof Cut(Position at, Refused why) && cut.leavesOut(entries.getFirst())) {
-          leaveOut(entries.getFirst(), at, why);
+        Cut due = cut;
+        if (due != null && due.leavesOut(entries.getFirst())) {
+          leaveOut(entries.getFirst(), due.at, due.why);
         } else {
-          deliver(entries.subList(0, Math.min(entries.size(), mostInARequest)));
+          deliver(
+              entries.stream()
+                  .takeWhile(each -> due == null || !due.leavesOut(each))
+                  .limit(mostInARequest)
+                  .toList());
         }
       }
     } catch (RuntimeException e) {
