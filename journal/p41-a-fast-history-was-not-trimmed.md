@@ -12,6 +12,6 @@ At first one that leapt did, at its own node, and a tester showed that a copy of
 
 **Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it, and `oneLedgerThatLeapsIsNoSuchHistory` without the second part. W34's tests still pass, and W6's reproduction runs and passes again.
 
-**Cost.** `monitor-packets` changed, so all processes must be upgraded together. Stored data did not change. A node sends one more small packet for each checkpoint.
-If every ledger catches up at once after the whole cluster was stopped, that counts as time, so the retention must cover the stop too for a copy from before it.
+**Cost.** `monitor-packets` changed, so all processes must be upgraded together. Stored data did not change. A node sends one more small packet for each checkpoint, and its hub one to each other hub if that epoch is news.
+If every ledger catches up at once after all were away, a monitor that started meanwhile counts that as time, so the retention must cover their absence too for a copy from before it.
 A node that trails another by some hundreds of epochs looks as if it caught up, and still waits for the clock before it trims. That costs only disk, and a full one is trimmed at once.

@@ -193,6 +193,42 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void soIsOneThatBeginsWhileTheLedgerIsAheadOfTheClock() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      tickAt(ledger, 0);
+      recordAt(ledger, 110);
+      nowMillis = 50;
+      var _ = ledger.restate(List.of());
+      recordAt(ledger, 330);
+      tickAt(ledger, 400);
+    }
+    assertThat(saved())
+        .containsExactly(
+            "0 SEAL []", "1 GAP [110]", "2 MORE []", "2 GAP []", "3 GAP [330]", "4 GAP []");
+  }
+
+  @Test
+  void theEpochThatItTakesOverWithTheClockBehindIsAGap() {
+    startAt(450).close();
+    try (WallClockLedger ledger = startAt(310)) {
+      tickAt(ledger, 410);
+      tickAt(ledger, 510);
+      tickAt(ledger, 610);
+    }
+    assertThat(saved()).containsExactly("0-3 GAP []", "4 GAP []", "5 GAP []", "6 GAP []");
+  }
+
+  @Test
+  void anEpochThatWasMissedInPartIsAGapThoughSomeOfItWasSaved() {
+    try (WallClockLedger ledger = startAt(50)) {
+      recordAt(ledger, 60);
+      tickAt(ledger, 70);
+      tickAt(ledger, 100);
+    }
+    assertThat(saved()).containsExactly("0 MORE [60]", "0 GAP []", "1 GAP []");
+  }
+
+  @Test
   void splitsALongDowntime() {
     startAt(15_000_000).close();
     assertThat(saved()).containsExactly("0-100000 GAP []", "100001-149999 GAP []", "150000 GAP []");
