@@ -47,12 +47,17 @@ final class PastLowWatermarks {
   }
 
   /**
-   * Takes the present one, and returns that from before the retention. A full disk cannot wait so
-   * long, since it takes no more epochs.
+   * Takes the present one, which is negative if it is not known, and returns that from before the
+   * retention. A full disk cannot wait so long, since it takes no more epochs.
    */
   long delay(long lowWatermark, long nowMs) {
     elapsedMs += lastMs == null ? 0 : nowMs - lastMs;
     lastMs = nowMs;
+    if (lowWatermark >= 0) {
+      // If it has gone back, a restore may have opened old instances, which a new copy then has.
+      recent.removeIf(each -> each.lowWatermark > lowWatermark);
+      oldest = Math.min(oldest, lowWatermark);
+    }
     int size = recent.size();
     if (lowWatermark > (size == 0 ? oldest : recent.getLast().lowWatermark)) {
       long spacing = journal.retention() / IN_RETENTION;

@@ -508,6 +508,25 @@ class RestoreTest {
   }
 
   @Test
+  void aCopyFromBeforeAnEarlierRestoreWasMadeGoodCanBeRestoredWithinTheRetention() {
+    var cluster = new RestorableCluster(paidWithin(2), OFTEN_CHECKPOINTS);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(100);
+    Copy[] first = cluster.copyTheLog();
+    cluster.trade(800);
+    cluster.virtual.leader(0).orElseThrow().stop();
+    cluster.restore(first);
+    cluster.trade(100);
+    Copy[] second = cluster.copyTheLog();
+    cluster.restart(0);
+    cluster.trade(750);
+
+    cluster.restore(second);
+
+    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+  }
+
+  @Test
   void oneLedgerThatLeapsIsNoSuchHistory() {
     var cluster =
         new RestorableCluster(

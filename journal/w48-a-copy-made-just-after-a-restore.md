@@ -1,0 +1,14 @@
+# W48: a copy that was made just after a restore could not be put back
+
+Found by a tester of the operator's tools, on real processes.
+
+**How it showed.** The log was put back while a till was down, and copied again. That second copy was put back at three quarters of the retention, and the till's monitor stopped for good.
+
+**Cause.** The second copy still lacked the till's verdicts. The bank dropped their epochs a retention after they were first let go, though the first restore had made them needed again.
+
+**Fix.** When the low watermark goes back, a node forgets the higher ones that it had heard (`PastLowWatermarks`). So the retention counts from when those epochs were last needed.
+
+**Test.** `RestoreTest.aCopyFromBeforeAnEarlierRestoreWasMadeGoodCanBeRestoredWithinTheRetention`.
+
+**Cost.** A new hub says 0 until it has heard from everybody, and a node cannot tell that from a restore. So after a failover of the log, journals may trim nothing for one retention, unless their disk is full.
+If failovers keep coming faster than that, they grow until it is. No format changed.
