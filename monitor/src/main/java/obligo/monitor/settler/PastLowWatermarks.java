@@ -41,6 +41,9 @@ final class PastLowWatermarks {
   /** The same, if the cluster's last low watermark was. */
   private long slowestOriginMs;
 
+  /** What it has gained before the low watermark has, which follows a checkpoint later. */
+  private long ownGainMs;
+
   PastLowWatermarks(SavedEpochs journal, int epochMs) {
     this.epochMs = epochMs;
     this.journal = journal;
@@ -80,11 +83,14 @@ final class PastLowWatermarks {
    */
   void noteCluster(long lowWatermark, long ended, long nowMs) {
     long slowestOrigin = nowMs - Math.min(lowWatermark, ended) * epochMs;
+    long marginMs = SavedEpochs.retentionMarginOf(journal) * epochMs;
     if (originMs == null) {
-      originMs = nowMs - (ended + SavedEpochs.retentionMarginOf(journal)) * epochMs;
+      originMs = nowMs - ended * epochMs - marginMs;
     }
-    long ownGainMs = originMs + Math.min(ended, journal.next()) * epochMs - nowMs;
-    elapsedMs += Math.max(0, Math.min(ownGainMs, slowestOriginMs - slowestOrigin));
+    ownGainMs += Math.max(0, originMs + Math.min(ended, journal.next()) * epochMs - nowMs);
+    long gainMs = Math.clamp(slowestOriginMs - slowestOrigin, 0, ownGainMs);
+    elapsedMs += gainMs;
+    ownGainMs = Math.min(ownGainMs - gainMs, marginMs);
     originMs = Math.min(originMs, nowMs - ended * epochMs);
     slowestOriginMs = slowestOrigin;
   }

@@ -1,0 +1,68 @@
+package obligo.monitor.settler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+import org.junit.jupiter.api.Test;
+
+class PastLowWatermarksTest {
+  private static final int RETENTION = 6_000;
+  private static final int CHECKPOINT_EPOCHS = 300;
+
+  private long end;
+
+  @Test
+  void aFastHistoryIsReleasedThoughItsEndAndItsLowWatermarkAreHeardInTurn() {
+    var past = new PastLowWatermarks(new Journal(), 100);
+    long released = 0;
+
+    for (long nowMs = 0; end < 2 * RETENTION; nowMs += 1_500) {
+      end += CHECKPOINT_EPOCHS;
+      past.noteCluster(end - CHECKPOINT_EPOCHS, end - 1, nowMs);
+      past.noteCluster(end - 20, end - 1, nowMs + 300);
+      released = past.delay(end - 20, nowMs + 300);
+    }
+
+    assertThat(released).isBetween(RETENTION / 2L, (long) RETENTION);
+  }
+
+  private final class Journal implements SavedEpochs {
+    @Override
+    public long retention() {
+      return RETENTION;
+    }
+
+    @Override
+    public long first() {
+      return 0;
+    }
+
+    @Override
+    public long next() {
+      return end;
+    }
+
+    @Override
+    public boolean closed() {
+      return false;
+    }
+
+    @Override
+    public Batch read(long epoch) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Optional<byte[]> checkpoint() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {}
+
+    @Override
+    public void releaseBefore(long epoch) {}
+  }
+}
