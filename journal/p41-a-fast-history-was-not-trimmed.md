@@ -9,7 +9,7 @@ Found by a developer, on real processes.
 **Fix.** With each low watermark a node tells its hub the last epoch that it has ended, and the hub tells its nodes the last that any has. Epochs count as time where a node's own go beyond all that
 the clock and the other nodes had reached (`PastLowWatermarks`). A ledger that catches up gains it nothing.
 At first one that leapt did, at its own node, and a tester showed that a copy of 40 s could then not be restored. So the cluster's low watermark must outrun the clock by as much.
-That left W6's reproduction unable to run in most tries, since the two gains are often heard in turn. A node's own now waits for the other, up to a quarter of the retention (`PastLowWatermarksTest`).
+That left W6's reproduction unable to run in one try of two, since the two gains are often heard in turn. A node's own now waits for the other, up to a quarter of the retention (`PastLowWatermarksTest`).
 
 **Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it, and `oneLedgerThatLeapsIsNoSuchHistory` without the second part. W34's tests still pass, and W6's reproduction runs and passes again.
 
