@@ -64,6 +64,7 @@ public final class VirtualCluster {
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private @Nullable PlanCache sharedPlans;
   private boolean localJournals;
+  private boolean failsWithoutThePast = true;
   private long checkpoints;
 
   /** No monitor runs until one is given the {@link #lead}. */
@@ -230,6 +231,11 @@ public final class VirtualCluster {
     }
   }
 
+  /** Lets a hub go on that has {@link Monitor#rulesWithoutThePast}. Otherwise that is a failure. */
+  public void tolerateRulesWithoutThePast() {
+    failsWithoutThePast = false;
+  }
+
   /** A participant's name, for people. */
   public String nameOf(int participant) {
     return layout.isHub(participant)
@@ -244,6 +250,10 @@ public final class VirtualCluster {
 
   private void finishTurn(VirtualMonitor replica) {
     RuntimeException thrown = replica.finishTurn();
+    if (thrown == null && failsWithoutThePast && replica.leading()) {
+      List<String> rules = replica.monitor().rulesWithoutThePast();
+      thrown = rules.isEmpty() ? null : CannotResume.withoutThePastOf(rules);
+    }
     if (thrown == null) {
       return;
     }

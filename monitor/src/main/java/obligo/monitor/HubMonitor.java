@@ -218,6 +218,11 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
+  public List<String> rulesWithoutThePast() {
+    return evaluator.rulesWithoutThePast();
+  }
+
+  @Override
   public List<Integer> awaitedPartitions() {
     return logServer.awaitedPartitions(policy.nowMs());
   }

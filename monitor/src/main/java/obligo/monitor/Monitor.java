@@ -50,6 +50,14 @@ public interface Monitor {
     return false;
   }
 
+  /**
+   * The rules of a hub whose old instances stay open until they are abandoned, since a restore has
+   * opened them again and the journals have dropped what they read.
+   */
+  default List<String> rulesWithoutThePast() {
+    return List.of();
+  }
+
   /** The other partitions that have kept a hub from logging for some seconds. */
   default List<Integer> awaitedPartitions() {
     return List.of();

@@ -734,6 +734,7 @@ components:
         led_by: {type: [string, "null"]}
         progressed_through: {type: [integer, "null"], format: int64}
         open_instances: {type: [integer, "null"], format: int64}
+        stopped: {type: [string, "null"], description: Why its hub cannot do all its work.}
 
     CostlyRules:
       description: Rules that are late because of what they cost. A change that names one in `abandon` makes its open instances undecided.

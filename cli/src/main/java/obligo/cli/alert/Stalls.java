@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import obligo.node.report.ClusterStatus;
 import obligo.node.watch.Overview;
 
 /**
@@ -58,12 +59,13 @@ final class Stalls {
           Map.of("summary", "No ledger is sending, so no deadline passes"));
     }
     for (var partition : overview.partitions()) {
-      if (partition.ledBy() == null || partition.progressedThrough() == null) {
-        String trouble = partition.ledBy() == null ? "no leader" : "no monitor that answers";
-        causes.put(
-            Map.of("alertname", "ObligoLogStalled", "partition", "" + partition.partition()),
-            Map.of("summary", "Partition " + partition.partition() + " of the log has " + trouble));
-      }
+      String number = String.valueOf(partition.partition());
+      trouble(partition)
+          .ifPresent(
+              trouble ->
+                  causes.put(
+                      Map.of("alertname", "ObligoLogStalled", "partition", number),
+                      Map.of("summary", "Partition " + number + " of the log has " + trouble)));
     }
     return update(causes, nowMs);
   }
@@ -108,6 +110,15 @@ final class Stalls {
     return behind > mostBehindEpochs
         ? Optional.of("it is " + behind + " epochs behind")
         : Optional.empty();
+  }
+
+  private static Optional<String> trouble(ClusterStatus.Partition partition) {
+    if (partition.ledBy() == null) {
+      return Optional.of("no leader");
+    } else if (partition.progressedThrough() == null) {
+      return Optional.of("no monitor that answers");
+    }
+    return Optional.ofNullable(partition.stopped()).map(why -> "work that waits: " + why);
   }
 
   private static Map<String, String> annotations(Overview.Node node, String trouble) {

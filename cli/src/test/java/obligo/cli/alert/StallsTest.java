@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import obligo.node.report.ClusterStatus.Partition;
 import obligo.node.watch.Overview;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,18 @@ class StallsTest {
     assertThat(stalls.look(closed, 1)).isEmpty();
   }
 
+  @Test
+  void aHubThatAnswersIsStalledIfSomeOfItsWorkHasStopped() {
+    var partitions =
+        List.of(
+            new Partition(0, "a", 9L, 0L, null), new Partition(1, "a", 9L, 5L, "abandon the rule"));
+    stalls.look(overview(0, partitions), 0);
+
+    assertThat(stalls.look(overview(0, partitions), 1))
+        .map(Alert::labels)
+        .containsExactly(Map.of("alertname", "ObligoLogStalled", "partition", "1"));
+  }
+
   private static Overview.Node node(String name, boolean closed, boolean silent) {
     return new Overview.Node(name, "east", name, closed, silent, 0L, 0L, 0, 0L, 0, 0, Map.of());
   }
@@ -84,6 +97,11 @@ class StallsTest {
   }
 
   private static Overview overview(long epochs, Overview.Node... nodes) {
+    return overview(epochs, List.of(), nodes);
+  }
+
+  private static Overview overview(
+      long epochs, List<Partition> partitions, Overview.Node... nodes) {
     return new Overview(
         "local",
         100,
@@ -91,7 +109,7 @@ class StallsTest {
         1,
         List.of(),
         List.of(nodes),
-        List.of(),
+        partitions,
         List.of(),
         List.of(),
         null,

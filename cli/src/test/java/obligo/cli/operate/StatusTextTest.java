@@ -24,7 +24,7 @@ class StatusTextTest {
             List.of(
                 new Node("r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of()),
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
-            List.of(new Partition(0, null, null, null)),
+            List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
             Map.of());
     assertThat(new StatusText(status, false).text())

@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import java.util.List;
 import obligo.model.BadInput;
 
 /**
@@ -17,6 +18,13 @@ public final class CannotResume extends BadInput {
     return lackingEpochs(
         "If the copy is within the retention, you can instead abandon the rules of the old"
             + " instances, which makes them undecided");
+  }
+
+  /** The same for a hub, which only reports it, and goes on with all else. */
+  public static CannotResume withoutThePastOf(List<String> rules) {
+    return new CannotResume(
+        "%s. Only old instances of these rules wait here: %s"
+            .formatted(withoutThePast().getMessage(), String.join(", ", rules)));
   }
 
   /** The log does not say which instances those epochs had, so none can be given up. */

@@ -67,6 +67,12 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     return true;
   }
 
+  /** The hub must not stop, since the change that abandons the rule needs its log server. */
+  @Override
+  final void lackThePast(int slot) {
+    awaitsAbandoning = true;
+  }
+
   /** Only the instances that can read an epoch which the node has yet to tell are counted. */
   @Override
   final void countWaits(long watermark, long late, Map<String, Long> byRule) {

@@ -70,6 +70,9 @@ public final class InstanceEvaluator {
   /** Those that read in slices, but for a hub's own. */
   private final Set<InstanceGroup> sliced = new LinkedHashSet<>();
 
+  /** A hub's groups that read epochs which are gone. They are closed, and get no verdicts. */
+  private final Set<InstanceGroup> withoutThePast = new LinkedHashSet<>();
+
   private long bytesLentToSubformulas;
   private boolean sendsSubformulas = true;
   private int abandoningSeen;
@@ -150,7 +153,23 @@ public final class InstanceEvaluator {
       costly.forgiveDebt();
       spillStore.recallAll();
       obligations.forEachWaiting(each -> wake(each.group));
+      for (InstanceGroup group : withoutThePast) {
+        group.awaitsAbandoning = !group.isAbandoned(0, plans);
+        if (!group.awaitsAbandoning && !group.isLive) {
+          open(group);
+        }
+      }
+      withoutThePast.removeIf(group -> !group.awaitsAbandoning);
     }
+  }
+
+  /** The names of a hub's rules that have instances which read epochs that are gone. */
+  public List<String> rulesWithoutThePast() {
+    return withoutThePast.stream()
+        .map(group -> group.plan.written(group.ruleNumbers(0).getFirst()).name())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Progresses the groups that have news, up to so many. Returns whether any are left. */
@@ -576,7 +595,10 @@ public final class InstanceEvaluator {
 
   /** {@code isWhole} if all the group's instances have had their turn. */
   private void finish(InstanceGroup group, boolean isWhole) {
-    if (group.open == 0 || !group.isLive) {
+    if (group.awaitsAbandoning) {
+      withoutThePast.add(group);
+    }
+    if (group.open == 0 || !group.isLive || group.awaitsAbandoning) {
       close(group);
       return;
     }

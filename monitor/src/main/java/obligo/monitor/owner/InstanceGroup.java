@@ -53,6 +53,9 @@ abstract class InstanceGroup {
   boolean isWoken;
   boolean isLive;
 
+  /** Whether it reads epochs that are gone, and so stays closed until its rule is abandoned. */
+  boolean awaitsAbandoning;
+
   /** The slots that wait in the queue for costly instances. */
   @Nullable BitSet queued;
 

@@ -19,6 +19,7 @@ import obligo.monitor.Fenced;
 import obligo.monitor.HeapShare;
 import obligo.monitor.Monitor;
 import obligo.monitor.ProcessHeap;
+import obligo.monitor.owner.CannotResume;
 import obligo.storage.Leadership;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +90,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile List<Integer> awaitedPartitions = List.of();
+  private volatile @Nullable String lackOfThePast;
   private volatile boolean logIsFull;
   private volatile boolean postpones;
   private volatile boolean hasBegun;
@@ -208,6 +210,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
         .map(Refusal::reason)
         .or(() -> Optional.of(awaitedPartitions).filter(not(List::isEmpty)).map(AWAITS::formatted))
+        .or(() -> Optional.ofNullable(lackOfThePast))
         .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty())
         .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
   }
@@ -316,6 +319,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       awaitedPartitions = List.of();
+      lackOfThePast = null;
       logIsFull = false;
       postpones = false;
       inbox.close();
@@ -333,6 +337,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
       awaitedPartitions = monitor.awaitedPartitions();
+      noteRulesWithoutThePast(monitor.rulesWithoutThePast());
       logIsFull = monitor.logIsFull();
       postpones = monitor.postponesInstances();
     }
@@ -342,6 +347,14 @@ final class MonitorThread implements Leadership, AutoCloseable {
       Thread.sleep(restMs);
       inbox.runBurst(0);
     }
+  }
+
+  private void noteRulesWithoutThePast(List<String> rules) {
+    String why = rules.isEmpty() ? null : CannotResume.withoutThePastOf(rules).getMessage();
+    if (why != null && !why.equals(lackOfThePast)) {
+      LOG.error("The monitor of {} cannot judge some instances: {}", name, why);
+    }
+    lackOfThePast = why;
   }
 
   private void noteSpoiled(Map<Integer, String> now) {

@@ -191,7 +191,8 @@ public final class Census {
         partition,
         leader(hub).map(Leader::process).orElse(null),
         lead(hub).map(Lead::progressedThrough).orElse(null),
-        lead(hub).map(Lead::openInstances).orElse(null));
+        lead(hub).map(Lead::openInstances).orElse(null),
+        leader(hub).map(leader -> leader.replica().stopped()).orElse(null));
   }
 
   private Optional<Leader> leader(int participant) {

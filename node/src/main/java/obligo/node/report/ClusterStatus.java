@@ -65,10 +65,12 @@ public record ClusterStatus(
    * A partition of the verdict log.
    *
    * @param openInstances of the rules that its hub owns
+   * @param stopped why its hub cannot do all its work, or null if it can
    */
   public record Partition(
       int partition,
       @Nullable String ledBy,
       @Nullable Long progressedThrough,
-      @Nullable Long openInstances) {}
+      @Nullable Long openInstances,
+      @Nullable String stopped) {}
 }

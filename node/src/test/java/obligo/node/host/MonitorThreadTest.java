@@ -35,6 +35,7 @@ class MonitorThreadTest {
     volatile Map<Integer, String> spoiled = Map.of();
     volatile boolean logIsFull;
     volatile boolean postpones;
+    volatile List<String> rulesWithoutThePast = List.of();
     volatile List<Integer> awaitedPartitions = List.of();
     volatile Runnable onPacket = () -> {};
 
@@ -63,6 +64,11 @@ class MonitorThreadTest {
     @Override
     public Map<Integer, String> spoiled() {
       return spoiled;
+    }
+
+    @Override
+    public List<String> rulesWithoutThePast() {
+      return rulesWithoutThePast;
     }
 
     @Override
@@ -140,6 +146,28 @@ class MonitorThreadTest {
     Await.until("it shows", () -> thread.whyStopped().isPresent());
     thread.lost();
     assertThat(thread.whyStopped()).isEmpty();
+  }
+
+  @Test
+  void rulesWithoutThePastShowUntilTheyAreAbandoned() {
+    Probe probe = running(0);
+
+    probe.rulesWithoutThePast = List.of("old", "older");
+    Await.until(
+        "it shows",
+        () -> {
+          probe.inbox.wake();
+          return thread.whyStopped().isPresent();
+        });
+    assertThat(thread.whyStopped().orElse("")).contains("same copy", "abandon", "old, older");
+
+    probe.rulesWithoutThePast = List.of();
+    Await.until(
+        "it has gone",
+        () -> {
+          probe.inbox.wake();
+          return thread.whyStopped().isEmpty();
+        });
   }
 
   @Test

@@ -19,6 +19,7 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
+import obligo.monitor.Monitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
@@ -889,6 +890,48 @@ class RestoreTest {
 
     assertThat(cluster.verdicts("paid", 1, 0, start)).hasSize((int) start);
     assertAll(cluster, MET, start);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, rule u on epoch expect paid at bank",
+    "1, rule r on epoch expect paid at bank",
+    "0, rule u on start expect always not refund at bank",
+    "1, rule r on start expect always not refund at bank"
+  })
+  void aHubWithoutThePastKeepsItsLogRunningSoThatTheRuleCanBeAbandoned(int partition, String rule) {
+    String name = rule.substring("rule ".length(), rule.indexOf(" on "));
+    String others = "rule own on s: sale at tills expect sale(id == s.id) at here\n";
+    var cluster = new RestorableCluster(others + rule, 3);
+    int hub = cluster.virtual.plan().layout().ownerOfGlobalRule(name);
+    assertThat(hub).isEqualTo(cluster.virtual.plan().layout().hub(partition));
+    cluster.virtual.tolerateRulesWithoutThePast();
+    cluster.virtual.journal(BANK).retain(0);
+    cluster.trade(10);
+    cluster.rest();
+    Copy copy = cluster.copy(partition);
+    cluster.trade(1_200);
+    cluster.restore(copy);
+
+    assertThatCode(() -> cluster.trade(200)).doesNotThrowAnyException();
+    Monitor monitor = cluster.virtual.leader(hub).orElseThrow().monitor();
+    cluster.change(others + rule + "\nrule more on s: sale at tills expect sale at here");
+    cluster.trade(200);
+    cluster.rest();
+    assertThat(monitor.rulesWithoutThePast()).containsExactly(name);
+    assertThat(cluster.verdicts("own", partition, 0, 1_610)).hasSize(1_610).containsOnly(MET);
+    assertThat(cluster.logged()).extracting(Logged::verdict).containsOnly(MET);
+
+    long start = cluster.change(others, name);
+    cluster.trade(200);
+    cluster.rest();
+
+    assertThat(monitor.rulesWithoutThePast()).isEmpty();
+    assertThat(monitor.status().openInstances()).isZero();
+    assertThat(cluster.verdicts(name, VerdictSink.NONE, 0, start))
+        .hasSize(rule.contains("on start") ? 1 : (int) start)
+        .contains(UNDECIDED)
+        .doesNotContain(BROKEN);
   }
 
   @Test
