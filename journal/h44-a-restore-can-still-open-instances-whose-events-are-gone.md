@@ -13,7 +13,7 @@ Found by the developer of the fixes of H41 and H42, and shown in virtual time.
 
 **What was changed.** Abandoning their rule did not help, since the monitor looked for each event before it gave the instance up. Now it ends those instances as `undecided`, and goes on with its other rules.
 The error names that way out. It is the operator's choice, since those instances may have had other verdicts.
-It does not help a node that was behind at the copy ([W39](w39-abandoning-was-advised-where-it-cannot-help.md)).
+It does not help a node that triggers a rule and was behind at the copy ([W39](w39-abandoning-was-advised-where-it-cannot-help.md)).
 A hub does not stop at all, since the change needs it ([H59](h59-a-hub-without-the-past-stopped-its-log.md)).
 
 **Why it stays.**

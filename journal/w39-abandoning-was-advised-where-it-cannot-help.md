@@ -2,7 +2,7 @@
 
 Found by a tester of H44's way out, on real processes.
 
-**Open.** The advice is mended, but the node still stops.
+**Open.** The advice is mended, and a node that triggers no rule goes on. One that triggers a rule still stops.
 
 **How it showed.** The log was copied while a bank's ledger was away. Its backlog filled its disks, the log was put back, and its monitor stopped, as in H44.
 The operator abandoned the only rule, as the error advised. 4,000 instances became `undecided`, and the monitor stayed stopped.
@@ -12,8 +12,13 @@ The operator abandoned the only rule, as the error advised. 4,000 instances beca
 **What was changed.** In those two cases the error says that abandoning does not help. The README and the operator's guide say to abandon only if every stopped node offers it.
 A node can still have both troubles, and meet the one that abandoning mends before it gets to a postponed epoch.
 
-**What is left to try.** A node that triggers no rule could declare those epochs as empty. But a restored partition may yet adopt a lost version in which it does trigger one, and those instances would then be dropped in silence. So it must wait until its versions are certain. That was not built.
+A node at which no version triggers a rule in the dropped epochs now declares them as empty, and goes on. The owners that read those epochs then offer abandoning, as in H44.
+That drops no instance, since it is the very record that the node would write if it still had the events. A partition that has lost a version takes no such record: it gets the version back
+before it grants the lease, and its [horizon](../docs/verdict-records.md#the-horizon) holds back records until all partitions agree. The node then sees the rule, and stops.
 
-**Tests.** In `RestoreTest`, `thatIsNotAdvisedToANodeThatWasBehindAtTheCopy` shows the advice, and `suchANodeGoesOnIfItTriggersNoRule` is expected to fail. No test shows the case of postponed epochs.
+**Why it stays.** For a node that triggers a rule, the lost events alone said how many instances there were. To go on would drop them with no verdict, not even `undecided`.
+
+**Tests.** In `RestoreTest`, `thatIsNotAdvisedToANodeThatWasBehindAtTheCopy` shows the advice, now for a bank that triggers a rule. `suchANodeGoesOnIfItTriggersNoRule` shows the way out,
+and `butNotIfItTriggeredOneInAVersionThatItsPartitionHasLost` its bound. `oneThatTriggersARuleGoesOnOnceThatIsAbandoned` is expected to fail. No test shows the case of postponed epochs.
 
 **Cost.** None.

@@ -320,10 +320,10 @@ public final class NodeMonitor implements Monitor {
   }
 
   private EventOwner recover() {
-    if (producer.pending().firstUndeclared() < journal.first()) {
-      throw CannotResume.withoutUndeclaredEpochs();
-    }
     plans.follow(producer.rulebook());
+    if (producer.pending().firstUndeclared() < journal.first()) {
+      declareDroppedEpochs();
+    }
     transport.open(producer.fencingToken(), policy.nowMs());
     if (!isLive() && !producer.pending().pendingEpochs().isEmpty()) {
       routes.backpressure().awaitFirstWord();
@@ -349,6 +349,22 @@ public final class NodeMonitor implements Monitor {
     }
     checkpoint = null;
     return recovered;
+  }
+
+  /**
+   * After a restore, the log may lack epochs that the journal has dropped. If no rule is triggered
+   * here in them, their record is the same whatever their events were. Like any other, it is not
+   * logged while the partition may have lost a version.
+   */
+  private void declareDroppedEpochs() {
+    long last = journal.first() - 1;
+    int firstVersion = plans.rulebook().inForceAt(producer.pending().firstUndeclared()).number();
+    for (int each = firstVersion; each <= plans.rulebook().inForceAt(last).number(); each++) {
+      if (!plans.version(each).triggeringTypes(context.self().participant()).isEmpty()) {
+        throw CannotResume.withoutUndeclaredEpochs();
+      }
+    }
+    producer.pending().declare(last, List.of());
   }
 
   /**

@@ -57,6 +57,8 @@ class RestoreTest {
           64,
           20,
           0);
+  private static final String AT_THE_BANK =
+      "rule own on p: paid at bank expect paid(id == p.id) at here\n";
   private static final String NOT_REFUNDED =
       "rule kept on s: sale(id < 3) at tills expect always[0,1000] not refund(id == s.id) at bank\n";
 
@@ -936,7 +938,7 @@ class RestoreTest {
 
   @Test
   void thatIsNotAdvisedToANodeThatWasBehindAtTheCopy() {
-    var cluster = restoredAfterABacklogFilledTheBanksDisk();
+    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2) + AT_THE_BANK);
 
     assertThatThrownBy(cluster::rest)
         .hasCauseInstanceOf(CannotResume.class)
@@ -946,16 +948,59 @@ class RestoreTest {
   }
 
   @Test
-  @KnownBug("W39")
   void suchANodeGoesOnIfItTriggersNoRule() {
-    var cluster = restoredAfterABacklogFilledTheBanksDisk();
+    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2));
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+
+    long start = cluster.change(paidWithin(3), "paid");
+    cluster.restart(0);
+    cluster.trade(200);
+    assertAll(cluster, MET, start);
+    assertThat(cluster.verdicts("paid", 0, 0, start)).hasSize((int) start).doesNotContain(BROKEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void butNotIfItTriggeredOneInAVersionThatItsPartitionHasLost(
+      boolean withMemory, boolean isRemovedAgain) {
+    var cluster = withABankThatIsFarBehind();
+    Copy copy = cluster.copy(0);
+    long start = cluster.change(paidWithin(2) + AT_THE_BANK);
+    cluster.virtual.journal(BANK).runShortOfRoom();
+    IntStream.range(0, 200).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+    if (isRemovedAgain) {
+      cluster.change(paidWithin(2));
+    }
+    IntStream.range(0, 2_000).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+    assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(start + 300);
+    cluster.virtual.leader(0).orElseThrow().stop();
+
+    cluster.restore(
+        withMemory ? MemoryPartition::restoreWithMemory : MemoryPartition::restore, copy);
+
+    assertThatThrownBy(() -> cluster.trade(200))
+        .hasCauseInstanceOf(CannotResume.class)
+        .hasMessageContaining("monitor of bank")
+        .hasMessageContaining("Abandoning rules does not help");
+  }
+
+  @Test
+  @KnownBug("W39")
+  void oneThatTriggersARuleGoesOnOnceThatIsAbandoned() {
+    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2) + AT_THE_BANK);
+    cluster.virtual.leader(BANK).orElseThrow().stop();
+    cluster.rest();
+
+    cluster.change(paidWithin(2), "own");
+    cluster.restart(BANK);
 
     assertThatCode(cluster::rest).doesNotThrowAnyException();
   }
 
   /** Only the bank's partition is put back, and the first till's monitor is not there to stop. */
-  private static RestorableCluster restoredAfterABacklogFilledTheBanksDisk() {
-    var cluster = withABankThatIsFarBehind();
+  private static RestorableCluster restoredAfterABacklogFilledTheBanksDisk(String rules) {
+    var cluster = withABankThatIsFarBehind(rules);
     Copy copy = cluster.copy(0);
     cluster.virtual.journal(BANK).runShortOfRoom();
     IntStream.range(0, 600).forEach(_ -> cluster.tradeWhileTheBankSends(10));
@@ -965,7 +1010,11 @@ class RestoreTest {
   }
 
   private static RestorableCluster withABankThatIsFarBehind() {
-    var cluster = started(paidWithin(2));
+    return withABankThatIsFarBehind(paidWithin(2));
+  }
+
+  private static RestorableCluster withABankThatIsFarBehind(String rules) {
+    var cluster = started(rules);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     IntStream.range(0, 4_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
     return cluster;
