@@ -99,7 +99,6 @@ public final class NodeMonitor implements Monitor {
   private long sharedLowWatermark;
   private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
-  private volatile boolean knowsTheRules;
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
     Tuning tuning = context.tuning();
@@ -154,7 +153,8 @@ public final class NodeMonitor implements Monitor {
             budget,
             settler.typesThatAddKeys(),
             FOREVER,
-            context.rulebook());
+            context.rulebook(),
+            /* knowsTheRules= */ false);
   }
 
   /**
@@ -174,6 +174,7 @@ public final class NodeMonitor implements Monitor {
    * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
    * @param rulebook the versions that it has heard of, which may declare more events
+   * @param knowsTheRules whether those have come from the log
    */
   public record Pressure(
       boolean full,
@@ -187,7 +188,8 @@ public final class NodeMonitor implements Monitor {
       Budget budget,
       IntSet growingTypes,
       long nextEpoch,
-      Rulebook rulebook) {
+      Rulebook rulebook,
+      boolean knowsTheRules) {
     public long openRoomBytes() {
       return budget.ingestLimitBytes(stateBytes);
     }
@@ -217,11 +219,6 @@ public final class NodeMonitor implements Monitor {
   /** Any thread may ask. */
   public Pressure pressure() {
     return pressure;
-  }
-
-  /** Whether the rules of its {@link #pressure} have come from the log. Any thread may ask. */
-  public boolean knowsTheRules() {
-    return knowsTheRules;
   }
 
   @Override
@@ -430,8 +427,8 @@ public final class NodeMonitor implements Monitor {
             budget,
             settler.typesThatAddKeys(),
             nextEpoch(),
-            plans.rulebook());
-    knowsTheRules = true;
+            plans.rulebook(),
+            /* knowsTheRules= */ true);
     return isLeft;
   }
 

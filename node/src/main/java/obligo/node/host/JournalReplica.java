@@ -236,7 +236,7 @@ public final class JournalReplica extends Replica {
   /** Until its monitor has heard from the log, it cannot tell what an added event is. */
   public boolean knowsTheRules() {
     return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
-        && monitor.knowsTheRules();
+        && monitor.pressure().knowsTheRules();
   }
 
   @Override
