@@ -10,9 +10,10 @@ Found by a developer, on real processes.
 the clock and the other nodes had reached (`PastLowWatermarks`). A ledger that catches up gains it nothing.
 At first one that leapt did, at its own node, and a tester showed that a copy of 40 s could then not be restored. So the cluster's low watermark must outrun the clock by as much.
 That left W6's reproduction unable to run in one try of two, since the two gains are often heard in turn. A node's own now waits for the other, up to a quarter of the retention (`PastLowWatermarksTest`).
+A third tester restarted a node while all ledgers were away, and its new monitor took their backlog for a fast history. So one that starts from a checkpoint goes by the clock alone
+(`norIsTheBacklogOfAllLedgersToAMonitorThatStartedInTheirAbsence`).
 
 **Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it, and `oneLedgerThatLeapsIsNoSuchHistory` without the second part. W34's tests still pass, and W6's reproduction runs and passes again.
 
 **Cost.** `monitor-packets` changed, so all processes must be upgraded together. Stored data did not change. A node sends one more small packet for each checkpoint, and its hub one to each other hub if that epoch is news.
-If every ledger catches up at once after all were away, a monitor that started meanwhile counts that as time, so the retention must cover their absence too for a copy from before it.
-A node that trails another by some hundreds of epochs looks as if it caught up, and still waits for the clock before it trims. That costs only disk, and a full one is trimmed at once.
+A node that trails another by some hundreds of epochs looks as if it caught up, and still waits for the clock before it trims. So does one whose monitor has restarted. That costs only disk, and a full one is trimmed at once.

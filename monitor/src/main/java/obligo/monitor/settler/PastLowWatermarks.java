@@ -44,6 +44,9 @@ final class PastLowWatermarks {
   /** What it has gained before the low watermark has, which follows a checkpoint later. */
   private long ownGainMs;
 
+  /** A successor goes by the clock alone. It cannot know how far behind all ledgers have fallen. */
+  private boolean isSuccessor;
+
   PastLowWatermarks(SavedEpochs journal, int epochMs) {
     this.epochMs = epochMs;
     this.journal = journal;
@@ -82,6 +85,9 @@ final class PastLowWatermarks {
    * checkpoints, so a margin is added to it.
    */
   void noteCluster(long lowWatermark, long ended, long nowMs) {
+    if (isSuccessor) {
+      return;
+    }
     long slowestOrigin = nowMs - Math.min(lowWatermark, ended) * epochMs;
     long marginMs = SavedEpochs.retentionMarginOf(journal) * epochMs;
     if (originMs == null) {
@@ -109,6 +115,7 @@ final class PastLowWatermarks {
    * @param reached an epoch that the journal had got to when it was saved
    */
   void load(ByteReader in, long reached) {
+    isSuccessor = true;
     for (int left = in.readCount(); left > 0; left--) {
       long at = in.readVarint();
       recent.add(new Heard(at, Math.min(0, at - reached) * epochMs, in.readVarint()));

@@ -530,6 +530,22 @@ class RestoreTest {
   }
 
   @Test
+  void norIsTheBacklogOfAllLedgersToAMonitorThatStartedInTheirAbsence() {
+    var cluster = started(paidWithin(2));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(700);
+    cluster.virtual.runFor(400_000);
+    cluster.restart(BANK);
+    cluster.rest();
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(4_000, Ledger.EPOCH_MS / 10);
+
+    cluster.restore(log);
+
+    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+  }
+
+  @Test
   void oneLedgerThatLeapsIsNoSuchHistory() {
     var cluster =
         new RestorableCluster(
