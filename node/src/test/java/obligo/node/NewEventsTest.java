@@ -8,6 +8,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +81,35 @@ class NewEventsTest {
       Await.until(
           "it is found",
           () -> cluster.get("a", "/v1/instances?node=a&key=" + ID).body().contains("asked_for"));
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseMonitorIsCutOffFromTheLog() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      String find = "/v1/instances?node=a&key=" + ID;
+      Await.until(
+          "a has heard of the first rules",
+          () -> !cluster.get("a", find).body().contains("No answer"));
+      PortPlan ports = PortPlan.free();
+      Path cutOff = folder.resolve("cut-off.json");
+      DeploymentFile.write(
+          cluster
+              .deployment()
+              .withProcesses(
+                  it ->
+                      it.withPorts(
+                          new ProcessSpec.Ports(
+                              it.ports().http(),
+                              ports.next(Machine.LOCAL).monitoring(),
+                              it.ports().copy()))),
+          cutOff);
+      LOGS.forEach(cluster::stop);
+      LOGS.forEach(log -> cluster.start(log, cutOff));
+      Await.until("the event is added", () -> apply(cluster).statusCode() == 200);
+      Await.until("a takes it", () -> cluster.post("a", refundAt(0)).statusCode() == 200);
+
+      assertThat(cluster.get("a", find).body()).contains("No answer came from a.");
     }
   }
 

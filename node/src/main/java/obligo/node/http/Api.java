@@ -38,7 +38,7 @@ public final class Api {
     Verdicts verdicts = new Verdicts(host, peers);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
-    Records records = new Records(host, leaders);
+    Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     Rulebooks rules = new Rulebooks(host, peers);

@@ -51,9 +51,11 @@ final class Records {
   private final Host host;
   private final Cluster cluster;
   private final Leaders leaders;
+  private final Schemas schemas;
   private final InquiryQueue queue = new InquiryQueue(System::nanoTime);
 
-  Records(Host host, Leaders leaders) {
+  Records(Host host, Leaders leaders, Schemas schemas) {
+    this.schemas = schemas;
     this.leaders = leaders;
     this.host = host;
     this.cluster = host.cluster();
@@ -179,7 +181,8 @@ final class Records {
       throws IOException {
     int node = numberOf(cluster, asked.node());
     Optional<JournalReplica> leader = host.journal(node).filter(JournalReplica::confirmLead);
-    if (leader.isPresent() && !leader.get().knowsTheRules()) {
+    if (leader.isPresent()
+        && (!leader.get().knowsTheRules() || schemas.isAheadOfTheMonitors(request))) {
       throw Problem.unavailable(asked.node() + " has yet to hear which events are declared");
     }
     Optional<SavedEpochs> journal = leader.flatMap(JournalReplica::saved);

@@ -111,6 +111,16 @@ final class Schemas {
     }
   }
 
+  /** Whether this process may have saved an event that none of its monitors has heard of. */
+  boolean isAheadOfTheMonitors(Request request) {
+    int heard = host.newestRules().schema().types().size();
+    // What it knows may have been undone since, and then only the log can say so.
+    return known.schema().types().size() > heard
+        && askTheLog(true, request.token())
+            .map(now -> now.schema().types().size() > heard)
+            .orElse(true);
+  }
+
   /** A refusal is final, and partition 0 cannot tell if it was put back with its memory. */
   private void requireNoPartitionDeclaresMore(Readers confirmed, String token) {
     List<Integer> others =
