@@ -8,6 +8,8 @@ Found by a tester of the clients, on real processes.
 
 **Fix.** It also names only those that it needs once a request has gone unsaved for 3 s. It does not do so from the start, since a node must then work out a digest for each number of declarations, once.
 
+Batches that share a request with an added event still wait with it, as part of P30.
+
 **Test.** `LedgerTest.sendsTheFirstEventsToANodeThatCannotAskAboutAddedOnes`.
 
 **Cost.** Such a ledger waits 3 s, once. Nodes work out those digests after any outage of that length. No format changed.
