@@ -1,6 +1,6 @@
 # Earlier runs of the fault check
 
-But for [the last three sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last four sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
 Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
@@ -403,4 +403,40 @@ A second judge, written from the contract alone and not kept in the project, the
 The cases that first showed W1 to W3, W5 to W10, W12 to W17, W19, H9 to H11, H13, H17, H18, X1 to X6, P1 and P5 were repeated by hand, and passed. That of P6 still fails.
 
 The rest of the suite was not run again, and nothing was run on separate machines. No scenario puts a partition back with its memory.
-[docs/faults.md](../docs/faults.md#what-faults-cost) has what the faults cost in these runs.
+This is what the faults cost in these runs, at 200 to 1,000 payment events a second.
+
+| | measured | target |
+| --- | --- | --- |
+| a leader was killed or paused, until verdicts that needed it were back within 5 epochs (6 failures) | 0.9 to 1.5 s. Earlier runs had up to 2.5 s, and once 5.3 s | 3 s at the median, 5 s at worst |
+| slowest verdict that did not need it | 0.31 to 0.44 s for a node's leader, and 0.85 to 1.4 s for one of the log | 0.5 s, and 1 s to route round it |
+| everything was killed, and started again 2 s later | up to 28 s, in `crash-routers` | |
+| the log was away for 55 s, from when all was healthy again | at most 3.8 s | 5 s |
+| one of a group's disks was full | at most 0.37 s | 500 ms |
+| a subscription outlived its token (16) | at most 0.24 s | 1 s |
+
+## At fb01f45, 6 January 2027
+
+These 14 were made at fb01f45 on 6 January 2027, each once, with a fresh seed and four cores on one busy machine. Some shared those cores with the checking of another record, at idle priority.
+They had 6,751,872 events and 4,854,100 instances. 12 held, and the two in bold failed by lateness.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or missing.** That leaves out what `loss-gap` loses on purpose.
+
+| suite | runs, with the seeds that were given to `--scenario suite --only` |
+| --- | --- |
+| `faults` | `hubs` 1545, `amend` 218333, **`storm` 834325**, `amnesia` 779669, `loss-gap` 50532 |
+| `hostile` | `hot-key` 639918, `dense-windows` 890122, `silent-ledger` 110123 |
+| `regressions` | `restore-partition` 117054, `restore-log-rules` 56287, `restore-log` 230291, `restore-log-closed` 540160, `busy-restart` 624523 |
+| `tunings` | **`amend-rivals` 11276** |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `storm` | 190,383 verdicts and 27,329 of `undecided` took over 5 s in a healthy spell, with 14 processes on full cores. They took up to 7.4 s after the cold start. After the storm, late ones still came 21 s after all was healthy | open (P8). The same seed fails at 34d3a75 too, with 106,020 late verdicts |
+| `amend-rivals` | after the cold start, and before any fault, three verdicts took over 5 s, with 12 processes on full cores. The longest wait after a proof was sent was 6.3 s | open (P8) |
+
+A second judge, written from the contract alone and not kept in the project, then read 8 of the records. It agreed with the log on all
+802,092 instances of 18 rules, and compared their 109,813 reasons with the events, which the fault check does not do. None about a state was false.
+It objected to two others, in `hubs` and `amend`, which said that a node was closed. That was true, though the node closed after the last epoch in which the rule read it.
+
+A change that declares an event now waits 5.5 s before it is agreed, so a strike just after the request no longer meets the agreement. `amend` and `amend-rivals` therefore strike at both moments.
+In `amend`, seven of the nine later strikes came before the change's answer, and two within 0.1 s after it.
+
+[The chores](../faultcheck/README.md#chores) held too. The rest of the suite and the simulator were not run again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
