@@ -2,6 +2,7 @@ package obligo.language;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,7 +16,8 @@ public final class Abandonments {
   /** The evidence of an instance that was given up. */
   public static final String REASON = "an operator abandoned the rule's open instances";
 
-  private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
+  /** By version, the sorted names of the rules that it changes or removes. */
+  private final Map<Integer, String[]> ended = new HashMap<>();
 
   /** By a rule's name, the newest version that abandons it. */
   private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
@@ -62,15 +64,25 @@ public final class Abandonments {
     Rule rule = version.ruleSet().rules().get(number);
     for (Rulebook.Version later :
         rulebook.versions().subList(version.number(), rulebook.version())) {
-      Rule successor =
-          rulesByName
-              .computeIfAbsent(later.number(), _ -> later.ruleSet().rulesByName())
-              .get(rule.name());
-      if (successor == null || !successor.meansTheSameAs(rule)) {
+      String[] names = ended.computeIfAbsent(later.number(), this::endedBy);
+      if (Arrays.binarySearch(names, rule.name()) >= 0) {
         return later.start() - 1;
       }
     }
     return FOREVER;
+  }
+
+  private String[] endedBy(int version) {
+    Map<String, Rule> successors = rulebook.version(version).ruleSet().rulesByName();
+    return rulebook.version(version - 1).ruleSet().rules().stream()
+        .filter(
+            rule -> {
+              Rule successor = successors.get(rule.name());
+              return successor == null || !successor.meansTheSameAs(rule);
+            })
+        .map(Rule::name)
+        .sorted()
+        .toArray(String[]::new);
   }
 
   /**

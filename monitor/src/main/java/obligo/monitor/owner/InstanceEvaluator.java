@@ -99,7 +99,7 @@ public final class InstanceEvaluator {
     this.policy = policy;
     this.routes = routes;
     woken = new WokenGroups(policy);
-    sent = new SentSubformulas(budget);
+    sent = new SentSubformulas(plans, budget);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     obligations =
         new Obligations(

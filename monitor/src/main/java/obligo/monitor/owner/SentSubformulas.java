@@ -9,6 +9,7 @@ import java.util.Optional;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
 import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Subformula;
 
 /**
@@ -27,17 +28,22 @@ public final class SentSubformulas {
    * @param settler the participant that was to progress it
    */
   public record Entry(
-      long epoch, int index, Plan plan, Subformula subformula, int peer, int settler) {
+      long epoch, int index, Plan plan, Subformula subformula, int peer, int settler) {}
+
+  /** An entry as it is kept: by numbers, so that it does not keep an old plan. */
+  private record Kept(long epoch, int index, int version, int subformula, int peer, int settler) {
     private boolean isOf(long itsEpoch, int itsIndex) {
       return epoch == itsEpoch && index == itsIndex;
     }
   }
 
-  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Deque<Kept> entries = new ArrayDeque<>();
+  private final Plans plans;
   private final long capacity;
   private long completeFrom;
 
-  SentSubformulas(Budget budget) {
+  SentSubformulas(Plans plans, Budget budget) {
+    this.plans = plans;
     capacity =
         Math.min(
             MOST_ENTRIES,
@@ -50,9 +56,16 @@ public final class SentSubformulas {
   }
 
   void add(Entry sent) {
-    entries.add(sent);
+    entries.add(
+        new Kept(
+            sent.epoch,
+            sent.index,
+            sent.plan.version().number(),
+            sent.subformula.id(),
+            sent.peer,
+            sent.settler));
     if (entries.size() > capacity) {
-      Entry oldest = entries.remove();
+      Kept oldest = entries.remove();
       forgetBefore(oldest.epoch + 1);
       while (!entries.isEmpty() && entries.element().isOf(oldest.epoch, oldest.index)) {
         entries.remove();
@@ -63,9 +76,11 @@ public final class SentSubformulas {
   /** The last sending of each subformula of an event's instances. Empty if that is not known. */
   Optional<List<Entry>> of(long epoch, int index) {
     Map<Subformula, Entry> latest = new LinkedHashMap<>();
-    for (Entry each : entries) {
+    for (Kept each : entries) {
       if (each.isOf(epoch, index)) {
-        latest.put(each.subformula, each);
+        Plan plan = plans.version(each.version);
+        var part = (Subformula) plan.query(each.subformula);
+        latest.put(part, new Entry(epoch, index, plan, part, each.peer, each.settler));
       }
     }
     return latest.isEmpty() && epoch < completeFrom

@@ -3,11 +3,12 @@ package obligo.monitor.owner;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import obligo.model.Field;
@@ -45,7 +46,8 @@ final class SubformulaPolicy {
 
   private final Tuning.Choice choice;
 
-  private final IdentityHashMap<Join, JoinCost> costs = new IdentityHashMap<>();
+  /** Weak, since a join keeps its whole plan. */
+  private final Map<Join, JoinCost> costs = new WeakHashMap<>();
 
   SubformulaPolicy(Tuning.Choice choice) {
     this.choice = choice;

@@ -33,6 +33,9 @@ public final class Join {
   private final List<AtomQuery> queries = new ArrayList<>();
   private long mostNodes = 1;
 
+  @SuppressWarnings({"unused", "UnusedVariable"}) // Only the collector reads it.
+  private @Nullable Plan plan;
+
   /** Each part of the key is a {@link Field} of the trigger or a {@link Literal}. */
   Join(
       int id,
@@ -112,6 +115,14 @@ public final class Join {
   void add(AtomQuery query) {
     queries.add(query);
     mostNodes = Math.clamp(query.mostNodes(), mostNodes, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Keeps the plan from being collected while this is in use. Every query, request and template of
+   * a query leads to a join, so none of them can meet its twin from a second compilation.
+   */
+  void belongTo(Plan whole) {
+    plan = whole;
   }
 
   public int keyWidth() {

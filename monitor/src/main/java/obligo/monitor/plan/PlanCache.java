@@ -1,17 +1,33 @@
 package obligo.monitor.plan;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import obligo.language.Rulebook;
-import obligo.model.Deferred;
+import obligo.model.Reclaimable;
 import obligo.verdicts.VerdictStateMachine;
+import obligo.verdicts.triggers.TriggerCache;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles each version of one cluster's rules once, for all the monitors of a process. Plans never
+ * Compiles the versions of one cluster's rules, for all the monitors of a process. Plans never
  * change, so any thread may use them, and this too.
+ *
+ * <p>An old plan that nothing uses may be collected, and is compiled again on demand. Its parts are
+ * compared by identity, so a version must never have two sets of them: see {@link Join#belongTo}.
  */
 public final class PlanCache {
-  private final Map<Long, Deferred<Plan>> byVersionId = new HashMap<>();
+  /** The newest version, and the one that is in force until that starts. */
+  private static final int KEPT = 2;
+
+  private record Prepared(Plan plan, @Nullable TriggerCache triggers) {}
+
+  private final Map<Long, Reclaimable<Plan>> byVersionId = new HashMap<>();
+
+  /** Only keeps the last few from being collected, however long the process is idle. */
+  private final SequencedSet<Prepared> kept = new LinkedHashSet<>();
+
   private final Map<Index.Definition, Index> indexes = new HashMap<>();
   private final Digests digests;
   private NodeSet[] singletons = {};
@@ -32,13 +48,21 @@ public final class PlanCache {
     return digests;
   }
 
-  /** Compiles a version now, for a replica that may have to take over at any moment. */
+  /** Compiles the newest version now and keeps it ready, since it may be needed at any moment. */
   public void prepare(Rulebook.Version version) {
-    var _ = of(version).get();
+    Plan plan = of(version).get();
+    keep(new Prepared(plan, version.number() > 1 ? TriggerCache.of(version.ruleSet()) : null));
   }
 
-  synchronized Deferred<Plan> of(Rulebook.Version version) {
-    return byVersionId.computeIfAbsent(version.id(), _ -> new Deferred<>(() -> plan(version)));
+  private synchronized void keep(Prepared prepared) {
+    kept.addLast(prepared);
+    if (kept.size() > KEPT) {
+      kept.removeFirst();
+    }
+  }
+
+  synchronized Reclaimable<Plan> of(Rulebook.Version version) {
+    return byVersionId.computeIfAbsent(version.id(), _ -> new Reclaimable<>(() -> plan(version)));
   }
 
   private Plan plan(Rulebook.Version version) {

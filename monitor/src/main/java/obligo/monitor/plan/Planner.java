@@ -71,8 +71,11 @@ final class Planner {
     }
     List<Query> queries = new ArrayList<>(atoms);
     queries.addAll(subformulas.values());
-    return new Plan(
-        version, digests, rules, queries, table.indexes(), table.joins(), operandIds, requests);
+    var plan =
+        new Plan(
+            version, digests, rules, queries, table.indexes(), table.joins(), operandIds, requests);
+    queries.forEach(query -> query.join().belongTo(plan));
+    return plan;
   }
 
   private static Shape shapeOf(Rule rule) {

@@ -4,10 +4,8 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,23 +13,27 @@ import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
-import obligo.model.Deferred;
+import obligo.model.Reclaimable;
 import obligo.verdicts.Proposal;
 
-/** The plans of a rulebook's versions. Each is compiled when it is first needed. */
+/**
+ * The plans of a rulebook's versions. Each is compiled when it is needed: see {@link PlanCache}.
+ */
 public final class Plans {
   private static final int MOST_GROUPS = 1 << 14;
+
+  /** The look-back is asked for often, and must not bring back a plan that was collected. */
+  private record Compiled(int version, Reclaimable<Plan> plan, long lookBack) {}
 
   private final Map<NodeSet, NodeSet> groups = new HashMap<>();
   private final Consumer<Runnable> spare;
   private final PlanCache planCache;
-  private final Int2ObjectMap<Plan> byVersion = new Int2ObjectOpenHashMap<>();
-  private final List<Plan> compiled = new ArrayList<>();
+  private final Int2ObjectMap<Compiled> byVersion = new Int2ObjectOpenHashMap<>();
   private final Set<String> globalRules = new HashSet<>();
   private final Abandonments abandonments;
   private int versionsScanned;
   private Rulebook rulebook;
-  private Deferred<Plan> newest;
+  private Reclaimable<Plan> newest;
 
   /** Plans that are only looked at, and never run against another process. */
   public Plans(Rulebook rulebook) {
@@ -44,7 +46,8 @@ public final class Plans {
     this.planCache = planCache;
     this.spare = spare;
     newest = planning(rulebook.version());
-    version(rulebook.version());
+    planCache.prepare(rulebook.versions().getLast());
+    var _ = compiled(rulebook.version());
     abandonments = new Abandonments(rulebook);
   }
 
@@ -68,13 +71,13 @@ public final class Plans {
       rulebook = longer;
       abandonments.follow(longer);
       newest = planning(longer.version());
-      spare.accept(newest::get);
+      spare.accept(() -> planCache.prepare(longer.versions().getLast()));
     }
   }
 
   /** Whether asking about the newest version takes no time. What can wait for that, should. */
   public boolean areReady() {
-    return newest.isReady();
+    return newest.wasMade();
   }
 
   public int latestVersion() {
@@ -86,13 +89,7 @@ public final class Plans {
   }
 
   public Plan version(int version) {
-    Plan plan = byVersion.get(version);
-    if (plan == null) {
-      plan = planning(version).get();
-      byVersion.put(version, plan);
-      compiled.add(plan);
-    }
-    return plan;
+    return compiled(version).plan.get();
   }
 
   /** See {@link NodeSet#singletons}. */
@@ -112,17 +109,12 @@ public final class Plans {
     return planCache.digests();
   }
 
-  /** The plans compiled so far. The list only grows. */
-  public List<Plan> compiled() {
-    return compiled;
-  }
-
   /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
   public long firstReadFrom(long epoch) {
     long first = epoch;
     for (int number = rulebook.inForceAt(epoch).number(); number <= latestVersion(); number++) {
-      Plan plan = version(number);
-      first = Math.min(first, Math.max(epoch, plan.version().start()) - plan.lookBack());
+      long start = rulebook.version(number).start();
+      first = Math.min(first, Math.max(epoch, start) - compiled(number).lookBack);
     }
     return Math.max(0, first);
   }
@@ -130,9 +122,9 @@ public final class Plans {
   /** The longest look-back of the versions from this epoch on, but it compiles none for that. */
   public long compiledLookBackFrom(long epoch) {
     int first = rulebook.inForceAt(Math.max(0, epoch)).number();
-    return compiled.stream()
-        .filter(plan -> plan.version().number() >= first)
-        .mapToLong(Plan::lookBack)
+    return byVersion.values().stream()
+        .filter(compiled -> compiled.version >= first)
+        .mapToLong(Compiled::lookBack)
         .reduce(0, Math::max);
   }
 
@@ -177,7 +169,17 @@ public final class Plans {
     return globalRules;
   }
 
-  private Deferred<Plan> planning(int number) {
+  private Compiled compiled(int version) {
+    Compiled compiled = byVersion.get(version);
+    if (compiled == null) {
+      Reclaimable<Plan> plan = planning(version);
+      compiled = new Compiled(version, plan, plan.get().lookBack());
+      byVersion.put(version, compiled);
+    }
+    return compiled;
+  }
+
+  private Reclaimable<Plan> planning(int number) {
     return planCache.of(rulebook.version(number));
   }
 }

@@ -42,6 +42,7 @@ public final class Template {
   private final boolean byNode;
   private final boolean readsState;
   private final int hash;
+  private volatile @Nullable DetachedTemplate detached;
 
   /**
    * A template of atoms.
@@ -113,6 +114,15 @@ public final class Template {
 
   public int version() {
     return version;
+  }
+
+  public DetachedTemplate detached() {
+    DetachedTemplate known = detached;
+    if (known == null) {
+      known = new DetachedTemplate(this);
+      detached = known;
+    }
+    return known;
   }
 
   public int selectors() {

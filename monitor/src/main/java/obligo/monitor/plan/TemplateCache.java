@@ -22,9 +22,12 @@ public final class TemplateCache {
       return known;
     }
     Template merged = plan.intern(one.merge(other, Comparator.comparingInt(plan::numberOf)));
-    rows[row] = one;
-    rows[row + 1] = other;
-    rows[row + 2] = merged;
+    // A row may stay for ever, and the template of an atom would keep its whole plan.
+    if (one.atom() == null && other.atom() == null) {
+      rows[row] = one;
+      rows[row + 1] = other;
+      rows[row + 2] = merged;
+    }
     return merged;
   }
 }

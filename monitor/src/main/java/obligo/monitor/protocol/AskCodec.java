@@ -14,6 +14,7 @@ import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Bindings;
+import obligo.monitor.plan.DetachedTemplate;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.StructuredKey;
@@ -49,7 +50,7 @@ final class AskCodec {
   private final ValueCodec values;
   private final TemplateCodec spelling;
   private final FeedCodec feeds;
-  private final DictionaryCoder<Template> templates;
+  private final DictionaryCoder<DetachedTemplate> templates;
   private final DictionaryCoder<NodeSet> groups;
   private final StructuredKeyCoder structuredKeys;
   private final Digests digests;
@@ -60,7 +61,7 @@ final class AskCodec {
   private int lastLow;
 
   // The head that was coded last.
-  private DictionaryCoder.@Nullable Entry<Template> template;
+  private DictionaryCoder.@Nullable Entry<DetachedTemplate> template;
   private long anchor;
   private int span;
   private long from;
@@ -172,13 +173,17 @@ final class AskCodec {
     if (given != null) {
       model.charge(Content.OBLIGATION, given.template());
     }
-    template = templates.code(0, given == null ? null : given.template(), spelling::code);
+    Template written = given == null ? null : given.template();
+    template =
+        templates.code(
+            0, written == null ? null : written.detached(), _ -> spelling.code(written).detached());
+    Template coded = written != null ? written : spelling.attach(template.value);
     int rank = template.rank();
     anchor =
         newestAnchor
             - model.number(Field.ANCHOR, given == null ? 0 : newestAnchor - given.anchor());
     model.require(anchor >= 0, "an epoch is out of range");
-    from = Obligation.usualFrom(template.value, anchor);
+    from = Obligation.usualFrom(coded, anchor);
     span = 0;
     if (model.flag(
         Flag.UNUSUAL_WINDOW, rank, given != null && (given.span() > 0 || given.from() > from))) {
@@ -189,17 +194,17 @@ final class AskCodec {
     if (receiver != null) {
       nodes = receiver;
     } else if (model.flag(
-        Flag.AT_GROUP, template.value.filterable() ? 1 : 0, asked != null && asked.size() > 1)) {
+        Flag.AT_GROUP, coded.filterable() ? 1 : 0, asked != null && asked.size() > 1)) {
       nodes = groups.code(rank, asked, spelling::code).value;
     } else {
       nodes = singletons[model.node(0, asked == null ? 0 : asked.get(0))];
     }
-    return template.value;
+    return coded;
   }
 
   /** A template's keys are mostly as long as its last was. */
   private int codeLength(int bits, int spare, SortedKeyCoder keys) {
-    DictionaryCoder.Entry<Template> entry = requireNonNull(template);
+    DictionaryCoder.Entry<DetachedTemplate> entry = requireNonNull(template);
     int context =
         receiver != null ? 0 : (entry.note == 0 ? 1 : 2) + (entry.value.filterable() ? 2 : 0);
     if (model.flag(Flag.WHOLE_KEY, context, bits + spare > LONGEST_FINGERPRINT)) {

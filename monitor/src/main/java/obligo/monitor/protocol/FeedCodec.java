@@ -9,7 +9,7 @@ import java.util.List;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.monitor.obligation.Feed;
-import obligo.monitor.plan.Template;
+import obligo.monitor.plan.DetachedTemplate;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +99,7 @@ final class FeedCodec {
    * @param template its hint is the feed that its last such key was in
    * @return the keys that have it, with their cursor on it, or null
    */
-  @Nullable FedKeys codeReference(DictionaryCoder.Entry<Template> template, long high) {
+  @Nullable FedKeys codeReference(DictionaryCoder.Entry<DetachedTemplate> template, long high) {
     if (inMessage.isEmpty()) {
       return null;
     }

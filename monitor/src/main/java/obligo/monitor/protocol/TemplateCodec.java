@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.monitor.plan.AtomQuery;
+import obligo.monitor.plan.DetachedTemplate;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plan;
@@ -35,6 +36,10 @@ final class TemplateCodec {
   TemplateCodec(MessageModel model, Plans plans) {
     this.model = model;
     this.plans = plans;
+  }
+
+  Template attach(DetachedTemplate template) {
+    return template.attach(plans);
   }
 
   Template code(@Nullable Template given) {

@@ -13,6 +13,7 @@ import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Position;
+import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.monitor.Address;
@@ -149,16 +150,22 @@ public final class JournalReplica extends Replica {
   }
 
   private Quota newQuota(Settings settings) {
-    Map<Long, Triggers> byVersion = new HashMap<>();
+    Map<Long, Reclaimable<Triggers>> byVersion = new HashMap<>();
     return new IngestQuota(
         settings.limits(),
         () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
         epoch -> {
           Rulebook known = rulebook();
           Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));
-          return byVersion.computeIfAbsent(
-              version.id(),
-              _ -> new Triggers(cluster.layout(), address.participant(), known, version));
+          return byVersion
+              .computeIfAbsent(
+                  version.id(),
+                  _ ->
+                      new Reclaimable<>(
+                          () ->
+                              new Triggers(
+                                  cluster.layout(), address.participant(), known, version)))
+              .get();
         });
   }
 

@@ -1,6 +1,7 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,12 +14,14 @@ import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
+import obligo.model.Reclaimable;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.node.report.Activity.Percentiles;
 import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,16 +35,23 @@ final class VerdictCounter {
   private static final int READ_BYTES = 1 << 20;
   private static final long SUSPENDED = -1;
 
+  /**
+   * What the rules' numbers mean in one version.
+   *
+   * @param decidableAfter at {@code rule * KINDS + verdict}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Tables(long[][] countsByRule, long[] decidableAfter) {}
+
   private final LogPartition log;
   private final EpochOffset offset;
   private final Stopwatch stopwatch;
   private final AtomicLong next = new AtomicLong(SUSPENDED);
 
-  /** By version, then at {@code rule * KINDS + verdict}. */
-  private final Map<Integer, long[]> counts = new HashMap<>();
+  /** By a rule's name, a count for each verdict. All versions share them. */
+  private final Map<String, long[]> counts = new LinkedHashMap<>();
 
-  /** Laid out like the counts. */
-  private final Map<Integer, long[]> decidableAfter = new HashMap<>();
+  private final Map<Integer, Reclaimable<Tables>> tablesByVersion = new HashMap<>();
 
   VerdictCounter(LogPartition log, EpochOffset offset, Stopwatch stopwatch) {
     this.offset = offset;
@@ -92,51 +102,54 @@ final class VerdictCounter {
   }
 
   private VerdictSink counter(Rulebook rulebook) {
-    long[][] byVersion = rulebook.versions().stream().map(this::countsOf).toArray(long[][]::new);
-    long[][] after = rulebook.versions().stream().map(this::decidableAfter).toArray(long[][]::new);
+    @Nullable Tables[] inUse = new Tables[rulebook.version()];
     return (rule, _, epoch, _, verdict, _) -> {
-      int version = rulebook.inForceAt(offset.internal(epoch)).number() - 1;
-      int at = rule * KINDS + verdict.ordinal();
-      byVersion[version][at]++;
-      if (after[version][at] != Stopwatch.UNKNOWN) {
-        stopwatch.verdict(epoch + after[version][at]);
+      Rulebook.Version version = rulebook.inForceAt(offset.internal(epoch));
+      Tables tables = inUse[version.number() - 1];
+      if (tables == null) {
+        tables = tablesOf(version);
+        inUse[version.number() - 1] = tables;
+      }
+      tables.countsByRule[rule][verdict.ordinal()]++;
+      long after = tables.decidableAfter[rule * KINDS + verdict.ordinal()];
+      if (after != Stopwatch.UNKNOWN) {
+        stopwatch.verdict(epoch + after);
       }
     };
   }
 
-  private long[] decidableAfter(Rulebook.Version version) {
-    return decidableAfter.computeIfAbsent(
-        version.number(), _ -> Stopwatch.decidableAfter(version.ruleSet().rules()));
+  private Tables tablesOf(Rulebook.Version version) {
+    return tablesByVersion
+        .computeIfAbsent(
+            version.number(), _ -> new Reclaimable<>(() -> tablesOf(version.ruleSet().rules())))
+        .get();
   }
 
-  private long[] countsOf(Rulebook.Version version) {
-    return counts.computeIfAbsent(
-        version.number(), _ -> new long[version.ruleSet().rules().size() * KINDS]);
+  private Tables tablesOf(List<Rule> rules) {
+    return new Tables(
+        rules.stream()
+            .map(rule -> counts.computeIfAbsent(rule.name(), _ -> new long[KINDS]))
+            .toArray(long[][]::new),
+        Stopwatch.decidableAfter(rules));
   }
 
   /** A count for each verdict. */
   synchronized long[] totals() {
     long[] totals = new long[KINDS];
     for (long[] counted : counts.values()) {
-      for (int at = 0; at < counted.length; at++) {
-        totals[at % KINDS] += counted[at];
-      }
+      Arrays.setAll(totals, verdict -> totals[verdict] + counted[verdict]);
     }
     return totals;
   }
 
   synchronized Map<String, long[]> byRule() {
     Map<String, long[]> byRule = new LinkedHashMap<>();
-    for (Rulebook.Version version : log.rulebook().versions()) {
-      List<Rule> rules = version.ruleSet().rules();
-      long[] counted = countsOf(version);
-      for (int at = 0; at < counted.length; at++) {
-        if (counted[at] > 0) {
-          byRule.computeIfAbsent(rules.get(at / KINDS).name(), _ -> new long[KINDS])[at % KINDS] +=
-              counted[at];
-        }
-      }
-    }
+    counts.forEach(
+        (name, counted) -> {
+          if (Arrays.stream(counted).anyMatch(count -> count > 0)) {
+            byRule.put(name, counted.clone());
+          }
+        });
     return byRule;
   }
 }

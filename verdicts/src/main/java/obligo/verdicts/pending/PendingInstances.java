@@ -1,7 +1,7 @@
 package obligo.verdicts.pending;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -22,6 +22,7 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
+import obligo.model.Reclaimable;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.triggers.Triggers;
@@ -40,7 +41,8 @@ public final class PendingInstances {
 
   private final Layout layout;
   private final int owner;
-  private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
+  private final Int2ObjectMap<Reclaimable<Triggers>> triggersByVersion =
+      new Int2ObjectOpenHashMap<>();
 
   /** A skip list, so that a caller may close epochs while it iterates over them. */
   private final NavigableMap<Long, EpochInstances> pendingEpochs = new ConcurrentSkipListMap<>();
@@ -426,12 +428,12 @@ public final class PendingInstances {
 
   public Triggers triggersAt(long epoch) {
     Rulebook.Version version = rulebook.inForceAt(epoch);
-    Triggers triggers = triggersByVersion.get(version.number());
+    Reclaimable<Triggers> triggers = triggersByVersion.get(version.number());
     if (triggers == null) {
-      triggers = new Triggers(layout, owner, rulebook, version);
+      triggers = new Reclaimable<>(() -> new Triggers(layout, owner, rulebook, version));
       triggersByVersion.put(version.number(), triggers);
     }
-    return triggers;
+    return triggers.get();
   }
 
   /** The single entry of a hub for this key, if it has any rules. */

@@ -1,5 +1,8 @@
 package obligo.verdicts.triggers;
 
+import static java.util.Objects.requireNonNull;
+
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,14 +12,18 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import obligo.language.RuleSet;
 import obligo.language.Trigger;
-import org.jspecify.annotations.Nullable;
+import obligo.model.Deferred;
+import obligo.model.Reclaimable;
 
 /**
- * The trigger indexes and priors of a rule set, which are computed once and shared by all pending
- * sets of a process.
+ * The trigger indexes and priors of a rule set, which are shared by all pending sets of a process.
+ * Those that none uses may be collected, and are computed again on demand.
  */
 public final class TriggerCache {
-  private record Known(WeakReference<RuleSet> ruleSet, TriggerCache triggerCache) {}
+  private record Known(
+      WeakReference<RuleSet> ruleSet,
+      Reclaimable<TriggerCache> triggerCache,
+      Deferred<Long> hash) {}
 
   /** Searched by identity, because to hash a rule set is to read all of it. */
   private static final List<Known> KNOWN = new ArrayList<>();
@@ -24,7 +31,6 @@ public final class TriggerCache {
   private final List<TriggerIndex> indexes;
   private final int[] priors;
   private final BitSet withNoDeadline = new BitSet();
-  private @Nullable Long rulesHash;
 
   private TriggerCache(RuleSet ruleSet) {
     List<SortedMap<Integer, Trigger.OnEvent>> byType =
@@ -43,23 +49,36 @@ public final class TriggerCache {
   }
 
   public static synchronized TriggerCache of(RuleSet ruleSet) {
-    KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
-    for (Known known : KNOWN) {
-      if (known.ruleSet.refersTo(ruleSet)) {
-        return known.triggerCache;
-      }
+    try {
+      return known(ruleSet).triggerCache.get();
+    } finally {
+      Reference.reachabilityFence(ruleSet);
     }
-    KNOWN.add(new Known(new WeakReference<>(ruleSet), new TriggerCache(ruleSet)));
-    return KNOWN.getLast().triggerCache;
   }
 
   /** Only the hash of a first version is ever needed. */
   static synchronized long rulesHashOf(RuleSet ruleSet) {
-    TriggerCache triggerCache = of(ruleSet);
-    if (triggerCache.rulesHash == null) {
-      triggerCache.rulesHash = RuleSetHash.of(ruleSet);
+    try {
+      return known(ruleSet).hash.get();
+    } finally {
+      Reference.reachabilityFence(ruleSet);
     }
-    return triggerCache.rulesHash;
+  }
+
+  private static Known known(RuleSet ruleSet) {
+    KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
+    for (Known known : KNOWN) {
+      if (known.ruleSet.refersTo(ruleSet)) {
+        return known;
+      }
+    }
+    var weak = new WeakReference<>(ruleSet);
+    KNOWN.add(
+        new Known(
+            weak,
+            new Reclaimable<>(() -> new TriggerCache(requireNonNull(weak.get()))),
+            new Deferred<>(() -> RuleSetHash.of(requireNonNull(weak.get())))));
+    return KNOWN.getLast();
   }
 
   /** The {@linkplain RulePrior#packed packed} prior of each rule. */

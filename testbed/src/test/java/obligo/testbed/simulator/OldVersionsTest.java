@@ -1,0 +1,147 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+import obligo.golden.KnownBug;
+import obligo.model.Verdict;
+import obligo.monitor.Tuning;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What a cluster keeps of the versions whose instances have all ended. Each case runs in a JVM of
+ * its own, in which a collection takes all that it would take before the heap ran out.
+ */
+class OldVersionsTest {
+  private static final int RULES = 2_000;
+  private static final int CHANGES = 10;
+
+  private static final Tuning SUBFORMULAS_TRAVEL =
+      new Tuning(
+          100,
+          100,
+          true,
+          Tuning.ADAPTIVE,
+          Tuning.Choice.WHEN_CHEAPER,
+          Tuning.Choice.ALWAYS,
+          4_000_000,
+          64,
+          300,
+          0);
+
+  enum Case {
+    ONE_RULE_CHANGES,
+    ALL_RULES_CHANGE,
+    RESTORE
+  }
+
+  @Test
+  void aChangeOfOneRuleKeepsNoPlanOfTheOthers() throws Exception {
+    runAlone(Case.ONE_RULE_CHANGES);
+  }
+
+  @Test
+  void aRestoredPartitionIsJudgedAgainUnderPlansThatWereCollected() throws Exception {
+    runAlone(Case.RESTORE);
+  }
+
+  @Test
+  @KnownBug("H63")
+  void rulesThatWereChangedAreNotKeptForEver() throws Exception {
+    runAlone(Case.ALL_RULES_CHANGE);
+  }
+
+  public static void main(String[] args) {
+    switch (Case.valueOf(args[0])) {
+      case ONE_RULE_CHANGES -> assertLittleIsKept(version -> rules(version, 0));
+      case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
+      case RESTORE -> judgeAgain();
+    }
+  }
+
+  private static void assertLittleIsKept(IntFunction<String> rulesOfVersion) {
+    var cluster = new RestorableCluster(rulesOfVersion.apply(1), SUBFORMULAS_TRAVEL);
+    change(cluster, rulesOfVersion);
+    long before = liveBytes();
+    change(cluster, rulesOfVersion);
+    long kept = liveBytes() - before;
+
+    assertThat(cluster.verdicts("paid", 0, 0, cluster.epoch())).containsOnly(Verdict.MET);
+    assertThat(kept / CHANGES / RULES).as("bytes for each rule and version").isLessThan(80);
+  }
+
+  private static void judgeAgain() {
+    var cluster = new RestorableCluster(rules(1, 0), SUBFORMULAS_TRAVEL);
+    cluster.trade(10);
+    cluster.rest();
+    RestorableCluster.Copy copy = cluster.copy(1);
+    change(cluster, version -> rules(version, 0));
+    var _ = liveBytes();
+
+    cluster.restore(copy);
+    for (int second = 0; second < 30; second++) {
+      cluster.trade(10);
+      var _ = liveBytes();
+    }
+    cluster.rest();
+
+    int decided = (int) cluster.epoch() - 2;
+    for (int till = 0; till < RestorableCluster.BANK; till++) {
+      assertThat(cluster.verdicts("paid", till, 0, decided))
+          .hasSize(decided)
+          .containsOnly(Verdict.MET);
+    }
+  }
+
+  private static void change(RestorableCluster cluster, IntFunction<String> rulesOfVersion) {
+    for (int i = 0; i < CHANGES; i++) {
+      long start = cluster.change(rulesOfVersion.apply(cluster.virtual.rulebook(0).version() + 1));
+      cluster.trade((int) (start - cluster.epoch()) + 40);
+    }
+  }
+
+  private static String rules(int version, int versionOfMany) {
+    return """
+        rule paid on s: sale at tills expect eventually[0,%d] paid(id == s.id) at bank
+        rule busy on epoch expect eventually[0,3] paid at bank
+        rule many for each m in 1..%d on r: refund(id == $m) at bank
+          expect eventually[0,%d] sale(id <= $m) at t0
+        """
+        .formatted(2 + version, RULES, 2 + versionOfMany);
+  }
+
+  /** A soft reference outlives the first collection after its last use. */
+  private static long liveBytes() {
+    for (int i = 0; i < 4; i++) {
+      System.gc();
+    }
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private static void runAlone(Case which) throws IOException, InterruptedException {
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-ea",
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "-XX:MarkSweepDeadRatio=0",
+                "-XX:SoftRefLRUPolicyMSPerMB=0",
+                "-cp",
+                System.getProperty("java.class.path"),
+                OldVersionsTest.class.getName(),
+                which.name())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String output = new String(jvm.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(jvm.waitFor()).as(output).isZero();
+    } finally {
+      jvm.destroyForcibly();
+    }
+  }
+}
