@@ -12,6 +12,7 @@ At first one that leapt did, at its own node, and a tester showed that a copy of
 That left W6's reproduction unable to run in one try of two, since the two gains are often heard in turn. A node's own now waits for the other, up to a quarter of the retention (`PastLowWatermarksTest`).
 A third tester restarted a node while all ledgers were away, and its new monitor took their backlog for a fast history. So one that starts from a checkpoint goes by the clock alone
 (`norIsTheBacklogOfAllLedgersToAMonitorThatStartedInTheirAbsence`).
+A fourth showed that the hops of a low watermark that was on time paid out that quarter after a leap. It too must now go beyond the furthest that it has ever been ahead of the clock.
 
 **Tests.** `RestoreTest.butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` fails without it, and `oneLedgerThatLeapsIsNoSuchHistory` without the second part. W34's tests still pass, and W6's reproduction runs and passes again.
 

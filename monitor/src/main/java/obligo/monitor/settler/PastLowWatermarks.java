@@ -38,7 +38,7 @@ final class PastLowWatermarks {
   /** When epoch 0 began, if the newest epoch that it has heard of was on time. */
   private @Nullable Long originMs;
 
-  /** The same, if the cluster's last low watermark was. */
+  /** The same for the cluster's low watermark. That moves in hops, which must cancel out. */
   private long slowestOriginMs;
 
   /** What it has gained before the low watermark has, which follows a checkpoint later. */
@@ -92,13 +92,14 @@ final class PastLowWatermarks {
     long marginMs = SavedEpochs.retentionMarginOf(journal) * epochMs;
     if (originMs == null) {
       originMs = nowMs - ended * epochMs - marginMs;
+      slowestOriginMs = slowestOrigin - marginMs;
     }
     ownGainMs += Math.max(0, originMs + Math.min(ended, journal.next()) * epochMs - nowMs);
     long gainMs = Math.clamp(slowestOriginMs - slowestOrigin, 0, ownGainMs);
     elapsedMs += gainMs;
     ownGainMs = Math.min(ownGainMs - gainMs, marginMs);
     originMs = Math.min(originMs, nowMs - ended * epochMs);
-    slowestOriginMs = slowestOrigin;
+    slowestOriginMs = Math.min(slowestOriginMs, slowestOrigin);
   }
 
   void save(ByteWriter out) {

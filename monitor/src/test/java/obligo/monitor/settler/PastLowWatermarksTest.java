@@ -28,6 +28,22 @@ class PastLowWatermarksTest {
     assertThat(released).isBetween(RETENTION / 2L, (long) RETENTION);
   }
 
+  @Test
+  void aLeapGainsNothingFromTheHopsOfALowWatermarkThatIsOnTime() {
+    var past = new PastLowWatermarks(new Journal(), 100);
+    past.noteCluster(0, 0, 0);
+    end = 10 * RETENTION;
+
+    for (long epoch = CHECKPOINT_EPOCHS; epoch < 2 * RETENTION; epoch += CHECKPOINT_EPOCHS) {
+      long nowMs = epoch * 100;
+      past.noteCluster(epoch - CHECKPOINT_EPOCHS, end - 1, nowMs - 300);
+      past.noteCluster(epoch - 20, end - 1, nowMs);
+      end += RETENTION;
+
+      assertThat(past.delay(epoch - 20, nowMs)).isLessThanOrEqualTo(Math.max(0, epoch - RETENTION));
+    }
+  }
+
   private final class Journal implements SavedEpochs {
     @Override
     public long retention() {
