@@ -7,8 +7,9 @@ Found by a tester of the operator's tools, on real processes.
 **Cause.** The second copy still lacked the till's verdicts. The bank dropped their epochs a retention after they were first let go, though the first restore had made them needed again.
 
 **Fix.** When the low watermark goes back, a node forgets the higher ones that it had heard (`PastLowWatermarks`). So the retention counts from when those epochs were last needed.
+At first a new monitor did that only once it had saved a checkpoint, and a second tester restarted it before the next. It now does so as soon as its hub tells it.
 
-**Test.** `RestoreTest.aCopyFromBeforeAnEarlierRestoreWasMadeGoodCanBeRestoredWithinTheRetention`.
+**Test.** `RestoreTest.aCopyFromBeforeAnEarlierRestoreWasMadeGoodCanBeRestoredWithinTheRetention`, and `PastLowWatermarksTest.theFirstCheckpointAfterARestoreHasForgottenTheHigherOnes`.
 
 **Cost.** A new hub says 0 until it has heard from everybody, and a node cannot tell that from a restore. So after a failover of the log, journals may trim nothing for one retention, unless their disk is full.
 If failovers keep coming faster than that, they grow until it is. No format changed.

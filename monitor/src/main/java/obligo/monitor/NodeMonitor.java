@@ -758,9 +758,7 @@ public final class NodeMonitor implements Monitor {
         }
         if (notices.lowWatermark() != Notices.NO_LOW_WATERMARK) {
           sharedLowWatermark = notices.lowWatermark();
-          if (notices.ended() >= 0) {
-            settler.noteCluster(sharedLowWatermark, notices.ended(), policy.nowMs());
-          }
+          settler.noteCluster(sharedLowWatermark, notices.ended(), policy.nowMs());
           release();
         }
       }

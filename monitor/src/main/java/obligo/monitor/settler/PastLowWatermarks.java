@@ -53,17 +53,12 @@ final class PastLowWatermarks {
   }
 
   /**
-   * Takes the present one, which is negative if it is not known, and returns that from before the
-   * retention. A full disk cannot wait so long, since it takes no more epochs.
+   * Takes the present one, and returns that from before the retention. A full disk cannot wait so
+   * long, since it takes no more epochs.
    */
   long delay(long lowWatermark, long nowMs) {
     elapsedMs += lastMs == null ? 0 : nowMs - lastMs;
     lastMs = nowMs;
-    if (lowWatermark >= 0) {
-      // If it has gone back, a restore may have opened old instances, which a new copy then has.
-      recent.removeIf(each -> each.lowWatermark > lowWatermark);
-      oldest = Math.min(oldest, lowWatermark);
-    }
     int size = recent.size();
     if (lowWatermark > (size == 0 ? oldest : recent.getLast().lowWatermark)) {
       long spacing = journal.retention() / IN_RETENTION;
@@ -79,15 +74,22 @@ final class PastLowWatermarks {
     return oldest;
   }
 
+  /** Takes the cluster's low watermark, and the last epoch that any node has ended, or -1. */
+  void noteCluster(long lowWatermark, long ended, long nowMs) {
+    // If it has gone back, a restore may have opened old instances, which a new copy then has.
+    recent.removeIf(each -> each.lowWatermark > lowWatermark);
+    oldest = Math.min(oldest, lowWatermark);
+    if (!isSuccessor && ended >= 0) {
+      gainOnTheClock(lowWatermark, ended, nowMs);
+    }
+  }
+
   /**
    * Epochs count as time if they are beyond all that the clock and the other nodes had reached, and
    * the slowest node has outrun the clock as much. The first news may be as old as the others'
    * checkpoints, so a margin is added to it.
    */
-  void noteCluster(long lowWatermark, long ended, long nowMs) {
-    if (isSuccessor) {
-      return;
-    }
+  private void gainOnTheClock(long lowWatermark, long ended, long nowMs) {
     long slowestOrigin = nowMs - Math.min(lowWatermark, ended) * epochMs;
     long marginMs = SavedEpochs.retentionMarginOf(journal) * epochMs;
     if (originMs == null) {

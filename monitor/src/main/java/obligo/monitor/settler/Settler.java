@@ -395,7 +395,7 @@ public final class Settler implements ObligationHandler {
     return oldStates.whenSaved();
   }
 
-  /** Takes the cluster's low watermark, and the last epoch that any of its nodes has ended. */
+  /** See {@link PastLowWatermarks#noteCluster}. */
   public void noteCluster(long lowWatermark, long endedAnywhere, long nowMs) {
     lowWatermarks.noteCluster(lowWatermark, endedAnywhere, nowMs);
   }

@@ -3,6 +3,8 @@ package obligo.monitor.settler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,30 @@ class PastLowWatermarksTest {
 
       assertThat(past.delay(epoch - 20, nowMs)).isLessThanOrEqualTo(Math.max(0, epoch - RETENTION));
     }
+  }
+
+  @Test
+  void theFirstCheckpointAfterARestoreHasForgottenTheHigherOnes() {
+    var before = new PastLowWatermarks(new Journal(), 100);
+    end = 1_000;
+    var _ = before.delay(900, 0);
+    PastLowWatermarks restored = successorOf(before);
+    restored.noteCluster(0, -1, 0);
+    var _ = restored.delay(-1, 0);
+    PastLowWatermarks restarted = successorOf(restored);
+
+    var _ = restarted.delay(-1, 0);
+    end += RETENTION;
+
+    assertThat(restarted.delay(end, RETENTION * 100L)).isZero();
+  }
+
+  private PastLowWatermarks successorOf(PastLowWatermarks past) {
+    var checkpoint = new ByteWriter();
+    past.save(checkpoint);
+    var successor = new PastLowWatermarks(new Journal(), 100);
+    successor.load(new ByteReader(checkpoint.toByteArray()), end);
+    return successor;
   }
 
   private final class Journal implements SavedEpochs {
