@@ -69,3 +69,16 @@ The same runs, of `79f4c43` and `e707de5`:
 
 That is about 75% more processor time on Meridian and 19% on `orders`. Meridian's range is again wide, and its run with 7.72 cores is unexplained. Two of the three runs of `orders` had a verdict over 500 ms before the steady part, and none in it.
 No verdict was wrong or missing.
+
+## With the last fixes
+
+Meridian alone, four times each, of `f3b74da` and `8fbce1b`:
+
+| | `f3b74da` | `8fbce1b` |
+| --- | --- | --- |
+| cores, steady | 3.85 (3.7 to 5.4) | 3.35 (3.2 to 4.3) |
+| processor seconds, with the start | 981 (968 to 1,179) | 1,020 (1,015 to 1,023) |
+| share of messages | 1.73% | 1.71% |
+| delay p99.9, ms | 321 (318 to 326) | 319 (319 to 324) |
+
+The ranges overlap, so these runs show no cost. No verdict was wrong. They are too short to have many checkpoints, and change no rules, so they say little about P41 and H62.
