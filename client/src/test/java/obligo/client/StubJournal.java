@@ -132,7 +132,10 @@ final class StubJournal implements HttpHandler {
       Batch batch = named.batch();
       if (named.node() == 1
           && position(after).equals(new Position(batch.epoch(), batch.offset()))) {
-        after.add(batch);
+        // A mark with no events is sent again if the next batch goes in another request.
+        if (after.isEmpty() || !after.getLast().equals(batch)) {
+          after.add(batch);
+        }
       } else if (!after.contains(batch)) {
         return false;
       }
