@@ -11,6 +11,9 @@ Found by a tester of the core, on real processes.
 Joins and queries are compared by identity, so parts of two compilations of one version must never meet. No code has to judge when a version is finished: every join refers to its plan, so the collector cannot take a plan while any such part is in use.
 What outlives instances now names those parts by number (`DetachedTemplate`, `SentSubformulas`) or holds them weakly. No encoding changed.
 
+A second tester showed that this made a healthy node's verdicts up to 2 s late, beside 30,000 rules. The verdict of an old instance had its trigger index made again, and `explain` its plan.
+So a pending set keeps the triggers of each version in which it has open instances, and `explain` does without a plan that has gone (`aVersionWithAnOpenInstanceKeepsItsTriggers`, and the case after it).
+
 **Test.** `OldVersionsTest.aChangeOfOneRuleKeepsNoPlanOfTheOthers`: a version kept 1,118 bytes for each rule, and now keeps 38. The tester's case lives through all its 45 changes.
 The simulator's tests of changes and restores also passed once with no plan held strongly and a collection running all the time, which had them compile plans again over 900 times.
 

@@ -27,7 +27,8 @@ public final class Reclaimable<T> {
     return made != null;
   }
 
-  private @Nullable T peek() {
+  /** The value, unless it would have to be made. */
+  public @Nullable T peek() {
     SoftReference<T> reference = made;
     return reference == null ? null : reference.get();
   }

@@ -78,7 +78,10 @@ public final class SentSubformulas {
     Map<Subformula, Entry> latest = new LinkedHashMap<>();
     for (Kept each : entries) {
       if (each.isOf(epoch, index)) {
-        Plan plan = plans.version(each.version);
+        Plan plan = plans.versionIfAtHand(each.version);
+        if (plan == null) {
+          return Optional.empty(); // To compile it again would hold up the node's verdicts.
+        }
         var part = (Subformula) plan.query(each.subformula);
         latest.put(part, new Entry(epoch, index, plan, part, each.peer, each.settler));
       }

@@ -15,6 +15,7 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Reclaimable;
 import obligo.verdicts.Proposal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plans of a rulebook's versions. Each is compiled when it is needed: see {@link PlanCache}.
@@ -90,6 +91,11 @@ public final class Plans {
 
   public Plan version(int version) {
     return compiled(version).plan.get();
+  }
+
+  /** The same, unless it would have to be compiled. */
+  public @Nullable Plan versionIfAtHand(int version) {
+    return planning(version).peek();
   }
 
   /** See {@link NodeSet#singletons}. */

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
 import obligo.golden.KnownBug;
+import obligo.language.Rulebook;
+import obligo.model.Event;
 import obligo.model.Verdict;
+import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
+import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,7 +42,9 @@ class OldVersionsTest {
   enum Case {
     ONE_RULE_CHANGES,
     ALL_RULES_CHANGE,
-    RESTORE
+    RESTORE,
+    OPEN_INSTANCE,
+    EXPLAIN
   }
 
   @Test
@@ -50,6 +58,16 @@ class OldVersionsTest {
   }
 
   @Test
+  void aVersionWithAnOpenInstanceKeepsItsTriggers() throws Exception {
+    runAlone(Case.OPEN_INSTANCE);
+  }
+
+  @Test
+  void noMonitorCompilesAPlanToExplainAnInstance() throws Exception {
+    runAlone(Case.EXPLAIN);
+  }
+
+  @Test
   @KnownBug("H63")
   void rulesThatWereChangedAreNotKeptForEver() throws Exception {
     runAlone(Case.ALL_RULES_CHANGE);
@@ -60,7 +78,38 @@ class OldVersionsTest {
       case ONE_RULE_CHANGES -> assertLittleIsKept(version -> rules(version, 0));
       case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
       case RESTORE -> judgeAgain();
+      case OPEN_INSTANCE -> keepAnInstanceOpen();
+      case EXPLAIN -> askWhatTravelled();
     }
+  }
+
+  private static void keepAnInstanceOpen() {
+    var cluster = new RestorableCluster(rules(1, 0));
+    change(cluster, version -> rules(version, 0));
+    Rulebook rulebook = cluster.virtual.rulebook(0);
+    var pending = new PendingInstances(RestorableCluster.LAYOUT, 0, rulebook);
+    pending.declare(0, List.of(new Event(0, new long[] {1}, Event.NO_TEXTS)));
+    var first = new WeakReference<>(pending.triggersAt(0));
+    pending.declare(cluster.epoch(), List.of());
+
+    var _ = liveBytes();
+
+    assertThat(first.get()).isSameAs(pending.triggersAt(0));
+  }
+
+  private static void askWhatTravelled() {
+    String travels =
+        "rule kept on s: sale at tills expect eventually[0,2] (paid(id == s.id) at bank"
+            + " and not refund(id == s.id) at bank)\n";
+    var cluster = new RestorableCluster(travels + rules(1, 0), SUBFORMULAS_TRAVEL);
+    cluster.trade(10);
+    var till = (NodeMonitor) cluster.virtual.leader(0).orElseThrow().monitor();
+    assertThat(till.subformulasSent(5, 0).orElseThrow().size()).isPositive();
+    change(cluster, version -> travels + rules(version, 0));
+
+    var _ = liveBytes();
+
+    assertThat(till.subformulasSent(5, 0).isPresent()).isFalse();
   }
 
   private static void assertLittleIsKept(IntFunction<String> rulesOfVersion) {

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
-import obligo.model.Reclaimable;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.triggers.Triggers;
@@ -41,8 +42,7 @@ public final class PendingInstances {
 
   private final Layout layout;
   private final int owner;
-  private final Int2ObjectMap<Reclaimable<Triggers>> triggersByVersion =
-      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectOpenHashMap<>();
 
   /** A skip list, so that a caller may close epochs while it iterates over them. */
   private final NavigableMap<Long, EpochInstances> pendingEpochs = new ConcurrentSkipListMap<>();
@@ -428,12 +428,27 @@ public final class PendingInstances {
 
   public Triggers triggersAt(long epoch) {
     Rulebook.Version version = rulebook.inForceAt(epoch);
-    Reclaimable<Triggers> triggers = triggersByVersion.get(version.number());
+    Triggers triggers = triggersByVersion.get(version.number());
     if (triggers == null) {
-      triggers = new Reclaimable<>(() -> new Triggers(layout, owner, rulebook, version));
+      forgetTriggersOfFinishedVersions();
+      triggers = new Triggers(layout, owner, rulebook, version);
       triggersByVersion.put(version.number(), triggers);
     }
-    return triggers.get();
+    return triggers;
+  }
+
+  /** A verdict is coded against its version's triggers, and must not wait for them to be made. */
+  private void forgetTriggersOfFinishedVersions() {
+    int inForce = rulebook.inForceAt(next).number();
+    IntSet finished = new IntOpenHashSet(triggersByVersion.keySet());
+    finished.removeIf(version -> version >= inForce);
+    if (!finished.isEmpty()) {
+      pendingEpochs
+          .values()
+          .forEach(open -> finished.remove(rulebook.inForceAt(open.epoch()).number()));
+      runs.all().forEach(run -> finished.remove(rulebook.inForceAt(run.first()).number()));
+      triggersByVersion.keySet().removeAll(finished);
+    }
   }
 
   /** The single entry of a hub for this key, if it has any rules. */

@@ -54,7 +54,7 @@ public final class PendingSnapshot {
     for (int left = in.readCount(); left > 0; left--) {
       long key = in.readAtMost(next + started - 1) - started;
       long epoch = pending.epochOf(key);
-      int ruleCount = pending.rulebook().inForceAt(epoch).ruleSet().rules().size();
+      int ruleCount = pending.triggersAt(epoch).version().ruleSet().rules().size();
       CompactedEpoch compacted = CompactedEpoch.read(in, ruleCount);
       if (pending.belongsInARun(key)) {
         long end = key + 1 + in.readAtMost(pending.endOfVersionAt(key) - key - 1);
