@@ -262,9 +262,9 @@ public final class RecordCodec {
   }
 
   private EntryCodec entryCodecAt(long epoch) {
-    Triggers triggers = pending.triggersAt(epoch);
-    if (!triggers.equals(entryCodec.triggers())) {
-      entryCodec = new EntryCodec(triggers);
+    // Not by identity: writer and reader may forget a version's triggers at different times.
+    if (pending.rulebook().inForceAt(epoch).number() != entryCodec.triggers().version().number()) {
+      entryCodec = new EntryCodec(pending.triggersAt(epoch));
     }
     return entryCodec;
   }
