@@ -2,6 +2,8 @@
 
 Found by a tester of the operator's tools, on real processes.
 
+**Partly fixed.**
+
 **How it showed.** The log was put back while a till was down, and copied again. That second copy was put back at three quarters of the retention, and the till's monitor stopped for good.
 
 **Cause.** The second copy still lacked the till's verdicts. The bank dropped their epochs a retention after they were first let go, though the first restore had made them needed again.
@@ -13,3 +15,9 @@ At first a new monitor did that only once it had saved a checkpoint, and a secon
 
 **Cost.** A new hub says 0 until it has heard from everybody, and a node cannot tell that from a restore. So after a failover of the log, journals may trim nothing for one retention, unless their disk is full.
 If failovers keep coming faster than that, they grow until it is. No format changed.
+
+**What is left.** A third tester put back only the till's partition. The bank's hub then keeps the bank's low watermark, so the shared one can rise again before the bank has saved a checkpoint.
+If the bank restarts just then, it loads what it had forgotten. `RestoreTest.alsoIfANodeOfAnotherPartitionRestartsBeforeItsNextCheckpoint` is expected to fail.
+
+To count all that a checkpoint holds as new was tried. A node that restarts often then never trims, and three other tests failed.
+A hub could instead wait for each of its nodes to announce anew. An idle or closed node never does, so that needs a new message, and was not built.

@@ -530,6 +530,31 @@ class RestoreTest {
   }
 
   @Test
+  @KnownBug("W48")
+  void alsoIfANodeOfAnotherPartitionRestartsBeforeItsNextCheckpoint() {
+    var cluster = new RestorableCluster(paidWithin(2), 3);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(2_000));
+    cluster.trade(100);
+    Copy first = cluster.copy(0);
+    cluster.trade(1_700);
+    cluster.restart(BANK);
+    cluster.virtual.leader(0).orElseThrow().stop();
+    cluster.restore(first);
+    cluster.trade(20);
+    Copy second = cluster.copy(0);
+    cluster.restart(0);
+    for (int restart = 0; restart < 3; restart++) {
+      cluster.trade(200);
+      cluster.restart(BANK);
+    }
+    cluster.trade(1_300);
+
+    cluster.restore(second);
+
+    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+  }
+
+  @Test
   void norIsTheBacklogOfAllLedgersToAMonitorThatStartedInTheirAbsence() {
     var cluster = started(paidWithin(2));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
