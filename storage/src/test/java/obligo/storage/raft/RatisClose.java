@@ -2,6 +2,7 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import obligo.storage.Journal;
@@ -25,7 +26,11 @@ public final class RatisClose {
     RaftServer.Division division = evicting(journal);
     RaftLog log = division.getRaftLog();
     division.getStateMachine().event().notifyLogFailed(new IOException("a sync failed"), null);
-    log.close();
+    try {
+      log.close();
+    } catch (ClosedChannelException _) {
+      // The replica heard of the failure, and unlocked its folder first. Ratis only logs that.
+    }
   }
 
   /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
