@@ -373,7 +373,7 @@ public final class Sessions {
   }
 
   Answerer newAnswerer(Session session) {
-    return new Answerer(session, policy, handlers.newHandler(session));
+    return new Answerer(session, policy, handlers.newHandler(session), plans);
   }
 
   MessageCodec newCodec(int receiver) {

@@ -72,19 +72,28 @@ final class RestorableCluster {
   }
 
   RestorableCluster(String rules, Tuning tuning, Conditions conditions) {
-    this(rules, tuning, conditions, 2);
+    this(rules, tuning, conditions, 2, /* sharesPlans= */ true);
   }
 
   RestorableCluster(String rules, int partitions) {
-    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions);
+    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions, /* sharesPlans= */ true);
   }
 
-  private RestorableCluster(String rules, Tuning tuning, Conditions conditions, int partitions) {
+  /** Each monitor compiles its own plans, as if it had a process of its own. */
+  static RestorableCluster withPlansApart(String rules) {
+    return new RestorableCluster(
+        rules, Tuning.DEFAULT, Conditions.IDEAL, 2, /* sharesPlans= */ false);
+  }
+
+  private RestorableCluster(
+      String rules, Tuning tuning, Conditions conditions, int partitions, boolean sharesPlans) {
     layout = new Layout(List.of(0, 1, BANK % partitions), partitions);
     var plan =
         new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), layout, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
-    virtual.sharePlans();
+    if (sharesPlans) {
+      virtual.sharePlans();
+    }
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
     virtual.start();
     virtual.runFor(1_000);
