@@ -133,7 +133,7 @@ final class StubJournal implements HttpHandler {
       if (named.node() == 1
           && position(after).equals(new Position(batch.epoch(), batch.offset()))) {
         // A mark with no events is sent again if the next batch goes in another request.
-        if (after.isEmpty() || !after.getLast().equals(batch)) {
+        if (saved.isEmpty() || after.size() > saved.size() || !saved.getLast().equals(batch)) {
           after.add(batch);
         }
       } else if (!after.contains(batch)) {
