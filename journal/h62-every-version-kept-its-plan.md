@@ -14,11 +14,12 @@ What outlives instances now names those parts by number (`DetachedTemplate`, `Se
 A second tester showed that this made a healthy node's verdicts up to 2 s late, beside 30,000 rules. The verdict of an old instance had its trigger index made again, and `explain` its plan.
 So a pending set keeps the triggers of each version in which it has open instances, and `explain` does without a plan that has gone (`aVersionWithAnOpenInstanceKeepsItsTriggers`, and the case after it).
 That at first made records unreadable, as `ExactlyOnceTest` showed: their coder told versions apart by the identity of their triggers. It now goes by their numbers.
-A third tester had a settler compile an old plan, for the constants that an answer is coded by, which took seconds. A session now holds the plans of its open obligations (`aSettlerKeepsThePlanOfAnObligationForAsLongAsThatIsOpen`).
+A third tester had a settler compile an old plan, for the constants that an answer is coded by, which took seconds. Sessions then held the plans of their open obligations, and a fourth tester ran a settler out of heap with those.
+That was undone. A version's `Constants` now outlive its plan instead (`norForTheConstantsThatAnAnswerIsCodedBy`).
 
 **Test.** `OldVersionsTest.aChangeOfOneRuleKeepsNoPlanOfTheOthers`: a version kept 1,118 bytes for each rule, and now keeps 38. The tester's case lives through all its 45 changes.
 The simulator's tests of changes and restores also passed once with no plan held strongly and a collection running all the time, which had them compile plans again over 900 times.
 
-**Cost.** A monitor that needs a collected plan compiles it on its own thread, which takes seconds for 30,000 rules. By reading, that is left after a restore, for instances that had left memory, and at a member that a rendezvous fetches old matches from. Old plans count as used heap until the collector takes them.
+**Cost.** A monitor that needs a collected plan compiles it on its own thread, which takes seconds for 30,000 rules. By reading, that is left after a restore, for instances that had left memory, and at a settler or router that is asked something new under an old version. Old plans count as used heap until the collector takes them.
 
 **Still open.** [H63](h63-every-version-keeps-its-rules.md).

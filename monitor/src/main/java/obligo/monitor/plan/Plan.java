@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,8 +60,7 @@ public final class Plan {
   private final Map<Variant, RulePlan> variants = new ConcurrentHashMap<>();
   private final Map<Integer, IntSet> triggeringTypes = new ConcurrentHashMap<>();
   private final List<List<Field>> boundTexts = new ArrayList<>();
-  private final List<WideValue> constants = new ArrayList<>();
-  private final Map<WideValue, Integer> constantNumbers = new HashMap<>();
+  private final Constants constants = new Constants();
   private final boolean bounded;
 
   Plan(
@@ -135,14 +133,8 @@ public final class Plan {
     return requireNonNull(operandIds.get(sides));
   }
 
-  /** The texts and uuids that the rules name. A message can refer to one by its place here. */
-  public List<WideValue> constants() {
+  Constants constants() {
     return constants;
-  }
-
-  /** Its place among the {@link #constants}, or -1. */
-  public int numberOf(WideValue value) {
-    return constantNumbers.getOrDefault(value, -1);
   }
 
   /** Whether every rule has a deadline. */
@@ -250,9 +242,7 @@ public final class Plan {
 
   private void noteConstant(Literal literal) {
     long[] words = digests.wordsOf(literal);
-    if (words.length == 2
-        && constantNumbers.putIfAbsent(new WideValue(words[0], words[1]), constants.size())
-            == null) {
+    if (words.length == 2) {
       constants.add(new WideValue(words[0], words[1]));
     }
   }

@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Plans {
   private static final int MOST_GROUPS = 1 << 14;
 
-  /** The look-back is asked for often, and must not bring back a plan that was collected. */
-  private record Compiled(int version, Reclaimable<Plan> plan, long lookBack) {}
+  /**
+   * The look-back and the constants are asked for often, and must not bring back a plan that was
+   * collected.
+   */
+  private record Compiled(
+      int version, Reclaimable<Plan> plan, long lookBack, Constants constants) {}
 
   private final Map<NodeSet, NodeSet> groups = new HashMap<>();
   private final Consumer<Runnable> spare;
@@ -96,6 +100,10 @@ public final class Plans {
   /** The same, unless it would have to be compiled. */
   public @Nullable Plan versionIfAtHand(int version) {
     return planning(version).peek();
+  }
+
+  public Constants constantsOf(int version) {
+    return compiled(version).constants;
   }
 
   /** See {@link NodeSet#singletons}. */
@@ -179,7 +187,8 @@ public final class Plans {
     Compiled compiled = byVersion.get(version);
     if (compiled == null) {
       Reclaimable<Plan> plan = planning(version);
-      compiled = new Compiled(version, plan, plan.get().lookBack());
+      Plan made = plan.get();
+      compiled = new Compiled(version, plan, made.lookBack(), made.constants());
       byVersion.put(version, compiled);
     }
     return compiled;

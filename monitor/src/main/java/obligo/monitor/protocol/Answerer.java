@@ -1,9 +1,5 @@
 package obligo.monitor.protocol;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +13,6 @@ import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.NodeSet;
-import obligo.monitor.plan.Plan;
-import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.time.FlushPolicy;
@@ -34,11 +28,6 @@ public final class Answerer implements IncomingObligation.Outbox {
   private final ObligationTable<IncomingObligation> open = new ObligationTable<>();
   private final List<IncomingObligation> answered = new ArrayList<>();
   private final Publisher publisher;
-  private final Plans plans;
-
-  /** Answers are coded by their versions' plans, which must not be collected meanwhile. */
-  private final Int2ObjectMap<Plan> plansInUse = new Int2ObjectArrayMap<>();
-
   private Watermarks told = Watermarks.NONE;
   private long answeredSinceMs;
   private long nextId;
@@ -50,8 +39,7 @@ public final class Answerer implements IncomingObligation.Outbox {
   private long originMs = Long.MAX_VALUE;
   private long feedOriginMs = Long.MAX_VALUE;
 
-  Answerer(Session session, FlushPolicy policy, ObligationHandler handler, Plans plans) {
-    this.plans = plans;
+  Answerer(Session session, FlushPolicy policy, ObligationHandler handler) {
     this.session = session;
     this.policy = policy;
     this.handler = handler;
@@ -220,11 +208,6 @@ public final class Answerer implements IncomingObligation.Outbox {
 
   void sweep() {
     open.sweep(told.epoch(), this::endIfTold);
-    if (plansInUse.size() > (open.size() == 0 ? 0 : 1)) {
-      IntSet versions = new IntArraySet();
-      open.forEach(each -> versions.add(each.template().version()));
-      plansInUse.keySet().retainAll(versions);
-    }
   }
 
   int size() {
@@ -243,12 +226,6 @@ public final class Answerer implements IncomingObligation.Outbox {
     var obligation =
         new IncomingObligation(this, nextId, consumed, template, anchor, span, from, nodes);
     open.add(nextId++, obligation);
-    if (template.selectors() > 0 && !plansInUse.containsKey(template.version())) {
-      Plan plan = plans.versionIfAtHand(template.version());
-      if (plan != null) {
-        plansInUse.put(template.version(), plan);
-      }
-    }
     earliestDue = Math.min(earliestDue, obligation.due());
     return obligation;
   }

@@ -373,7 +373,7 @@ public final class Sessions {
   }
 
   Answerer newAnswerer(Session session) {
-    return new Answerer(session, policy, handlers.newHandler(session), plans);
+    return new Answerer(session, policy, handlers.newHandler(session));
   }
 
   MessageCodec newCodec(int receiver) {

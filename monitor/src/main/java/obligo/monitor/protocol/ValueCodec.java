@@ -1,6 +1,7 @@
 package obligo.monitor.protocol;
 
 import obligo.model.Field;
+import obligo.monitor.plan.Constants;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Plan;
@@ -45,12 +46,12 @@ final class ValueCodec {
   }
 
   private Plan.WideValue spell(int version, int context, Plan.@Nullable WideValue value) {
-    Plan plan = plans.version(version);
-    int number = value == null ? 0 : plan.numberOf(value);
+    Constants constants = plans.constantsOf(version);
+    int number = value == null ? 0 : constants.numberOf(value);
     if (model.flag(MessageModel.Flag.IS_CONSTANT, context, number >= 0)) {
-      long coded = model.raw(MessageModel.bitsFor(plan.constants().size()), number);
-      model.require(coded < plan.constants().size(), "a constant is unknown");
-      return plan.constants().get((int) coded);
+      long coded = model.raw(MessageModel.bitsFor(constants.size()), number);
+      model.require(coded < constants.size(), "a constant is unknown");
+      return constants.get((int) coded);
     }
     return new Plan.WideValue(
         model.raw(Long.SIZE, value == null ? 0 : value.high()),

@@ -9,15 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
-import javax.management.JMException;
-import javax.management.ObjectName;
 import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
-import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
 import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +46,7 @@ class OldVersionsTest {
     RESTORE,
     OPEN_INSTANCE,
     EXPLAIN,
-    OPEN_OBLIGATION
+    CONSTANTS
   }
 
   @Test
@@ -72,8 +70,8 @@ class OldVersionsTest {
   }
 
   @Test
-  void aSettlerKeepsThePlanOfAnObligationForAsLongAsThatIsOpen() throws Exception {
-    runAlone(Case.OPEN_OBLIGATION);
+  void norForTheConstantsThatAnAnswerIsCodedBy() throws Exception {
+    runAlone(Case.CONSTANTS);
   }
 
   @Test
@@ -82,47 +80,27 @@ class OldVersionsTest {
     runAlone(Case.ALL_RULES_CHANGE);
   }
 
-  public static void main(String[] args) throws JMException {
+  public static void main(String[] args) {
     switch (Case.valueOf(args[0])) {
       case ONE_RULE_CHANGES -> assertLittleIsKept(version -> rules(version, 0));
       case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
       case RESTORE -> judgeAgain();
       case OPEN_INSTANCE -> keepAnInstanceOpen();
       case EXPLAIN -> askWhatTravelled();
-      case OPEN_OBLIGATION -> keepAnObligationOpen();
+      case CONSTANTS -> askForConstants();
     }
   }
 
-  private static void keepAnObligationOpen() throws JMException {
-    String lasts =
-        "rule lasts on s: sale(id == 3) at t0 expect eventually[0,3000] refund(id == s.id) at bank\n";
-    IntFunction<String> rules = version -> lasts + rules(version, 0).replace("1.." + RULES, "1..2");
-    var cluster = RestorableCluster.withPlansApart(rules.apply(1));
-    cluster.trade(10);
-    change(cluster, rules);
-    cluster.trade(300);
-    long whileOpen = livePlans();
-    cluster.trade(3_000);
-
-    assertThat(whileOpen - livePlans()).as("at the owner, a router and the settler").isEqualTo(3);
-    assertThat(cluster.verdicts("lasts", 0, 0, 10)).containsExactly(Verdict.BROKEN);
-  }
-
-  private static long livePlans() throws JMException {
+  private static void askForConstants() {
+    var cluster = new RestorableCluster(rules(1, 0));
+    change(cluster, version -> rules(version, 0));
+    var plans = new Plans(cluster.virtual.rulebook(0));
+    var _ = plans.version(1);
     var _ = liveBytes();
-    Object histogram =
-        ManagementFactory.getPlatformMBeanServer()
-            .invoke(
-                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                "gcClassHistogram",
-                new Object[] {new String[0]},
-                new String[] {String[].class.getName()});
-    return histogram
-        .toString()
-        .lines()
-        .filter(line -> line.strip().endsWith(" " + Plan.class.getName()))
-        .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[1]))
-        .sum();
+
+    var _ = plans.constantsOf(1);
+
+    assertThat(plans.versionIfAtHand(1) == null).as("the plan is still gone").isTrue();
   }
 
   private static void keepAnInstanceOpen() {

@@ -72,28 +72,19 @@ final class RestorableCluster {
   }
 
   RestorableCluster(String rules, Tuning tuning, Conditions conditions) {
-    this(rules, tuning, conditions, 2, /* sharesPlans= */ true);
+    this(rules, tuning, conditions, 2);
   }
 
   RestorableCluster(String rules, int partitions) {
-    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions, /* sharesPlans= */ true);
+    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions);
   }
 
-  /** Each monitor compiles its own plans, as if it had a process of its own. */
-  static RestorableCluster withPlansApart(String rules) {
-    return new RestorableCluster(
-        rules, Tuning.DEFAULT, Conditions.IDEAL, 2, /* sharesPlans= */ false);
-  }
-
-  private RestorableCluster(
-      String rules, Tuning tuning, Conditions conditions, int partitions, boolean sharesPlans) {
+  private RestorableCluster(String rules, Tuning tuning, Conditions conditions, int partitions) {
     layout = new Layout(List.of(0, 1, BANK % partitions), partitions);
     var plan =
         new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), layout, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
-    if (sharesPlans) {
-      virtual.sharePlans();
-    }
+    virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
     virtual.start();
     virtual.runFor(1_000);
