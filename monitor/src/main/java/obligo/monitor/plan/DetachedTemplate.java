@@ -3,6 +3,7 @@ package obligo.monitor.plan;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A template that names its query by number, and so does not keep its plan from being collected.
@@ -15,7 +16,9 @@ public final class DetachedTemplate {
   private final Template bare;
 
   private final int query;
-  private volatile WeakReference<Template> attached;
+
+  /** Only a cache: a thread that does not see it looks the template up again. */
+  private @Nullable WeakReference<Template> attached;
 
   DetachedTemplate(Template template) {
     Query named = template.formula() != null ? template.formula() : template.atom();
@@ -34,7 +37,11 @@ public final class DetachedTemplate {
 
   /** The template, whose query is that of the plan which these have for its version now. */
   public Template attach(Plans plans) {
-    Template template = query == NO_QUERY ? bare : attached.get();
+    if (query == NO_QUERY) {
+      return bare;
+    }
+    WeakReference<Template> known = attached;
+    Template template = known == null ? null : known.get();
     if (template == null) {
       Plan plan = plans.version(bare.version());
       template =

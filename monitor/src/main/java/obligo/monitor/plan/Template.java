@@ -42,7 +42,9 @@ public final class Template {
   private final boolean byNode;
   private final boolean readsState;
   private final int hash;
-  private volatile @Nullable DetachedTemplate detached;
+
+  /** Only a cache: a thread that does not see it makes an equal one. */
+  private @Nullable DetachedTemplate detached;
 
   /**
    * A template of atoms.
