@@ -95,7 +95,7 @@ class OldVersionsTest {
     var cluster = new RestorableCluster(rules(1, 0));
     change(cluster, version -> rules(version, 0));
     var plans = new Plans(cluster.virtual.rulebook(0));
-    var _ = plans.version(1);
+    var _ = plans.constantsOf(1);
     var _ = liveBytes();
 
     var _ = plans.constantsOf(1);
