@@ -1,6 +1,6 @@
 # Earlier runs of the fault check
 
-But for [the last four sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last five sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
 Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
@@ -440,3 +440,31 @@ A change that declares an event now waits 5.5 s before it is agreed, so a strike
 In `amend`, seven of the nine later strikes came before the change's answer, and two within 0.1 s after it.
 
 [The chores](../faultcheck/README.md#chores) held too. The rest of the suite and the simulator were not run again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+
+## At f3b74da, 6 January 2027
+
+These 51 were made at f3b74da on 6 January 2027, on one busy machine. Each run of a suite was made once, with a fresh seed and four cores of its own, but five for an attack and eight for `storm`.
+They had 14,249,601 events and 11,624,884 instances. 50 held, and the one in bold failed by lateness.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated, stuck or missing.** That leaves out what `loss-gap-counts` loses on purpose.
+
+| suite | runs, with their seeds. Those of a suite had its options, and `--crowded` |
+| --- | --- |
+| `faults` | `flap` 335568, `depose` 463338, `partition` 432941, `full` 487799, `disk` 626855, `relapse` 294805, `storm` 949428, `crash` 287923, `datagrams` 277279, `pause` 595372, `overload` 427961, `closing` 908688, `loss` 115322, `takeover` 558474, `revoke` 372016, `replace` 602021, `loss-blackout` 881680 |
+| `hostile` | `huge-epochs` 402934, `long-deadlines` 841530, `change-after-burst` 963632, `huge-texts` 489847, `leap` 863615, `silent-ledger` 930983, `hot-key` 348976, `dense-windows` 593556, `deep-nesting` 998652, `odd-keys` 156460, `strangers` 605187, `first-epoch` 733617, `restore` 406349 |
+| `regressions` | `return` 699368, `log-outage` 577234, `restore-partition` 951623, `log-outage-local` 635746, `replace-running` 461647, `busy-restart` 187218, `restore-log` 507984, `far-sites` 458750, `restore-log-closed` 628878, `cut-source` 647330, `restore-log-rules` 609378 |
+| `tunings` | `lulls-random` 811609, `jabs-random` 431906, `storm-halts` 272476, `jabs-far-sites` 177831, `loss-gap-counts` 903675, `links` 6979 |
+| `hurried` | `hubs-hurried` 899809, `amend-hurried` 52705 |
+| none | **`calm --timed --nodes 5 --rate 400` 142362** on five cores, and then the same on eight, to find the cause |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `calm --timed` | 297 of 9,580 verdicts missed five epochs, all of the first 15 s after the cold start. They came up to 0.94 s after their proof was sent. Its 8 processes kept five cores 96 to 98% busy | open (P8). On eight cores, 57 to 77% busy, none was late |
+
+`storm` [failed on four cores](#at-fb01f45-6-january-2027) before. That it held on eight does not show that this is fixed.
+
+A second judge, written from the contract alone and not kept in the project, then read the records of `lulls-random`, `storm-halts`, `jabs-far-sites`. It agreed with the log on all
+94,246 instances of the rules that it knows, and compared their 11,446 reasons with the events, which the fault check does not do. None was false.
+
+[The chores](../faultcheck/README.md#chores) held too, and so did 1,000 simulated runs from seed 604118273.
+The other 49 runs of the suite were not made again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+[docs/faults.md](../docs/faults.md#what-faults-cost) has what the faults cost in these runs.
