@@ -16,6 +16,7 @@ So a pending set keeps the triggers of each version in which it has open instanc
 That at first made records unreadable, as `ExactlyOnceTest` showed: their coder told versions apart by the identity of their triggers. It now goes by their numbers.
 A third tester had a settler compile an old plan, for the constants that an answer is coded by, which took seconds. Sessions then held the plans of their open obligations, and a fourth tester ran a settler out of heap with those.
 That was undone. A version's `Constants` now outlive its plan instead (`norForTheConstantsThatAnAnswerIsCodedBy`).
+A fifth ran a node out of heap with one such table for each version, so equal ones are now kept once. A change that alters them still keeps a whole table, which is part of H63.
 
 **Test.** `OldVersionsTest.aChangeOfOneRuleKeepsNoPlanOfTheOthers`: a version kept 1,118 bytes for each rule, and now keeps 38. The tester's case lives through all its 45 changes.
 The simulator's tests of changes and restores also passed once with no plan held strongly and a collection running all the time, which had them compile plans again over 900 times.

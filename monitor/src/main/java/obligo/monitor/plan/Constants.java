@@ -26,6 +26,10 @@ public final class Constants {
     return numbers.getOrDefault(value, -1);
   }
 
+  List<Plan.WideValue> values() {
+    return values;
+  }
+
   void add(Plan.WideValue value) {
     if (numbers.putIfAbsent(value, values.size()) == null) {
       values.add(value);

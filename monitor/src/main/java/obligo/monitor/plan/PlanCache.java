@@ -2,6 +2,7 @@ package obligo.monitor.plan;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import obligo.language.Rulebook;
@@ -29,6 +30,7 @@ public final class PlanCache {
   private final SequencedSet<Prepared> kept = new LinkedHashSet<>();
 
   private final Map<Index.Definition, Index> indexes = new HashMap<>();
+  private final Map<List<Plan.WideValue>, Constants> constants = new HashMap<>();
   private final Digests digests;
   private NodeSet[] singletons = {};
 
@@ -59,6 +61,11 @@ public final class PlanCache {
     if (kept.size() > KEPT) {
       kept.removeFirst();
     }
+  }
+
+  /** Most changes leave the constants as they were, and each version's are kept for good. */
+  synchronized Constants shared(Constants ofAPlan) {
+    return constants.computeIfAbsent(ofAPlan.values(), _ -> ofAPlan);
   }
 
   synchronized Reclaimable<Plan> of(Rulebook.Version version) {

@@ -188,7 +188,7 @@ public final class Plans {
     if (compiled == null) {
       Reclaimable<Plan> plan = planning(version);
       Plan made = plan.get();
-      compiled = new Compiled(version, plan, made.lookBack(), made.constants());
+      compiled = new Compiled(version, plan, made.lookBack(), planCache.shared(made.constants()));
       byVersion.put(version, compiled);
     }
     return compiled;

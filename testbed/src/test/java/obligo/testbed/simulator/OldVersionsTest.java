@@ -101,6 +101,7 @@ class OldVersionsTest {
     var _ = plans.constantsOf(1);
 
     assertThat(plans.versionIfAtHand(1) == null).as("the plan is still gone").isTrue();
+    assertThat(plans.constantsOf(2)).as("equal ones are kept once").isSameAs(plans.constantsOf(1));
   }
 
   private static void keepAnInstanceOpen() {
