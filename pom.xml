@@ -14,6 +14,8 @@
     <module>formats</module>
     <module>language</module>
     <module>verdicts</module>
+    <module>transport</module>
+    <module>engine</module>
     <module>monitor</module>
     <module>storage</module>
     <module>backtest</module>
@@ -54,6 +56,16 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-verdicts</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

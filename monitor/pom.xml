@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
-      <artifactId>obligo-verdicts</artifactId>
+      <artifactId>obligo-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

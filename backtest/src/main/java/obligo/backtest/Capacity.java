@@ -1,6 +1,6 @@
 package obligo.backtest;
 
-import obligo.monitor.Monitor;
+import obligo.engine.Monitor;
 
 /**
  * The processor and the outgoing link that a simulated monitor has. A turn takes virtual time in

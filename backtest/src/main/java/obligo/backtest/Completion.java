@@ -3,9 +3,9 @@ package obligo.backtest;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.engine.MonitorStatus;
 import obligo.language.Trigger;
 import obligo.model.Layout;
-import obligo.monitor.MonitorStatus;
 
 /** Tells whether a cluster has logged the verdict of every instance that it will ever have. */
 public final class Completion {

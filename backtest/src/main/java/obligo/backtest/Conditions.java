@@ -1,10 +1,10 @@
 package obligo.backtest;
 
 import java.util.function.LongConsumer;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
-import obligo.monitor.Wire;
 import obligo.monitor.metrics.TrafficListener;
+import obligo.transport.Address;
+import obligo.transport.Wire;
 
 /** How the network, the processors, the disks and the clocks of a {@link VirtualCluster} behave. */
 public interface Conditions {

@@ -7,8 +7,8 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import obligo.monitor.Address;
-import obligo.monitor.Monitor;
+import obligo.engine.Monitor;
+import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.function.LongSupplier;
+import obligo.engine.Monitor;
 
 /**
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work

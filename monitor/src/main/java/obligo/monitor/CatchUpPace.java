@@ -1,6 +1,6 @@
 package obligo.monitor;
 
-import obligo.monitor.transport.Transport;
+import obligo.transport.Transport;
 
 /**
  * Has an owner ask about its old instances in rounds, each once its peers have read the last. A

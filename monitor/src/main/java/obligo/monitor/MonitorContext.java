@@ -6,6 +6,7 @@ import obligo.language.Rulebook;
 import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.PlanCache;
+import obligo.transport.Address;
 
 /**
  * What a monitor is told when its replica takes the lead.

@@ -2,6 +2,8 @@ package obligo.monitor;
 
 import java.util.List;
 import java.util.Map;
+import obligo.engine.Fenced;
+import obligo.engine.MonitorStatus;
 import obligo.model.BadInput;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.verdicts.VerdictProducer;

@@ -21,8 +21,8 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -22,6 +22,8 @@ class LayeringTest {
           "formats",
           "language",
           "verdicts",
+          "transport",
+          "engine",
           "monitor",
           "storage",
           "backtest",
@@ -29,7 +31,9 @@ class LayeringTest {
           "node",
           "cli",
           "testbed");
-  private static final String[] CORE = {"obligo.monitor..", "obligo.verdicts.."};
+  private static final String[] CORE = {
+    "obligo.engine..", "obligo.monitor..", "obligo.transport..", "obligo.verdicts.."
+  };
 
   /** Streams that are passed in, and streams that wrap an array, touch nothing by themselves. */
   private static final String IMPURE_CLASSES =
@@ -83,7 +87,7 @@ class LayeringTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            packages(List.of("language", "verdicts", "monitor", "storage", "backtest")))
+            packages(MODULES.subList(MODULES.indexOf("language"), MODULES.indexOf("client"))))
         .check(CLASSES);
   }
 

@@ -17,9 +17,9 @@ import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
-import obligo.monitor.Address;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.node.deployment.Settings;
+import obligo.transport.Address;
 
 /** Runs the real monitors on a sample trace in virtual time, and counts what they send. */
 final class SampleRun {

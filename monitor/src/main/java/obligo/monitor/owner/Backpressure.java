@@ -2,7 +2,7 @@ package obligo.monitor.owner;
 
 import obligo.model.Layout;
 import obligo.monitor.time.FlushPolicy;
-import obligo.monitor.transport.Transport;
+import obligo.transport.Transport;
 
 /**
  * Slows an owner down to what its peers can take. An epoch that waits in its journal costs nothing,

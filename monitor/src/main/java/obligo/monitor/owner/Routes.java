@@ -16,7 +16,7 @@ import obligo.monitor.plan.NodeSet;
 import obligo.monitor.protocol.Asker;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.protocol.Shard;
-import obligo.monitor.transport.Transport;
+import obligo.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**

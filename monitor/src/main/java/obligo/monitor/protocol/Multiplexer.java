@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.monitor.Address;
-import obligo.monitor.transport.Transport;
+import obligo.transport.Address;
+import obligo.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**

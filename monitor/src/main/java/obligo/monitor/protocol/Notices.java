@@ -2,9 +2,9 @@ package obligo.monitor.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.monitor.Address;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
+import obligo.transport.Address;
 
 /**
  * What passes between nodes and hubs besides obligations.

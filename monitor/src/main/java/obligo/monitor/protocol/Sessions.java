@@ -8,15 +8,15 @@ import java.util.function.Consumer;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.Address;
-import obligo.monitor.Wire;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.time.FlushPolicy;
-import obligo.monitor.transport.Transport;
+import obligo.transport.Address;
+import obligo.transport.Transport;
+import obligo.transport.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -27,7 +27,7 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.StructuredKey;
 import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
-import obligo.monitor.transport.Forger;
+import obligo.transport.Forger;
 import org.junit.jupiter.api.Test;
 
 /**

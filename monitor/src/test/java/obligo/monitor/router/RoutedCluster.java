@@ -9,7 +9,6 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.GapTable;
@@ -22,8 +21,9 @@ import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
-import obligo.monitor.transport.Forger;
-import obligo.monitor.transport.Relay;
+import obligo.transport.Address;
+import obligo.transport.Forger;
+import obligo.transport.Relay;
 import org.jspecify.annotations.Nullable;
 
 /**

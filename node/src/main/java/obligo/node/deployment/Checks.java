@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
 import obligo.model.Names;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Deployment.Role;
+import obligo.transport.Address;
 
 /** What a deployment must satisfy before any process starts from it. */
 final class Checks {

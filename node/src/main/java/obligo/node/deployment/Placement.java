@@ -18,8 +18,8 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
-import obligo.monitor.Address;
 import obligo.node.deployment.Deployment.Role;
+import obligo.transport.Address;
 
 /**
  * Makes a deployment, given the machine that each node runs on. Every site gets its own partitions

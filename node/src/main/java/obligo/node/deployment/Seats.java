@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.monitor.Address;
+import obligo.transport.Address;
 
 /** Who sits where, both ways round. It stays the same for the life of a cluster. */
 public final class Seats {

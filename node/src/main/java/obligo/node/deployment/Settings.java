@@ -2,8 +2,8 @@ package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.function.Consumer;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 
 /**
  * What all processes of a deployment share. A file may leave any of them out.

@@ -6,12 +6,11 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import obligo.engine.MonitorStatus;
 import obligo.language.Rulebook;
 import obligo.model.Position;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.MonitorContext;
-import obligo.monitor.MonitorStatus;
 import obligo.monitor.ProcessHeap;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
@@ -21,6 +20,7 @@ import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.Group;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** One of this process's seats: what is stored there, and its monitor while it leads. */

@@ -3,10 +3,10 @@ package obligo.node.link;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import obligo.model.BadInput;
-import obligo.monitor.Address;
-import obligo.monitor.Wire;
 import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
+import obligo.transport.Address;
+import obligo.transport.Wire;
 
 /**
  * Carries packets between monitors. A frame's tag is its route: which of the sender's replicas it

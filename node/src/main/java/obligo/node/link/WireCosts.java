@@ -1,6 +1,6 @@
 package obligo.node.link;
 
-import obligo.monitor.Wire;
+import obligo.transport.Wire;
 
 /** What links cost on the wire, over IPv4, for those who estimate it. */
 public final class WireCosts {

@@ -52,7 +52,7 @@ public record ProcessReport(
   }
 
   /**
-   * What a leader knows; see {@link obligo.monitor.MonitorStatus}.
+   * What a leader knows; see {@link obligo.engine.MonitorStatus}.
    *
    * @param position of a node's next batch
    * @param savedThrough a node's last whole epoch, or -1

@@ -8,7 +8,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.model.BadInput;
-import obligo.monitor.Address;
+import obligo.transport.Address;
 
 /**
  * Something that a cluster under load must recover from.

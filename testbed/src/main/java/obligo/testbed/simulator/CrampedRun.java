@@ -20,7 +20,6 @@ import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
@@ -29,6 +28,7 @@ import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.IndexedOracle;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Oracle;
+import obligo.transport.Address;
 
 /**
  * Looks for a cycle of waiting. Heaps are too small for a {@link CrampedCase}, its ledgers are

@@ -7,10 +7,10 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
 import obligo.formats.ByteReader;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.testbed.oracle.Dice;
+import obligo.transport.Address;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {

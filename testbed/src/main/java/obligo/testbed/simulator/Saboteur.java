@@ -7,8 +7,8 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
-import obligo.monitor.Address;
 import obligo.testbed.oracle.Dice;
+import obligo.transport.Address;
 
 /** Makes faults happen to a cluster, and holds the elections that follow them. */
 final class Saboteur {

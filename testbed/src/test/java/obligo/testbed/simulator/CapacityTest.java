@@ -16,8 +16,8 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** Two seconds of pings at one node and pongs at another, on machines of various sizes. */

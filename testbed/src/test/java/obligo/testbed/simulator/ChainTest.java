@@ -15,9 +15,9 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.monitor.Tuning.Choice;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** A chain's first node takes its step and then stops. The second node takes its own later. */

@@ -10,15 +10,15 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.MonitorStatus;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
-import obligo.monitor.MonitorStatus;
 import obligo.monitor.Tuning;
-import obligo.monitor.transport.Relay;
+import obligo.transport.Address;
+import obligo.transport.Relay;
 import org.junit.jupiter.api.Test;
 
 /** Links are lost under a steady load, in which node a asks node b. */

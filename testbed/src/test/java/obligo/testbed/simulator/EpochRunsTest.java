@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import obligo.engine.Monitor;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
-import obligo.monitor.Monitor;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 

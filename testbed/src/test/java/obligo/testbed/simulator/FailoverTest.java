@@ -16,9 +16,9 @@ import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** Node a has many open holds at node s, and a quick rule runs between the same two. */

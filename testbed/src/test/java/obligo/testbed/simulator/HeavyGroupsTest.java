@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.engine.Monitor;
 import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
-import obligo.monitor.Monitor;
 import org.junit.jupiter.api.Test;
 
 /**

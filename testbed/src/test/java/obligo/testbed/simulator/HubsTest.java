@@ -16,8 +16,8 @@ import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Topology;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** A coincidence that random faults bring about once in many thousand runs. */

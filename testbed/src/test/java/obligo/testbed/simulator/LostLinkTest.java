@@ -16,8 +16,8 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** A node's leader and its partition's leader lose each other, and both reach everybody else. */

@@ -16,9 +16,9 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
+import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 
 /** One monitor has more work than it can do. Node a has many pings, and node b has one an epoch. */

@@ -15,9 +15,9 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
+import obligo.transport.Address;
 
 /** A cluster with local journals, for tests that say batch by batch what happens. */
 final class ScriptedCluster {

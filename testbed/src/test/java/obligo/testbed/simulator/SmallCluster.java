@@ -23,13 +23,13 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.Plans;
+import obligo.transport.Address;
 import obligo.verdicts.Proposal;
 
 /**

@@ -1,9 +1,7 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.Address;
-import obligo.monitor.Wire;
 
 /**
  * What every replica of a partition does, whether it leads or not: it passes packets on between two

@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.transport;
 
 /**
  * Where a participant may be running.

@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.transport;
 
 /**
  * Carries packets between monitors. It may drop, delay, repeat and reorder them, but not alter

@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,9 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.Address;
-import obligo.monitor.transport.Envelope.Kind;
-import obligo.monitor.transport.Envelope.Leg;
+import obligo.transport.Envelope.Kind;
+import obligo.transport.Envelope.Leg;
 import org.junit.jupiter.api.Test;
 
 /** Two nodes, each with a hub of its own. */

@@ -1,7 +1,8 @@
-package obligo.monitor;
+package obligo.engine;
 
 import java.util.List;
 import java.util.Map;
+import obligo.transport.Address;
 
 /**
  * One participant's monitor, for as long as its replica leads. One thread makes all calls. A

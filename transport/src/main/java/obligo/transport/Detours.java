@@ -1,14 +1,12 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.Address;
-import obligo.monitor.Wire;
-import obligo.monitor.transport.Envelope.Kind;
-import obligo.monitor.transport.Envelope.Leg;
+import obligo.transport.Envelope.Kind;
+import obligo.transport.Envelope.Leg;
 
 /**
  * Sends a monitor's packets, through a {@link Relay} if their own link is lost. Both ends of such a

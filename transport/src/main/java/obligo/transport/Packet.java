@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,8 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import obligo.monitor.Address;
 import org.jspecify.annotations.Nullable;
 
 /** All that a monitor knows of one other participant's monitor: who it is, and their stream. */

@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;

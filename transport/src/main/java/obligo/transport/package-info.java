@@ -3,4 +3,4 @@
  * reorder packets. It is the only layer that sends obligations and answers again, and it does not
  * look inside them.
  */
-package obligo.monitor.transport;
+package obligo.transport;

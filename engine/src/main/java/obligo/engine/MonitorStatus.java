@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.engine;
 
 import java.util.List;
 import java.util.Map;

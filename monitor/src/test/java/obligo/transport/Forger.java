@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import java.util.HashMap;
 import java.util.Map;

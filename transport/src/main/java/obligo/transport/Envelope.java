@@ -1,9 +1,8 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.monitor.Address;
 
 /**
  * What two monitors send to find a way round a lost link, and to use it.

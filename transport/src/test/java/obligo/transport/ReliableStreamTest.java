@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package obligo.monitor.transport;
+package obligo.transport;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,8 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.Address;
-import obligo.monitor.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
