@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     Every process of a cluster serves all of this. `x-role` is the least that a request needs: `anyone`, any `token`,
-    a `ledger` of the node in question, a `reader` or an `operator`. Answers may gain fields.
+    a `ledger` of the node in question, a `reader` or an `operator`. Answers may gain fields. Whatever takes GET takes HEAD.
 security: [{bearer: []}]
 
 paths:
@@ -67,7 +67,7 @@ paths:
         - {name: after, in: query, description: A verdict's cursor., schema: {type: string}}
         - {name: follow, in: query, description: Go on as verdicts are logged., schema: {type: boolean}, example: false}
         - {name: only, in: query, description: Verdicts separated by commas., schema: {type: string}, example: "met,broken"}
-        - {name: rule, in: query, description: Rules separated by commas., schema: {type: string}, example: answered}
+        - {name: rule, in: query, description: Rules separated by commas. Each must be in some version of the rules., schema: {type: string}, example: answered}
         - {name: node, in: query, description: Triggering nodes separated by commas. A dash is the instances that no event triggers., schema: {type: string}, example: "a,c"}
         - {name: partition, in: query, description: Read only this partition., schema: {type: integer}}
       responses:
@@ -612,13 +612,14 @@ components:
     Batch:
       type: object
       required: [node, epoch]
+      additionalProperties: false
       properties:
         node: {type: string}
         epoch: {type: integer, format: int64, minimum: 0}
-        offset: {type: integer, default: 0, description: The index of its first event within the epoch.}
+        offset: {type: integer, minimum: 0, maximum: 2147483647, default: 0, description: The index of its first event within the epoch.}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         end: {type: string, enum: [seal, more, gap], default: seal}
-        through: {type: integer, format: int64, description: The epochs up to this one are empty and end the same way.}
+        through: {type: integer, format: int64, minimum: 0, description: The epochs up to this one are empty and end the same way.}
         restate: {type: boolean, description: The epoch begins with every state off.}
         close: {type: boolean, description: The node sends nothing more.}
 

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The statuses of the HTTP API, over TLS. Each test that saves batches has a node to itself. */
 @Timeout(120)
@@ -237,7 +239,62 @@ class ApiTest {
     var answer = cluster.send(cluster.request("c", "/v1/rules", cluster.token).DELETE());
 
     problem(answer, 405);
-    assertThat(answer.headers().firstValue("Allow")).contains("GET, POST");
+    assertThat(answer.headers().firstValue("Allow")).contains("GET, HEAD, POST");
+  }
+
+  @Test
+  void aHeadIsAnsweredLikeAGetWithNoBodyAndLeavesItsConnectionUsable() throws IOException {
+    try (RawHttp client = connect("c")) {
+      for (String path : List.of("/healthz", "/metrics", "/v1/verdicts?follow=true")) {
+        client.send(head("HEAD " + path, cluster.token));
+      }
+      String answers = client.send(head("GET /healthz", "", "Connection: close")).rest();
+
+      assertThat(answers).matches("(HTTP/1.1 200 OK\r\n(.+\r\n)+\r\n){4}ok\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "application/x-obligo-verdicts;q=0 | application/x-ndjson",
+        "application/x-obligo-verdicts; q=0.5, */* | application/x-ndjson",
+        "application/x-obligo-verdicts-2 | application/x-ndjson",
+        "*/* | application/x-ndjson",
+        "application/x-ndjson;q=0.1, Application/X-Obligo-Verdicts | application/x-obligo-verdicts"
+      })
+  void theFormOfVerdictsFollowsTheWeightsOfAccept(String accept, String form) {
+    var answer =
+        cluster.send(cluster.request("c", "/v1/verdicts", cluster.token).header("Accept", accept));
+
+    assertThat(answer.headers().firstValue("Content-Type")).contains(form);
+  }
+
+  @Test
+  void aClientThatWouldDropItsTokenOnARedirectGetsTheLeadersAnswer() {
+    for (String other : List.of("b", "log-1")) {
+      var position = cluster.request(other, "/v1/nodes/c/position", cluster.token);
+      var skipping =
+          cluster
+              .request(other, "/v1/batches", cluster.token)
+              .POST(HttpRequest.BodyPublishers.ofString("{\"node\":\"c\",\"epoch\":9}"));
+
+      assertThat(cluster.send(position.header("Sec-Fetch-Mode", "cors")).body())
+          .isEqualTo("{\"epoch\":0,\"offset\":0}\n");
+      Json conflict = problem(cluster.send(skipping.header("Sec-Fetch-Mode", "cors")), 409);
+      assertThat(conflict.get("epoch").integer()).isZero();
+    }
+  }
+
+  @Test
+  void aMisspeltRuleIsRefusedRatherThanMetWithSilence() {
+    for (String process : List.of("c", "log-0", "log-1")) {
+      var answer = cluster.get(process, "/v1/verdicts?rule=answered,answerd");
+
+      assertThat(problem(answer, 400).get("detail").text()).contains("\"answerd\"");
+      assertThat(cluster.get(process, "/v1/verdicts?rule=answered").statusCode()).isEqualTo(200);
+    }
   }
 
   private static Json problem(HttpResponse<String> answer, int status) {

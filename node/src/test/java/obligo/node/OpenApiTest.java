@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -161,6 +162,18 @@ class OpenApiTest {
     assertValid(batches.description.get("requestBody").findPath("schema"), batches.body());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"ned\":\"more\"", "\"offset\":-1", "\"offset\":2147483648", "\"through\":-1"})
+  void aBatchThatTheServerRefusesDoesNotFitTheDescription(String member) {
+    Operation batches = operation("/v1/batches");
+    String batch = "{\"node\":\"a\",\"epoch\":0," + member + "}";
+    JsonNode asServed = new YAMLMapper().readTree(served);
+
+    check(batches, send(batches, "a", batch, cluster.token), 400);
+    assertThat(errorsOf(asServed, asServed.at("/components/schemas/Batch"), batch)).isNotEmpty();
+  }
+
   @Test
   void aProcessOfTheLogReportsAsDescribed() {
     for (String path : List.of("/v1/process", "/v1/process?counters=true")) {
@@ -202,13 +215,15 @@ class OpenApiTest {
   }
 
   private void assertValid(JsonNode schema, String json) {
+    assertThat(errorsOf(document, schema, json)).as(json).isEmpty();
+  }
+
+  private static List<?> errorsOf(JsonNode document, JsonNode schema, String json) {
     ObjectNode whole = (ObjectNode) schema.deepCopy();
     whole.set("components", document.get("components"));
-    var errors =
-        SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
-            .getSchema(whole)
-            .validate(JSON.readTree(json));
-    assertThat(errors).as(json).isEmpty();
+    return SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+        .getSchema(whole)
+        .validate(JSON.readTree(json));
   }
 
   private static void forbidOtherFields(JsonNode node) {

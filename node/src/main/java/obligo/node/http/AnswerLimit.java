@@ -36,14 +36,16 @@ final class AnswerLimit {
   }
 
   void answer(Supplier<Request.Prepared> make) throws IOException {
+    inTurn(make).send();
+  }
+
+  <T> T inTurn(Supplier<T> make) {
     awaitTurn();
-    Request.Prepared prepared;
     try {
-      prepared = make.get();
+      return make.get();
     } finally {
       making.release();
     }
-    prepared.send();
   }
 
   private void awaitTurn() {

@@ -28,6 +28,7 @@ public final class Api {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
   private final List<Operation> routes;
+  private final Forwarding forwarding;
 
   public Api(Host host, Directory directory, Identity identity) {
     Peers peers = new Peers(directory, identity);
@@ -35,9 +36,10 @@ public final class Api {
     Leaders leaders = new Leaders(host.cluster(), peers);
     Schemas schemas = new Schemas(host, leaders);
     Ingest ingest = new Ingest(host, directory, schemas, metrics);
-    Verdicts verdicts = new Verdicts(host, peers);
+    forwarding = new Forwarding(peers);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
+    Verdicts verdicts = new Verdicts(host, peers, new RuleNames(host, overviews));
     Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
@@ -96,7 +98,7 @@ public final class Api {
       route(request);
     } catch (UncheckedIOException e) {
       throw e.getCause();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | LinkageError e) {
       Problem problem = problemOf(e, request);
       if (request.answered()) {
         throw new IOException("the answer had begun", problem);
@@ -113,16 +115,21 @@ public final class Api {
   }
 
   private void route(Request request) throws IOException, InterruptedException {
-    String method = request.method();
+    // Netty's codec leaves the body out of the answer to a HEAD.
+    String method = request.isHead() ? "GET" : request.method();
     List<String> allowed = new ArrayList<>();
     for (Operation route : routes) {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
         route.access().check(request);
-        route.handler().handle(request, path);
+        try {
+          route.handler().handle(request, path);
+        } catch (Problem problem) {
+          forwarding.forwardOrThrow(request, problem);
+        }
         return;
       } else if (path.matches()) {
-        allowed.add(route.method());
+        allowed.addAll(route.methods());
       }
     }
     throw allowed.isEmpty()
@@ -130,7 +137,7 @@ public final class Api {
         : Problem.wrongMethod(allowed);
   }
 
-  private static Problem problemOf(RuntimeException failure, Request request) {
+  private static Problem problemOf(Throwable failure, Request request) {
     return switch (failure) {
       case Problem problem -> problem;
       case CursorRefused refused -> Problem.gone(String.valueOf(refused.getMessage()));

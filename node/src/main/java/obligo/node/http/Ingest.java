@@ -19,7 +19,7 @@ import obligo.storage.Outcome;
 /** What a ledger asks: to save batches, and where the next one begins. */
 final class Ingest {
   static final int MAX_BODY_BYTES = 16 << 20;
-  private static final String TOO_LARGE =
+  static final String TOO_LARGE =
       "a request holds at most "
           + (MAX_BODY_BYTES >> 20)
           + " MiB; split the epoch with \"end\": \"more\"";
@@ -150,7 +150,7 @@ final class Ingest {
   }
 
   private static boolean isBinary(Request request) {
-    return request.header("Content-Type").orElse("").startsWith(BatchRequest.CONTENT_TYPE);
+    return MediaTypes.names(request.header("Content-Type").orElse(""), BatchRequest.CONTENT_TYPE);
   }
 
   private static boolean hasEvents(List<NodeBatch> batches) {

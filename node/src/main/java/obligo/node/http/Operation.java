@@ -1,6 +1,7 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import obligo.node.security.Grant;
@@ -29,6 +30,11 @@ record Operation(String method, Pattern path, Access access, Handler handler) {
   @FunctionalInterface
   interface Handler {
     void handle(Request request, MatchResult path) throws IOException, InterruptedException;
+  }
+
+  /** Its method, and HEAD beside GET. */
+  List<String> methods() {
+    return method.equals("GET") ? List.of(method, "HEAD") : List.of(method);
   }
 
   static Operation get(String path, Access access, Handler handler) {

@@ -68,6 +68,13 @@ final class Overviews {
         .json(request, () -> ReportJson.write(newestCatalog(request, led)));
   }
 
+  /** The names in the catalog. */
+  List<String> ruleNames(Request request) {
+    List<PartitionReplica> led = partitions().filter(PartitionReplica::confirmLead).toList();
+    return catalogs.inTurn(
+        () -> newestCatalog(request, led).rules().stream().map(RuleCatalog.Entry::name).toList());
+  }
+
   private RuleCatalog newestCatalog(Request request, List<PartitionReplica> led) {
     boolean asksNobody = request.relayed() || led.stream().anyMatch(it -> it.number() == 0);
     List<String> seatsOfFirst = directory.deployment().partitions().getFirst().seats();

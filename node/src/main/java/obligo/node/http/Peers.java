@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
@@ -109,6 +110,23 @@ final class Peers {
     }
   }
 
+  /** Repeats a client's request at another process. One that is down counts as unavailable. */
+  PeerAnswer forward(Request request, URI target, byte[] body, int silenceMs) {
+    try {
+      HttpURLConnection connection = connect(target, request.token(), silenceMs);
+      if (request.method().equals("POST")) {
+        connection.setDoOutput(true);
+        connection.setRequestProperty(
+            "Content-Type", request.header("Content-Type").orElse("application/json"));
+        connection.getOutputStream().write(body);
+      }
+      return PeerAnswer.of(connection);
+    } catch (IOException down) {
+      // The client is told to send it again.
+      return PeerAnswer.unavailable();
+    }
+  }
+
   /** A process's replicas, as a source of verdicts. */
   Tap source(String process, String token) {
     return query -> {
@@ -157,9 +175,11 @@ final class Peers {
 
   private HttpURLConnection connect(String process, String path, String token, int silenceMs)
       throws IOException {
-    var connection =
-        (HttpURLConnection)
-            directory.url(process).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    return connect(directory.url(process).resolve(path), token, silenceMs);
+  }
+
+  private HttpURLConnection connect(URI target, String token, int silenceMs) throws IOException {
+    var connection = (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
       tls.ifPresent(https::setSSLSocketFactory);
     }

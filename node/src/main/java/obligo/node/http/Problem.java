@@ -3,6 +3,7 @@ package obligo.node.http;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import obligo.formats.CursorRefused;
 import obligo.formats.Json;
 import obligo.model.Position;
@@ -110,6 +111,11 @@ final class Problem extends RuntimeException {
 
   static Problem unavailable(String detail) {
     return new Problem(503, "Service Unavailable", detail, RETRY, null);
+  }
+
+  /** Where a redirect points. */
+  Optional<URI> location() {
+    return Optional.ofNullable(headers.get("Location")).map(URI::create);
   }
 
   int status() {

@@ -60,6 +60,10 @@ final class Request implements AutoCloseable {
     return head.method().name();
   }
 
+  boolean isHead() {
+    return method().equals("HEAD");
+  }
+
   String path() {
     return Objects.requireNonNullElse(uri.getPath(), "");
   }
@@ -180,7 +184,8 @@ final class Request implements AutoCloseable {
     return Problem.unauthorized(
         bearer().isPresent()
             ? "this token is not known"
-            : "send the header Authorization: Bearer TOKEN");
+            : "send the header Authorization: Bearer TOKEN. Many clients drop it when they follow a"
+                + " redirect: follow a 307 yourself, or give curl --location-trusted");
   }
 
   void setHeader(String name, String value) {

@@ -33,6 +33,7 @@ final class Verdicts {
   private final Host host;
   private final Cluster cluster;
   private final Peers peers;
+  private final RuleNames ruleNames;
 
   /** Apart from the memory of other requests, so that subscribers never keep a ledger out. */
   private final TokenQuota memory =
@@ -41,7 +42,8 @@ final class Verdicts {
   /** For each partition, the seat that last served it. */
   private final AtomicIntegerArray leaders;
 
-  Verdicts(Host host, Peers peers) {
+  Verdicts(Host host, Peers peers, RuleNames ruleNames) {
+    this.ruleNames = ruleNames;
     this.host = host;
     this.cluster = host.cluster();
     this.peers = peers;
@@ -52,6 +54,9 @@ final class Verdicts {
     VerdictQuery query = VerdictQuery.parse(request.parameters());
     Cursor start = query.start(cluster.layout().partitions());
     var _ = query.filter(cluster.vocabulary().topology(), new Versions());
+    if (!request.relayed()) {
+      ruleNames.requireKnown(query.rules(), request);
+    }
     // Only a leader says that it has no room, since the process that asks then tries no further.
     if (request.relayed()
         && host.partition(query.partition().orElse(0))
@@ -69,7 +74,11 @@ final class Verdicts {
     try (reservation;
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
-      if (wantsFrames(request)) {
+      if (request.isHead()) {
+        var _ =
+            request.stream(
+                wantsFrames(request) ? VerdictFrame.CONTENT_TYPE : VerdictJson.CONTENT_TYPE);
+      } else if (wantsFrames(request)) {
         sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
       } else {
         new VerdictLines(cluster.vocabulary(), start, request.stream(VerdictJson.CONTENT_TYPE))
@@ -79,7 +88,8 @@ final class Verdicts {
   }
 
   private static boolean wantsFrames(Request request) {
-    return request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE);
+    return MediaTypes.prefers(
+        request.header("Accept").orElse(""), VerdictFrame.CONTENT_TYPE, VerdictJson.CONTENT_TYPE);
   }
 
   private void open(Subscription subscription, Request request, VerdictQuery query)
