@@ -13,6 +13,8 @@
     <module>model</module>
     <module>formats</module>
     <module>language</module>
+    <module>logic</module>
+    <module>planner</module>
     <module>verdicts</module>
     <module>transport</module>
     <module>engine</module>
@@ -51,6 +53,16 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-language</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-logic</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-planner</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,8 @@ class LayeringTest {
           "model",
           "formats",
           "language",
+          "logic",
+          "planner",
           "verdicts",
           "transport",
           "engine",
@@ -32,7 +34,12 @@ class LayeringTest {
           "cli",
           "testbed");
   private static final String[] CORE = {
-    "obligo.engine..", "obligo.monitor..", "obligo.transport..", "obligo.verdicts.."
+    "obligo.engine..",
+    "obligo.logic..",
+    "obligo.planner..",
+    "obligo.monitor..",
+    "obligo.transport..",
+    "obligo.verdicts.."
   };
 
   /** Streams that are passed in, and streams that wrap an array, touch nothing by themselves. */

@@ -1,0 +1,99 @@
+package obligo.logic;
+
+import java.util.Arrays;
+import java.util.Objects;
+import obligo.model.Verdict;
+
+/**
+ * What has been answered for the slots of one instance. Facts may be added in any order, but each
+ * match and each change only once. Facts of epochs that the formula does not read do no harm.
+ *
+ * <p>One object can serve as scratch for instance after instance, or stay with a long-lived one.
+ */
+public final class Facts {
+  /** In place of a node, for a sum over the nodes of a place. */
+  public static final int ANY_NODE = -1;
+
+  private final long earliest;
+  private SlotFacts[] slots = new SlotFacts[0];
+  private int size;
+
+  /** For a system that has no epochs before 0. */
+  public Facts() {
+    this(0);
+  }
+
+  /** For a system that is older than the cluster: so many epochs before 0 are gaps everywhere. */
+  public Facts(long unseenEpochs) {
+    earliest = -unseenEpochs;
+  }
+
+  /** Forgets everything: no node has answered for any of these slots. */
+  public void reset(int slotCount) {
+    if (slotCount > slots.length) {
+      int had = slots.length;
+      slots = Arrays.copyOf(slots, slotCount);
+      for (int slot = had; slot < slotCount; slot++) {
+        slots[slot] = new SlotFacts(earliest);
+      }
+    }
+    size = slotCount;
+    for (int slot = 0; slot < size; slot++) {
+      slots[slot].clear();
+    }
+  }
+
+  /**
+   * Every node of the slot's place has answered through this epoch, which is {@code FOREVER} for a
+   * closed one. It replaces the last such statement and its exceptions.
+   */
+  public void heard(int slot, long through) {
+    slot(slot).heard(through);
+  }
+
+  /** An exception to {@link #heard}, to be made after it and once for a node. */
+  public void late(int slot, int node, long through) {
+    slot(slot).late(node, through);
+  }
+
+  /**
+   * These epochs of an event's slot will never be complete at a node. A close is an endless gap.
+   */
+  public void gap(int slot, int node, long from, long to) {
+    slot(slot).gap(node, from, to);
+  }
+
+  /** So many more events match. The node must be named if the formula counts nodes. */
+  public void match(int slot, int node, long epoch, long count) {
+    if (count > 0) {
+      slot(slot).rows().add(epoch, node, count, 0);
+    }
+  }
+
+  /**
+   * From this epoch on, the slot's state is on at {@code deltaOn} more nodes, and unknown at {@code
+   * deltaUnknown} more. It starts off everywhere. A late node cannot be taken out of a sum, so with
+   * {@link #ANY_NODE} the whole place counts as late.
+   */
+  public void state(int slot, int node, long epoch, int deltaOn, int deltaUnknown) {
+    slot(slot).rows().add(epoch, node, deltaOn, deltaUnknown);
+  }
+
+  /** The final answer for a {@link Formula.Given}. */
+  public void given(int slot, Verdict verdict) {
+    slot(slot).give(verdict);
+  }
+
+  /** The earliest epoch that exists. */
+  long earliest() {
+    return earliest;
+  }
+
+  int slotCount() {
+    return size;
+  }
+
+  SlotFacts slot(int slot) {
+    return slots[Objects.checkIndex(slot, size)];
+  }
+}

@@ -1,0 +1,83 @@
+package obligo.logic;
+
+import java.util.List;
+
+/**
+ * A formula over numbered slots, each of which stands for one atom of a rule. Build one with {@link
+ * Formulas}, which simplifies it.
+ *
+ * <p>A window runs from {@code from} to {@code to} epochs after the epoch that is being judged,
+ * both included. A window with no end has {@link obligo.model.Epochs#FOREVER}.
+ */
+public sealed interface Formula {
+  /** The formulas directly inside this one. */
+  default List<Formula> operands() {
+    return List.of();
+  }
+
+  /** The same at every epoch. {@code UNKNOWN} is what a gap leaves behind: unknown for good. */
+  enum Constant implements Formula {
+    FALSE,
+    UNKNOWN,
+    TRUE
+  }
+
+  /** The window holds at least so many of the slot's matches. It may reach into the past. */
+  record Count(int slot, long from, long to, long atLeast) implements Formula {}
+
+  /** The slot's event or state holds at {@code atLeast} of the {@code among} nodes of its place. */
+  record Nodes(int slot, boolean ofState, int among, int atLeast) implements Formula {}
+
+  /** One truth that is worked out elsewhere, such as that of a part that travels whole. */
+  record Given(int slot) implements Formula {}
+
+  record Not(Formula operand) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+
+  record And(List<Formula> operands) implements Formula {}
+
+  record Or(List<Formula> operands) implements Formula {}
+
+  /** The operand holds at some epoch of the window: both "eventually" and "once". */
+  record Sometime(long from, long to, Formula operand) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+
+  record Until(Formula hold, long from, long to, Formula goal) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(hold, goal);
+    }
+  }
+
+  /** It is not written with {@link Until}, which would double an operand at each level. */
+  record Unless(Formula hold, Formula goal) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(hold, goal);
+    }
+  }
+
+  /** Its window counts backwards, as in the text of a rule. */
+  record Since(Formula hold, long from, long to, Formula goal) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(hold, goal);
+    }
+  }
+
+  /** The operand at one fixed epoch, whichever is being judged. Residuals are made of these. */
+  record At(long epoch, Formula operand) implements Formula {
+    @Override
+    public List<Formula> operands() {
+      return List.of(operand);
+    }
+  }
+}

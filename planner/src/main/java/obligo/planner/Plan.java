@@ -1,0 +1,86 @@
+package obligo.planner;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.language.Formula;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import org.jspecify.annotations.Nullable;
+
+/** A rule set, compiled. Any number of monitors and threads may share one. */
+public final class Plan {
+  private final RuleSet ruleSet;
+  private final List<RulePlan> rules;
+  private final List<Query> queries;
+  private final Map<QueryName, Query> queriesByName;
+  private final List<Index> indexes;
+  private final List<List<Index>> indexesByType;
+  private final List<TriggerTree> triggersByType;
+
+  private Plan(RuleSet ruleSet, List<RulePlan> rules, Catalogue catalogue) {
+    this.ruleSet = ruleSet;
+    this.rules = List.copyOf(rules);
+    queries = catalogue.queries();
+    queriesByName = queries.stream().collect(toUnmodifiableMap(Query::name, query -> query));
+    indexes = catalogue.indexes();
+    var byType = indexes.stream().collect(groupingBy(index -> index.type().id()));
+    indexesByType =
+        ruleSet.schema().types().stream()
+            .map(type -> List.copyOf(byType.getOrDefault(type.id(), List.of())))
+            .toList();
+    triggersByType = TriggerTree.forEachType(ruleSet);
+  }
+
+  public static Plan of(RuleSet ruleSet) {
+    Catalogue catalogue = new Catalogue();
+    Map<Formula, RulePlan> compiled = new HashMap<>();
+    List<RulePlan> rules = new ArrayList<>();
+    for (Rule rule : ruleSet.rules()) {
+      RulePlan alike =
+          compiled.computeIfAbsent(
+              rule.formula(), _ -> new RuleCompiler(catalogue).compile(rules.size(), rule));
+      rules.add(new RulePlan(rules.size(), rule, alike.formula(), alike.lookups()));
+    }
+    return new Plan(ruleSet, rules, catalogue);
+  }
+
+  public RuleSet ruleSet() {
+    return ruleSet;
+  }
+
+  public List<RulePlan> rules() {
+    return rules;
+  }
+
+  public RulePlan rule(int number) {
+    return rules.get(number);
+  }
+
+  public List<Query> queries() {
+    return queries;
+  }
+
+  /** Null if no rule of this plan has such a query. */
+  public @Nullable Query query(QueryName name) {
+    return queriesByName.get(name);
+  }
+
+  public List<Index> indexes() {
+    return indexes;
+  }
+
+  /** The indexes of an event's type. One that these rules do not declare has none. */
+  public List<Index> indexesOf(int type) {
+    return type >= 0 && type < indexesByType.size() ? indexesByType.get(type) : List.of();
+  }
+
+  /** It is made anew at each call. */
+  public Triggers triggersAt(int node) {
+    return new Triggers(triggersByType, node);
+  }
+}

@@ -1,0 +1,44 @@
+package obligo.planner;
+
+import java.util.List;
+import obligo.language.Place;
+import obligo.logic.Formula;
+import obligo.logic.SlotUse;
+import obligo.model.Epochs;
+import obligo.model.Field;
+
+/** A {@link Lookup} before it is known how the formula uses it. */
+record Request(QueryName name, Query query, List<KeyPart> key, List<Field> arguments, Place place) {
+  static Request of(Query query, List<KeyPart> key, List<Field> arguments, Place place) {
+    Naming naming = new Naming("lookup").with(query.name()).fields(arguments).with(place);
+    for (KeyPart part : key) {
+      switch (part) {
+        case KeyPart.Fixed(var value) -> naming.with("fixed").literal(value);
+        case KeyPart.OfTrigger(var field) -> naming.with("trigger").with(field);
+      }
+    }
+    return new Request(naming.name(), query, key, arguments, place);
+  }
+
+  /** Takes the uses of the slot by a formula that is judged at epoch 0. */
+  Lookup lookup(int slot, List<SlotUse> uses) {
+    long first = Epochs.FOREVER;
+    long last = -Epochs.FOREVER;
+    Need need = uses.size() > 1 ? Need.EPOCHS : Need.ANY;
+    for (SlotUse use : uses) {
+      first = Math.min(first, use.first());
+      last = Math.max(last, use.last());
+      need = need(use).compareTo(need) > 0 ? need(use) : need;
+    }
+    return new Lookup(slot, name, query, key, arguments, place, first, last, need);
+  }
+
+  private static Need need(SlotUse use) {
+    return switch (use.leaf()) {
+      case Formula.Count count when count.atLeast() > 1 -> Need.COUNTS;
+      case Formula.Count _ -> use.repeated() ? Need.EPOCHS : Need.ANY;
+      case Formula.Given _ -> Need.ANY;
+      default -> Need.NODES;
+    };
+  }
+}

@@ -1,0 +1,74 @@
+package obligo.planner;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Event;
+
+/** The exact values of a key, or of a query's arguments. Nobody changes the arrays. */
+public record Values(long[] words, String[] texts) {
+  public static final Values NONE = new Values(new long[0], Event.NO_TEXTS);
+
+  /** Collects values. It can be used again after each {@link #build}. */
+  public static final class Builder implements ValueSink {
+    private final LongArrayList words = new LongArrayList();
+    private final List<String> texts = new ArrayList<>();
+
+    @Override
+    public void word(long word) {
+      words.add(word);
+    }
+
+    @Override
+    public void text(String text) {
+      texts.add(text);
+    }
+
+    public Values build() {
+      Values values = new Values(words.toLongArray(), texts.toArray(Event.NO_TEXTS));
+      words.clear();
+      texts.clear();
+      return values;
+    }
+  }
+
+  /** Arguments as an event, whose fields are the query's parameters. */
+  public Event asEvent() {
+    return new Event(Event.UNDECLARED.type(), words, texts);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarint(words.length);
+    Arrays.stream(words).forEach(out::writeZigzag);
+    out.writeVarint(texts.length);
+    Arrays.stream(texts).forEach(out::writeText);
+  }
+
+  public static Values read(ByteReader in) {
+    long[] words = new long[in.readCount()];
+    Arrays.setAll(words, _ -> in.readZigzag());
+    String[] texts = new String[in.readCount()];
+    Arrays.setAll(texts, _ -> in.readText());
+    return new Values(words, texts);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Values that
+        && Arrays.equals(words, that.words)
+        && Arrays.equals(texts, that.texts);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(words) + Arrays.hashCode(texts);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(words) + Arrays.toString(texts);
+  }
+}
