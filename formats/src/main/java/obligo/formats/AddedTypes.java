@@ -42,6 +42,11 @@ public final class AddedTypes {
         type -> codes.computeIfAbsent(type, _ -> codeOf(schema.type(type))));
   }
 
+  /** The number by which a journal names a type. */
+  public static int storedType(EventType type, Schema first) {
+    return type.id() < first.types().size() ? type.id() : codeOf(type);
+  }
+
   /** A journal's batch as rules read it. Events whose declaration is not known are undeclared. */
   public Batch numbered(Batch batch) {
     return retyped(batch, type -> type >= FIRST_CODE, this::numberOf);

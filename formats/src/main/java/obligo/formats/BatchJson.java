@@ -18,35 +18,12 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.core.json.JsonFactory;
 
 /** Batches as JSON, one to a line. An instance may be shared by threads. */
 public final class BatchJson {
-  /** The parser buffers a string whole before its length can be checked, so it has a limit too. */
-  private static final int MAX_STRING_CHARS = 2 << 20;
-
-  /** The parser's factory remembers thousands of names between requests, so they must be short. */
-  private static final int MAX_NAME_CHARS = 1024;
-
-  /** A string is held twice while it is read, in two bytes for each character. */
-  private static final long BUFFER_BYTES_PER_CHAR = 4;
-
-  private static final JsonFactory PARSERS =
-      Json.FACTORY
-          .rebuild()
-          .streamReadConstraints(
-              Json.FACTORY
-                  .streamReadConstraints()
-                  .rebuild()
-                  .maxStringLength(MAX_STRING_CHARS)
-                  .maxNameLength(MAX_NAME_CHARS)
-                  .build())
-          .build();
-
   private final Vocabulary vocabulary;
   private final EventJson events;
 
@@ -62,10 +39,9 @@ public final class BatchJson {
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
   public List<NodeBatch> read(byte[] body, LongConsumer memory) {
-    memory.accept(BUFFER_BYTES_PER_CHAR * Math.min(body.length, MAX_STRING_CHARS));
+    memory.accept(JsonLines.bufferBytes(body.length));
     List<NodeBatch> batches = new ArrayList<>();
-    try (Reader reader =
-        new Reader(PARSERS.createParser(ObjectReadContext.empty(), body), memory)) {
+    try (Reader reader = new Reader(JsonLines.parser(body), memory)) {
       for (var next = reader.next(); next.isPresent(); next = reader.next()) {
         batches.add(next.get());
       }
@@ -78,8 +54,7 @@ public final class BatchJson {
 
   /** The node of a body's first batch. Whatever comes before its name is skipped, not decoded. */
   public int nodeOf(byte[] body) {
-    try (Reader reader =
-        new Reader(PARSERS.createParser(ObjectReadContext.empty(), body), _ -> {})) {
+    try (Reader reader = new Reader(JsonLines.parser(body), _ -> {})) {
       return reader.locating(reader::skipToNode);
     }
   }
@@ -96,7 +71,7 @@ public final class BatchJson {
 
   /** Reads a trace file a batch at a time. Closing the reader closes the stream. */
   public Reader open(InputStream lines) {
-    return new Reader(PARSERS.createParser(ObjectReadContext.empty(), lines), _ -> {});
+    return new Reader(JsonLines.parser(lines), _ -> {});
   }
 
   /** Writes one line, without the fields that have their default. The stream is not flushed. */

@@ -7,7 +7,7 @@ import obligo.model.Event;
  * sixty, so the readers of requests report these as they go to a {@code LongConsumer}, which may
  * throw to stop them.
  */
-final class DecodedSize {
+public final class DecodedSize {
   /** A batch without its events. */
   static final long BATCH = 160;
 
@@ -22,7 +22,7 @@ final class DecodedSize {
   private DecodedSize() {}
 
   /** What an event takes beyond {@link #EVENT}. */
-  static long ofFields(Event event) {
+  public static long ofFields(Event event) {
     long bytes = (long) Long.BYTES * event.words().length;
     for (String text : event.texts()) {
       bytes += of(text);
@@ -30,7 +30,7 @@ final class DecodedSize {
     return bytes;
   }
 
-  static long of(String text) {
+  public static long of(String text) {
     return EMPTY_STRING + (long) Character.BYTES * text.length();
   }
 }

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.model.FieldType;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -92,6 +94,48 @@ public final class EventJson {
     };
   }
 
+  /** An event of a given type, from the object that the parser has just begun. */
+  public Event readFields(EventType type, JsonParser in) {
+    EventBuilder event = new EventBuilder(type, vocabulary.topology());
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      in.nextToken();
+      readMember(event, name, in);
+    }
+    return event.build();
+  }
+
+  /** An event of a given type, from each field's value as text, or null if it has none. */
+  public Event ofTexts(EventType type, Function<String, @Nullable String> textOfField) {
+    EventBuilder event = new EventBuilder(type, vocabulary.topology());
+    for (Field field : type.fields()) {
+      String text = textOfField.apply(field.name());
+      if (text != null) {
+        event.set(field.name(), valueOfText(field, text));
+      }
+    }
+    return event.build();
+  }
+
+  private static Object valueOfText(Field field, String text) {
+    if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
+      return Boolean.valueOf(text);
+    }
+    try {
+      return field.type() == FieldType.INT ? Long.valueOf(text) : text;
+    } catch (NumberFormatException _) {
+      return UNUSABLE;
+    }
+  }
+
+  private static void readMember(EventBuilder event, String name, JsonParser in) {
+    int place = event.placeOf(name);
+    if (place >= 0) {
+      event.set(place, readValue(in));
+    } else {
+      in.skipChildren();
+    }
+  }
+
   /** Reads the value that the parser has just begun. */
   Event read(JsonParser in) {
     if (in.currentToken() != JsonToken.START_OBJECT) {
@@ -113,12 +157,7 @@ public final class EventJson {
       }
     }
     for (String name = nextMember(in); name != null; name = nextMember(in)) {
-      int place = event.placeOf(name);
-      if (place >= 0) {
-        event.set(place, readValue(in));
-      } else {
-        in.skipChildren();
-      }
+      readMember(event, name, in);
     }
     return event.build();
   }

@@ -85,7 +85,7 @@ public final class Json {
   }
 
   /** Jackson's complaint, without its advice to programmers. */
-  static String describe(JacksonException e) {
+  public static String describe(JacksonException e) {
     String message = String.valueOf(e.getOriginalMessage());
     return "not JSON: "
         + message.replaceAll(
@@ -155,6 +155,10 @@ public final class Json {
       return inOrder;
     }
     throw bad("must be a list");
+  }
+
+  public boolean isText() {
+    return value instanceof String;
   }
 
   public String text() {

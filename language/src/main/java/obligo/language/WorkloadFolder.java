@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.formats.TopologyJson;
 import obligo.model.BadInput;
@@ -75,6 +77,14 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
     } catch (IOException e) {
       throw new BadInput("cannot read " + file + "; check that it exists and may be read", e);
     }
+  }
+
+  /** The text of {@code sources.json}, if the folder has that file. */
+  public Optional<String> sourcesJson() {
+    Path file = path.resolve("sources.json");
+    return Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
+        ? Optional.empty()
+        : Optional.of(read(file).text());
   }
 
   public Topology topology() {
