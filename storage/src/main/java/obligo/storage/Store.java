@@ -1,5 +1,6 @@
 package obligo.storage;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -40,21 +41,35 @@ public final class Store implements AutoCloseable {
   private final Transport transport;
   private final Function<List<Integer>, Gate> gates;
   private final FileChannel lock;
+  private final DiskProbe probe;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
   private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
-    this(settings, transport, Gate::new);
+    this(settings, transport, Gate::new, () -> {});
   }
 
-  /** With gates made from the other seats. Tests show with this what is lost without them. */
-  Store(Settings settings, Transport transport, Function<List<Integer>, Gate> gates) {
+  /** For tests, which show what is lost without gates, and slow the probe's syncs down. */
+  Store(Settings settings, Transport transport, Function<List<Integer>, Gate> gates, Runnable inProbe) {
     this.settings = settings;
     this.transport = transport;
     this.gates = gates;
     this.lock = lock(settings.directory());
+    this.probe =
+        new DiskProbe(
+            settings,
+            () -> {
+              inProbe.run();
+              lock.write(ByteBuffer.allocate(1), 0);
+              lock.force(false);
+            });
+  }
+
+  /** Never waits for the disk. */
+  public DiskHealth diskHealth() {
+    return probe.health();
   }
 
   /** Starts this process's replica of a node's journal. Does not wait for the others. */
@@ -112,7 +127,7 @@ public final class Store implements AutoCloseable {
     Peers peers = new Peers(group, settings, transport);
     Path directory =
         settings.directory().toAbsolutePath().resolve(kind + "-" + group.participant());
-    Replica replica = new Replica(settings, peers, directory);
+    Replica replica = new Replica(settings, peers, directory, () -> diskHealth().slowSync());
     if (replicas.putIfAbsent(group.participant(), replica) != null) {
       throw new IllegalStateException(peers + " is open already");
     }
@@ -186,6 +201,7 @@ public final class Store implements AutoCloseable {
 
   @Override
   public void close() {
+    probe.close();
     replicas.values().forEach(replica -> replica.keeper().stop());
     replicas.values().forEach(Replica::close);
     try {

@@ -40,6 +40,9 @@ final class Cluster<R> implements AutoCloseable {
   /** So long does a replica's disk take to save a vote. */
   volatile long voteSavingMs;
 
+  /** The seats whose probes find that a sync takes 150 ms. */
+  final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
+
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -81,7 +84,7 @@ final class Cluster<R> implements AutoCloseable {
     Settings settings =
         new Settings("p" + seat, disk(seat), 40, Long.MAX_VALUE, 0, Duration.ofMillis(150), 4096);
     Store store =
-        new Store(tuning.apply(settings), (to, _, request) -> call(seat, to, request), gates);
+        new Store(tuning.apply(settings), (to, _, request) -> call(seat, to, request), gates, () -> LockSupport.parkNanos(slowDisks.contains(seat) ? 150_000_000 : 0));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =
         new Leadership() {

@@ -324,7 +324,6 @@ class JournalTest {
 
   /** The election timeout is 150 ms here. */
   @Test
-  @KnownBug("P38")
   void aLeaderIsElectedThoughAVoteTakesLongerToSaveThanTheElectionTimeout() throws Exception {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 2);

@@ -1,5 +1,7 @@
 package obligo.storage.raft;
 
+import java.util.function.Consumer;
+import java.time.Duration;
 import java.io.IOException;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -26,8 +28,15 @@ record Ballot(long term, TermIndex last, boolean preVote) {
   }
 
   Vote putTo(Peers peers, int seat) throws IOException {
-    return peers.ask(
-        seat, Peers.Call.VOTE, this::write, in -> new Vote(in.readBool(), in.readVarint()));
+    return putTo(peers, seat, _ -> {});
+  }
+
+  /** Tells {@code onAnswer} how long the answer took, even if the caller has stopped waiting. */
+  Vote putTo(Peers peers, int seat, Consumer<Duration> onAnswer) throws IOException {
+    long askedNanos = System.nanoTime();
+    var sent = peers.send(seat, Peers.Call.VOTE, this::write);
+    var _ = sent.thenRun(() -> onAnswer.accept(Duration.ofNanos(System.nanoTime() - askedNanos)));
+    return peers.await(seat, sent, in -> new Vote(in.readBool(), in.readVarint()));
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Settings settings;
   private final Peers peers;
   private final Disk disk;
+  private final Supplier<Optional<Duration>> slowSync;
   private final Fetcher fetcher;
   private final Succession succession;
   private final Vigil vigil;
@@ -51,7 +53,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private volatile boolean isSnapshotDamaged;
   private String lastComplaint = "";
 
-  Keeper(Settings settings, Peers peers, Disk disk) {
+  Keeper(Settings settings, Peers peers, Disk disk, Supplier<Optional<Duration>> slowSync) {
+    this.slowSync = slowSync;
     this.settings = settings;
     this.peers = peers;
     this.disk = disk;
@@ -80,9 +83,9 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     return room == Room.AMPLE;
   }
 
-  /** A leader must have room, and a snapshot for any follower that is far behind. */
+  /** A leader must have room, a quick disk, and a snapshot for any follower that is far behind. */
   boolean isFitToLead() {
-    return isRoomy() && !isSnapshotDamaged;
+    return isRoomy() && slowSync.get().isEmpty() && !isSnapshotDamaged;
   }
 
   /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */
@@ -185,6 +188,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     Purger purger = new Purger(running, peers, disk);
     while (!isClosing()) {
       running.checkHealth();
+      allowForSlowDisks(running);
       measureRoom();
       absences.review(running.status());
       askAround(running);
@@ -207,6 +211,11 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     for (long left = nanos; left > 0 && !isClosing(); left = until - System.nanoTime()) {
       pause(Math.min(left, vigil.review(running)));
     }
+  }
+
+  private void allowForSlowDisks(Member running) {
+    running.timeout().review(slowSync.get().orElse(Duration.ZERO));
+    peers.allowExtra(running.timeout().extraMs());
   }
 
   private void measureRoom() {

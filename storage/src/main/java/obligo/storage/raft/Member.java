@@ -50,6 +50,7 @@ public final class Member implements AutoCloseable {
   private final Applier applier;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RatisTimeout timeout;
   private final Map<Integer, Sender> senders = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotSource = new AtomicInteger(NOBODY);
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -93,6 +94,11 @@ public final class Member implements AutoCloseable {
             .setParameters(new Plug(this, peers).asParameters())
             .build();
     this.division = server.getDivision(peers.groupId());
+    this.timeout = new RatisTimeout(division.properties());
+  }
+
+  RatisTimeout timeout() {
+    return timeout;
   }
 
   RaftServer server() {
@@ -357,7 +363,7 @@ public final class Member implements AutoCloseable {
     }
   }
 
-  private long savedTerm() throws IOException {
+  long savedTerm() throws IOException {
     return log().loadMetadata().getTerm();
   }
 

@@ -54,6 +54,7 @@ public final class Peers {
   private final Transport transport;
   private final long patienceMs;
   private final RaftGroupId groupId;
+  private volatile long extraPatienceMs;
 
   public Peers(Group group, Settings settings, Transport transport) {
     this.group = group;
@@ -90,7 +91,12 @@ public final class Peers {
 
   /** How long a call may take. */
   long patienceMs() {
-    return patienceMs;
+    return patienceMs + extraPatienceMs;
+  }
+
+  /** Lets calls take so much longer than usual, since disks are slow. */
+  void allowExtra(long millis) {
+    extraPatienceMs = millis;
   }
 
   public List<Integer> others() {
@@ -136,15 +142,20 @@ public final class Peers {
     body.accept(out);
     return transport
         .call(group.seats().get(to), group.participant(), out.toByteArray())
-        .orTimeout(patienceMs, TimeUnit.MILLISECONDS)
+        .orTimeout(patienceMs(), TimeUnit.MILLISECONDS)
         .thenApply(ByteReader::new);
   }
 
   /** Sends, and waits for the reply. */
   <T> T ask(int to, Call call, Consumer<ByteWriter> body, Function<ByteReader, T> reply)
       throws IOException {
+    return await(to, send(to, call, body), reply);
+  }
+
+  <T> T await(int to, CompletableFuture<ByteReader> sent, Function<ByteReader, T> reply)
+      throws IOException {
     try {
-      return reply.apply(send(to, call, body).get());
+      return reply.apply(sent.get());
     } catch (ExecutionException | BadInput e) {
       throw new IOException("no answer from " + group.seats().get(to), e);
     } catch (InterruptedException e) {

@@ -53,7 +53,8 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
     Ballot ballot = Ballot.read(in);
     TermIndex last = ballot.last();
     if (!gate.mayBack(ballot.term(), last, ballot.preVote()) || !member.isTermSaved()) {
-      new Ballot.Vote(false, member.term()).write(out);
+      // Told of a term that we are still saving, it would be saving it when we ask for its vote.
+      new Ballot.Vote(false, member.savedTerm()).write(out);
       return;
     }
     var request =

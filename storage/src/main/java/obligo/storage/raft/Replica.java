@@ -1,5 +1,7 @@
 package obligo.storage.raft;
 
+import java.util.function.Supplier;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -31,10 +33,16 @@ public final class Replica implements AutoCloseable {
   private final ExecutorService receiving;
   private final ScheduledExecutorService writer;
 
+  /** A replica whose disk nobody times. */
   public Replica(Settings settings, Peers peers, Path directory) {
+    this(settings, peers, directory, Optional::empty);
+  }
+
+  /** {@code slowSync} gives the time of a sync while the disk is slow. */
+  public Replica(Settings settings, Peers peers, Path directory, Supplier<Optional<Duration>> slowSync) {
     this.peers = peers;
     this.disk = new Disk(directory, peers.groupId());
-    this.keeper = new Keeper(settings, peers, disk);
+    this.keeper = new Keeper(settings, peers, disk, slowSync);
     this.receiving =
         new ThreadPoolExecutor(
             1,

@@ -11,7 +11,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * How far a replica is. It tells this to any other member, even from behind its gate.
  *
  * @param last its last entry
- * @param fitToLead whether its disk has more free than the reserve, and no snapshot that is known
+ * @param fitToLead whether its disk is not slow, has more free than the reserve, and no snapshot that is known
  *     to be damaged
  */
 public record Standing(long term, TermIndex last, Phase phase, long applied, boolean fitToLead) {

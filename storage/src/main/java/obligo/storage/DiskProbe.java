@@ -1,0 +1,79 @@
+package obligo.storage;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times a small sync of its own about once a second, and reads the free space. The log's syncs
+ * would not do: their time depends on their size, and an idle replica has none. Whoever asks for
+ * the result never waits for the disk.
+ */
+final class DiskProbe implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
+
+  /** A sync that has taken so long counts before it ends, since it may never end. */
+  private static final Duration HUNG = Duration.ofSeconds(10);
+
+  /** Writes a little, and waits until it is on the disk. */
+  @FunctionalInterface
+  interface Sync {
+    void run() throws IOException;
+  }
+
+  private final Settings settings;
+  private final Sync sync;
+  private final SyncTimes times = new SyncTimes();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("disk-probe").factory());
+  private volatile @Nullable Long syncingSinceNanos;
+  private volatile long freeBytes;
+
+  DiskProbe(Settings settings, Sync sync) {
+    this.settings = settings;
+    this.sync = sync;
+    measureSpace();
+    long pauseMs = 2 * settings.electionTimeout().toMillis();
+    var _ = thread.scheduleWithFixedDelay(this::probe, pauseMs, pauseMs, TimeUnit.MILLISECONDS);
+  }
+
+  DiskHealth health() {
+    Long since = syncingSinceNanos;
+    Duration waited = Duration.ofNanos(since == null ? 0 : System.nanoTime() - since);
+    boolean hangs = waited.compareTo(HUNG) > 0;
+    long free = freeBytes;
+    return new DiskHealth(
+        hangs ? waited : times.median(),
+        hangs || times.isSlow(),
+        free,
+        free < settings.reserveBytes());
+  }
+
+  private void probe() {
+    long beganNanos = System.nanoTime();
+    syncingSinceNanos = beganNanos;
+    try {
+      sync.run();
+    } catch (IOException e) {
+      LOG.debug("The probe's sync failed. A replica finds that out by its own writes", e);
+    }
+    times.add(Duration.ofNanos(System.nanoTime() - beganNanos));
+    syncingSinceNanos = null;
+    measureSpace();
+  }
+
+  private void measureSpace() {
+    freeBytes = settings.directory().toFile().getUsableSpace();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+}
