@@ -3,7 +3,15 @@
 route:
   receiver: nobody
   group_by: [alertname, rule]
+  # Keep this under a minute, which is the shortest that an alert of ./obligo alert lasts.
   group_wait: 10s
+  routes:
+    - matchers: [alertname="ObligoWatchdog"]
+      receiver: dead-mans-switch
+      group_interval: 30s
+      repeat_interval: 30s
 
 receivers:
   - name: nobody
+  # Give this the webhook of a service that pages when it has not been called for 90 seconds.
+  - name: dead-mans-switch

@@ -10,6 +10,12 @@ tests:
       - {series: 'obligo_serving{replica="a"}', values: 1x20}
       - {series: 'obligo_monitor_failures_total{replica="a"}', values: 0x20}
       - {series: 'obligo_saved_epoch{node="a"}', values: 0+300x20}
+      - {series: 'obligo_saved_epoch{node="closed"}', values: 7x20}
+      - {series: 'obligo_closed{node="closed"}', values: 1x20}
+      - {series: 'obligo_leading{replica="a", instance="a"}', values: 1x20}
+      - {series: 'obligo_leading{replica="a", instance="b"}', values: 0x20}
+      - {series: 'obligo_alerter_heard{instance="a"}', values: 0x20}
+      - {series: 'obligo_alerter_heard{instance="b"}', values: 1x20}
       - {series: 'obligo_events_total{node="a"}', values: 0+4800x20}
       - {series: 'obligo_sent_messages_total{kind="monitoring"}', values: 0+120x20}
       - {series: 'obligo_sent_messages_total{kind="copy"}', values: 0+180x20}
@@ -29,7 +35,9 @@ tests:
       - expr: obligo:delay_seconds:estimate + 0
         eval_time: 9m
         exp_samples: [{labels: '{statistic="p99"}', value: 0.25}]
-      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="ObligoWatchdog"}', value: 1}]
 
   - name: each trouble raises its alert
     interval: 30s
@@ -53,6 +61,36 @@ tests:
           - {labels: '{alertname="ObligoMonitorFailed"}', value: 1}
           - {labels: '{alertname="ObligoStreamSpoiled"}', value: 1}
           - {labels: '{alertname="ObligoLateMatch"}', value: 1}
-          - {labels: '{alertname="ObligoNoEpochs"}', value: 1}
+          - {labels: '{alertname="ObligoNoEpochs"}', value: 2}
+          - {labels: '{alertname="ObligoWatchdog"}', value: 1}
           - {labels: '{alertname="ObligoVerdictsLate"}', value: 1}
           - {labels: '{alertname="ObligoVerdictsUndecided"}', value: 1}
+
+  - name: whatever stops verdicts or pages at one minute has its alert before three
+    interval: 10s
+    input_series:
+      - {series: 'obligo_serving{replica="a"}', values: 1x30}
+      - {series: 'obligo_leading{replica="cut off"}', values: 1x5 0x25}
+      - {series: 'obligo_leading{replica="all gone"}', values: 1x5 stale}
+      - {series: 'obligo_saved_epoch{node="a"}', values: 0+100x30}
+      - {series: 'obligo_saved_epoch{node="silent"}', values: 0+100x6 600x24}
+      - {series: 'obligo_trouble{subject="a", cause="monitor_silent"}', values: _x6 1x3 stale}
+      - {series: 'obligo_trouble{subject="a", cause="behind"}', values: _x11 1x19}
+      - {series: obligo_alerter_heard, values: 1x10 0x20}
+      - {series: obligo_disk_sync_seconds, values: 0x6 1x24}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150s
+        exp_samples:
+          - {labels: '{alertname="ObligoWatchdog"}', value: 1}
+          - {labels: '{alertname="ObligoNoLeader"}', value: 2}
+          - {labels: '{alertname="ObligoNoEpochs"}', value: 1}
+          - {labels: '{alertname="ObligoVerdictsHeldUp"}', value: 1}
+          - {labels: '{alertname="ObligoAlerterSilent"}', value: 1}
+          - {labels: '{alertname="ObligoDiskSlow"}', value: 1}
+
+  - name: a cluster that cannot be scraped at all pages
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="ObligoNotScraped"}', value: 1}]

@@ -24,6 +24,61 @@ groups:
 
   - name: obligo-alerts
     rules:
+      # Send this to a service that pages when it stops coming: only that can tell of a dead Prometheus or Alertmanager.
+      - alert: ObligoWatchdog
+        expr: vector(1)
+        labels: {severity: none}
+        annotations:
+          summary: This always fires, to show that alerts get through
+
+      - alert: ObligoNotScraped
+        expr: absent(obligo_serving)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No process gives its metrics. All are down, or the targets, the token or the certificate are wrong
+
+      - alert: ObligoAlerterSilent
+        expr: max(obligo_alerter_heard) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: Broken rules page nobody. ./obligo alert is not running, or cannot read the log, reach Alertmanager or save its cursor
+
+      # The range remembers a group all of whose processes are gone.
+      - alert: ObligoNoLeader
+        expr: |
+          max by (replica) (present_over_time(obligo_leading[1h]))
+            unless max by (replica) (obligo_leading) == 1
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.replica }} has no leader. ./obligo status says who is missing"
+
+      # The range bridges the moments in which one cause gives way to another.
+      - alert: ObligoVerdictsHeldUp
+        expr: max by (subject) (max_over_time(obligo_trouble{cause!~"no_leader|slow_disk"}[25s]))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.subject }} holds up verdicts:
+            {{ range printf "obligo_trouble{subject=%q}" $labels.subject | query }}{{ .Labels.cause }}. {{ end }}./obligo status explains
+
+      - alert: ObligoDiskSlow
+        expr: obligo_disk_sync_seconds >= 0.1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync at {{ $labels.instance }} takes {{ $value | humanizeDuration }}. Verdicts are late if a second replica's disk is slow too"
+
+      - alert: ObligoDiskFilling
+        expr: predict_linear(obligo_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within six hours"
+
       - alert: ObligoProcessDown
         expr: up{job="obligo"} == 0
         for: 1m
@@ -33,10 +88,10 @@ groups:
 
       - alert: ObligoReplicaNotServing
         expr: obligo_serving == 0
-        for: 5m
+        for: 90s
         labels: {severity: ticket}
         annotations:
-          summary: "The replica of {{ $labels.replica }} at {{ $labels.instance }} neither leads nor follows"
+          summary: "The replica of {{ $labels.replica }} at {{ $labels.instance }} neither leads nor follows a leader"
 
       - alert: ObligoMonitorFailed
         expr: sum by (replica) (increase(obligo_monitor_failures_total[10m])) > 0
@@ -63,13 +118,15 @@ groups:
         annotations:
           summary: "A rule of {{ $labels.owner }} is late because of what it costs, and ./obligo status names it. Narrow its key or its window, or remove it. To give up its open instances too, add --abandon RULE to ./obligo rules apply"
 
-      # No node is behind another when all ledgers stop together.
+      # With epochs of a minute or more, make the range longer than one epoch.
       - alert: ObligoNoEpochs
-        expr: sum(changes(obligo_saved_epoch[1m])) == 0
-        for: 1m
+        expr: |
+          max by (node) (changes(obligo_saved_epoch[1m])) == 0
+            unless max by (node) (obligo_closed) == 1
+        for: 20s
         labels: {severity: page}
         annotations:
-          summary: No ledger has ended an epoch for two minutes
+          summary: "No epoch of {{ $labels.node }} has ended for over a minute. ./obligo status says whether its ledger is silent, refused or not served"
 
       - alert: ObligoVerdictsLate
         expr: obligo:delay_seconds:estimate{statistic="p99"} > 0.5

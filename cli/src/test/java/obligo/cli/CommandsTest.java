@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -211,6 +212,25 @@ class CommandsTest {
     Deployment deployment = new DataFolder(folder.resolve("run")).deployment();
     assertThat(deployment.process("n").busy()).isTrue();
     assertThat(deployment.process("m").busy()).isFalse();
+  }
+
+  @Test
+  void aMachineIsPackedItsOwnKeysAndNoOtherSecret() throws IOException {
+    var data = new DataFolder(folder.resolve("cluster"));
+    Path packed = folder.resolve("for-m2");
+    run("place", RESPONSE, "--data", data.path(), "--machine=m1", "--machine=m2", "--machine=m3");
+
+    assertThat(run("pack", data.deploymentFile(), "m2", packed).status()).isZero();
+
+    List<String> expected =
+        new ArrayList<>(
+            List.of("deployment.json", "topology.json", "rules.obl", "ca.crt", "tokens"));
+    data.deployment().processesOn("m2").forEach(process -> expected.add(process.name() + ".pem"));
+    try (var files = Files.walk(packed)) {
+      assertThat(files.filter(Files::isRegularFile).map(file -> file.getFileName().toString()))
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
+    assertThat(run("pack", data.deploymentFile(), "m1", packed).err()).contains("there already");
   }
 
   @Test

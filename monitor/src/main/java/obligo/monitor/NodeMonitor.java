@@ -48,6 +48,7 @@ import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
 import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -303,6 +304,11 @@ public final class NodeMonitor implements Monitor {
             evaluator.costlyRules(),
             /* knowsAllInstances= */ true,
             policy.nowMs());
+  }
+
+  /** What is open, once it has recovered. */
+  public Optional<PendingInstances> pending() {
+    return owner == null ? Optional.empty() : Optional.of(producer.pending());
   }
 
   /** See {@link EventOwner#subformulasSent}. */

@@ -3,6 +3,7 @@ package obligo.node;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import obligo.model.BadInput;
+import obligo.node.deployment.DeploymentFile;
 
 /** Runs one process until it is told to stop. It loads none of the commands, to stay small. */
 public final class Main {
@@ -28,6 +29,8 @@ public final class Main {
   public static void run(Path deploymentFile, String name) {
     // A leader whose disk hangs must still step down, though it logs to the same disk.
     System.setErr(new PrintStream(new ImpatientOutput(System.err), true, System.err.charset()));
+    NativeLibraries.unpackIfNeededIn(
+        Path.of(DeploymentFile.read(deploymentFile).process(name).data()));
     Server server = Server.start(deploymentFile, name);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
     throw server.awaitFatal();

@@ -348,6 +348,15 @@ paths:
         "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/alerter:
+    post:
+      operationId: alerterDelivers
+      summary: Say that broken verdicts are being read and delivered. If no process hears this for 45 s, the status and the metrics show it.
+      x-role: reader
+      responses:
+        "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/role:
     get:
       operationId: role
@@ -697,6 +706,7 @@ components:
           description: The nodes and partitions whose monitors cannot do all their work, each with why and what to do.
           type: object
           additionalProperties: {type: string}
+        troubles: {$ref: "#/components/schemas/Troubles"}
         costly: {$ref: "#/components/schemas/CostlyRules"}
         processes:
           type: array
@@ -840,6 +850,18 @@ components:
               lead: {$ref: "#/components/schemas/Lead"}
               stopped: {type: [string, "null"], description: Why its monitor cannot do all its work and what to do.}
         activity: {$ref: "#/components/schemas/Activity"}
+        troubles: {$ref: "#/components/schemas/Troubles"}
+
+    Troubles:
+      description: What stops or delays verdicts or pages.
+      type: array
+      items:
+        type: object
+        required: [cause, subject, detail]
+        properties:
+          cause: {type: string, examples: [no_leader, stopped, monitor_silent, log_overdue, behind, waiting, ledger_refused, slow_disk, full_disk, no_alerter]}
+          subject: {type: string, description: "The node, the partition or the process."}
+          detail: {type: string}
 
     Traffic:
       description: What the process has sent. Bytes are of IP packets.

@@ -30,7 +30,7 @@ class MetricsTest {
 
   /** In PromQL, what is left of the words once labels, ranges, functions and operators are gone. */
   private static final Pattern NOT_A_METRIC =
-      Pattern.compile("\\{.*?}|\\[.*?]|\\w+ by \\(.*?\\)|\\w+\\(|\\bor\\b");
+      Pattern.compile("\\{.*?}|\\[.*?]|\\w+ by \\(.*?\\)|\\w+\\(|\\b(or|unless)\\b");
 
   private final List<String> scrapes = new ArrayList<>();
   private final JsonNode rules = new YAMLMapper().readTree(OPS.resolve("prometheus-rules.yml"));
@@ -66,6 +66,13 @@ class MetricsTest {
         .isNotEmpty()
         .allSatisfy(
             label -> assertThat(samples()).anyMatch(s -> s.matches(".*[{,]" + label + "[=,}].*")));
+  }
+
+  @Test
+  void theTokenIsSentOnlyOverTls() {
+    JsonNode job = new YAMLMapper().readTree(OPS.resolve("prometheus.yml")).at("/scrape_configs/0");
+
+    assertThat(job.path("scheme").asString("http")).isEqualTo("https");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package obligo.storage;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -52,7 +52,11 @@ public final class Store implements AutoCloseable {
   }
 
   /** For tests, which show what is lost without gates, and slow the probe's syncs down. */
-  Store(Settings settings, Transport transport, Function<List<Integer>, Gate> gates, Runnable inProbe) {
+  Store(
+      Settings settings,
+      Transport transport,
+      Function<List<Integer>, Gate> gates,
+      Runnable inProbe) {
     this.settings = settings;
     this.transport = transport;
     this.gates = gates;

@@ -84,7 +84,11 @@ final class Cluster<R> implements AutoCloseable {
     Settings settings =
         new Settings("p" + seat, disk(seat), 40, Long.MAX_VALUE, 0, Duration.ofMillis(150), 4096);
     Store store =
-        new Store(tuning.apply(settings), (to, _, request) -> call(seat, to, request), gates, () -> LockSupport.parkNanos(slowDisks.contains(seat) ? 150_000_000 : 0));
+        new Store(
+            tuning.apply(settings),
+            (to, _, request) -> call(seat, to, request),
+            gates,
+            () -> LockSupport.parkNanos(slowDisks.contains(seat) ? 150_000_000 : 0));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =
         new Leadership() {

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
-import obligo.golden.KnownBug;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;

@@ -121,6 +121,12 @@ class SmallHeapTest {
     } while (answer.statusCode() == 200);
     assertThat(answer.body())
         .contains("no room for open instances", "MiB, a quarter of the heap", "-Xmx");
+    await(
+        () ->
+            status()
+                .troubles()
+                .toString()
+                .matches(".*no room for open instances.*rule lasting has the most.*"));
 
     assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
     awaitRoom("a", "loan");

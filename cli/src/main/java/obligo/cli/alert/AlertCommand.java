@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
-import obligo.client.Endpoints;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.model.Names;
@@ -58,7 +57,8 @@ public final class AlertCommand implements Subcommand {
   @Option(
       names = "--quiet-seconds",
       paramLabel = "N",
-      description = "A rule unbroken for so long is resolved. Default: ${DEFAULT-VALUE}.")
+      description =
+          "A rule unbroken for so long, and at least a minute, is resolved. Default: ${DEFAULT-VALUE}.")
   int quietSeconds = 300;
 
   @Option(
@@ -76,7 +76,7 @@ public final class AlertCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     check();
-    Endpoints endpoints = cluster.endpoints();
+    var _ = cluster.endpoints();
     Bookmark from = Bookmark.read(file).orElseGet(() -> new Bookmark(after, List.of()));
     var timing =
         new Alerter.Timing(
@@ -85,7 +85,7 @@ public final class AlertCommand implements Subcommand {
       System.err.printf(
           "alerting from %s. Ctrl-C stops it%n",
           from.after().map(cursor -> "cursor " + cursor).orElse("the start of the log"));
-      new Alerter(endpoints, alertmanagers, timing).run(from, file);
+      new Alerter(cluster::endpoints, alertmanagers, timing).run(from, file);
     }
     return 0;
   }

@@ -3,17 +3,19 @@ package obligo.cli.alert;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorCompletionService;
-import java.util.function.Consumer;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import obligo.client.Endpoints;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.formats.CursorRefused;
 import obligo.formats.VerdictQuery;
+import obligo.model.BadInput;
 import obligo.model.Verdict;
 import obligo.node.report.ReportJson;
 import obligo.node.watch.RuleCatalog;
@@ -22,7 +24,10 @@ import obligo.node.watch.RuleCatalog;
 final class Alerter {
   private static final Duration TURN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(8);
-  private static final Duration REFUSAL_LASTS = Duration.ofHours(1);
+  private static final Duration CURSOR_REFUSAL_LASTS = Duration.ofHours(1);
+
+  /** Alertmanager tells nobody of an alert that ends within its group_wait, 30 s by default. */
+  private static final Duration LEAST_LIFE = Duration.ofMinutes(1);
 
   /**
    * How alerts are timed.
@@ -33,97 +38,141 @@ final class Alerter {
    */
   record Timing(Duration quiet, Duration look, long mostBehindEpochs) {}
 
-  private final Endpoints cluster;
+  /** Gives the cluster with the token that its file holds now. */
+  @FunctionalInterface
+  interface Access {
+    Endpoints endpoints() throws IOException;
+  }
+
+  private final Access access;
   private final Alertmanagers alertmanagers;
   private final Timing timing;
-  private final RuleLabels labels;
+  private volatile Optional<Alert> cursorRefused = Optional.empty();
   private String trouble = "";
 
-  Alerter(Endpoints cluster, Alertmanagers alertmanagers, Timing timing) {
-    this.cluster = cluster;
-    var operator = new Operator(cluster.withPatience(PATIENCE));
-    this.labels =
-        new RuleLabels(
-            () -> ReportJson.read(operator.get("/v1/catalog"), RuleCatalog.class), timing.look);
+  Alerter(Access access, Alertmanagers alertmanagers, Timing timing) {
+    this.access = access;
     this.alertmanagers = alertmanagers;
     this.timing = timing;
   }
 
-  /** Waits out any outage. It ends only if the cluster refuses it, or the file cannot be saved. */
-  void run(Bookmark from, Path file) throws IOException, InterruptedException {
-    VerdictQuery broken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
-    VerdictQuery query = from.after().map(broken::after).orElse(broken);
+  /** Nobody would notice this program's end, so it pages about a refusal, and goes on. */
+  void run(Bookmark from, Path file) throws InterruptedException {
     Episodes episodes = new Episodes(from);
-    Consumer<String> warnings = System.err::println;
-    List<Thread> threads = new ArrayList<>();
-    try (var subscriber =
-        new Subscriber(cluster.withPatience(Duration.ofDays(3650)), query, warnings)) {
-      var tasks =
-          new ExecutorCompletionService<Void>(task -> threads.add(Thread.startVirtualThread(task)));
-      tasks.submit(
-          () -> subscriber.forEach(each -> episodes.add(each, System.currentTimeMillis())), null);
-      tasks.submit(() -> deliver(subscriber, episodes, file));
-      tasks.submit(this::lookForStalls);
-      switch (tasks.take().exceptionNow()) {
-        case IOException failure -> throw failure;
-        case CursorRefused refused -> throw giveUp(refused, file);
-        case RuntimeException failure -> throw failure;
-        case Throwable failure -> throw new IllegalStateException(failure);
+    while (true) {
+      try {
+        throw runUntilRefused(access.endpoints(), episodes, file);
+      } catch (CursorRefused refused) {
+        String summary =
+            "Alerting has begun again at the start of the log, so old breaks page again";
+        cursorRefused =
+            Optional.of(raise("ObligoCursorRefused", summary, refused, CURSOR_REFUSAL_LASTS));
+        episodes.rewind();
+      } catch (BadInput | IOException refused) {
+        String summary =
+            "Broken rules are not reported until the token file holds a reader's token";
+        var _ = raise("ObligoAlerterRefused", summary, refused, LEAST_LIFE.plus(timing.look));
       }
-    } finally {
-      threads.forEach(Thread::interrupt);
+      Thread.sleep(timing.look);
     }
   }
 
-  /** Nobody watches this program's output, so its last act is to page somebody. */
-  private CursorRefused giveUp(CursorRefused refused, Path file) {
-    String why =
-        refused.getMessage()
-            + ". To alert again, delete "
-            + file
-            + ", and give such a cursor as --after, or none";
-    long nowMs = System.currentTimeMillis();
-    send(
-        List.of(
-            new Alert(
-                Map.of("alertname", "ObligoCursorRefused"),
-                Map.of("summary", "Broken rules are no longer reported", "description", why),
-                nowMs,
-                nowMs + REFUSAL_LASTS.toMillis())));
-    return new CursorRefused(why);
+  private RuntimeException runUntilRefused(Endpoints cluster, Episodes episodes, Path file)
+      throws InterruptedException {
+    VerdictQuery broken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
+    VerdictQuery query =
+        episodes.bookmark(System.currentTimeMillis()).after().map(broken::after).orElse(broken);
+    var operator = new Operator(cluster.withPatience(PATIENCE));
+    var labels =
+        new RuleLabels(
+            () -> ReportJson.read(operator.get("/v1/catalog"), RuleCatalog.class), timing.look);
+    var heartbeat = new Heartbeat(cluster);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var subscriber =
+            new Subscriber(cluster.withPatience(Duration.ofDays(3650)), query, heartbeat::heldUp)) {
+      var tasks = new ExecutorCompletionService<Void>(threads);
+      tasks.submit(
+          () -> subscriber.forEach(each -> episodes.add(each, System.currentTimeMillis())), null);
+      tasks.submit(() -> deliver(subscriber, episodes, labels, heartbeat, file));
+      tasks.submit(() -> lookForStalls(cluster));
+      tasks.submit(heartbeat::run);
+      try {
+        Throwable failure = tasks.take().exceptionNow();
+        return failure instanceof RuntimeException unchecked
+            ? unchecked
+            : new IllegalStateException(failure);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
   }
 
-  private Void deliver(Subscriber subscriber, Episodes episodes, Path file)
-      throws IOException, InterruptedException {
+  private Alert raise(String name, String summary, Exception why, Duration lasts) {
+    System.err.println(summary + ": " + why.getMessage());
+    long nowMs = System.currentTimeMillis();
+    var alert =
+        new Alert(
+            Map.of("alertname", name),
+            Map.of("summary", summary, "description", String.valueOf(why.getMessage())),
+            nowMs,
+            nowMs + lasts.toMillis());
+    send(List.of(alert));
+    return alert;
+  }
+
+  private Void deliver(
+      Subscriber subscriber, Episodes episodes, RuleLabels labels, Heartbeat heartbeat, Path file)
+      throws InterruptedException {
     Bookmark saved = null;
     for (long turn = 0; ; turn++) {
+      boolean all = turn % timing.look.dividedBy(TURN) == 0;
       subscriber.cursor().ifPresent(episodes::readTo);
-      send(episodes, /* all= */ turn % timing.look.dividedBy(TURN) == 0);
+      boolean taken = send(episodes, labels, all);
       Bookmark reached = episodes.bookmark(System.currentTimeMillis());
-      if (!reached.equals(saved)) {
-        reached.write(file);
-        saved = reached;
+      try {
+        if (!reached.equals(saved)) {
+          reached.write(file);
+          saved = reached;
+        }
+        if (taken) {
+          heartbeat.delivered();
+        }
+      } catch (IOException e) {
+        if (all) {
+          System.err.println("cannot save " + file + ", so a restart will repeat alerts: " + e);
+        }
       }
       Thread.sleep(TURN);
     }
   }
 
-  private void send(Episodes episodes, boolean all) {
+  /**
+   * Returns whether Alertmanager took them. It is called even for none, to see that it is there.
+   */
+  private boolean send(Episodes episodes, RuleLabels labels, boolean all) {
     long nowMs = System.currentTimeMillis();
-    long endsMs = nowMs + timing.quiet.toMillis();
+    long endsMs = nowMs + Math.max(timing.quiet.toMillis(), LEAST_LIFE.toMillis());
     List<Episode> due =
         episodes.bookmark(nowMs).episodes().stream().filter(each -> all || each.unheard()).toList();
     try {
-      if (send(due.stream().map(each -> each.alert(labels.of(each, nowMs), endsMs)).toList())) {
+      boolean taken =
+          send(
+              Stream.concat(
+                      due.stream().map(each -> each.alert(labels.of(each, nowMs), endsMs)),
+                      cursorRefused.filter(alert -> all && alert.endsMs() > nowMs).stream())
+                  .toList());
+      if (taken) {
         episodes.heard(due, endsMs);
       }
+      return taken;
     } catch (Unavailable noCatalog) {
       // The episodes stay unheard, so the next turn sends them.
       report("no leader of the verdict log gives the rules' labels");
+      return false;
     }
   }
 
-  private Void lookForStalls() throws InterruptedException {
+  private Void lookForStalls(Endpoints cluster) throws InterruptedException {
     Lookout lookout = new Lookout(cluster);
     Stalls stalls = new Stalls(timing.mostBehindEpochs);
     while (true) {
@@ -139,10 +188,8 @@ final class Alerter {
   /** Returns whether Alertmanager has them. */
   private boolean send(List<Alert> alerts) {
     try {
-      if (!alerts.isEmpty()) {
-        alertmanagers.send(alerts);
-        report("");
-      }
+      alertmanagers.send(alerts);
+      report("");
       return true;
     } catch (IOException e) {
       report(String.valueOf(e.getMessage()));

@@ -7,7 +7,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,8 +69,8 @@ final class Alertmanagers implements AutoCloseable {
   }
 
   private void write(Alert alert, JsonGenerator out) {
-    Map<String, String> labels = new HashMap<>(commonLabels);
-    labels.putAll(alert.labels());
+    Map<String, String> labels = renamed(commonLabels);
+    labels.putAll(renamed(alert.labels()));
     out.writeStartObject();
     write("labels", labels, out);
     write("annotations", alert.annotations(), out);
@@ -81,11 +80,15 @@ final class Alertmanagers implements AutoCloseable {
   }
 
   /** A rule's label may have a hyphen in its name, and Alertmanager's may not. */
-  private static void write(String property, Map<String, String> pairs, JsonGenerator out) {
+  private static Map<String, String> renamed(Map<String, String> pairs) {
     Map<String, String> renamed = new TreeMap<>();
     new TreeMap<>(pairs).forEach((name, value) -> renamed.put(name.replace('-', '_'), value));
+    return renamed;
+  }
+
+  private static void write(String property, Map<String, String> pairs, JsonGenerator out) {
     out.writeObjectPropertyStart(property);
-    renamed.forEach(out::writeStringProperty);
+    pairs.forEach(out::writeStringProperty);
     out.writeEndObject();
   }
 

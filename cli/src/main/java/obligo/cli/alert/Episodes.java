@@ -39,6 +39,12 @@ final class Episodes {
     cursor = furthest;
   }
 
+  /** Goes back to the start of the log. What is unheard stays, since the log may have lost it. */
+  synchronized void rewind() {
+    cursor = null;
+    byRule.values().removeIf(episode -> !episode.unheard());
+  }
+
   /** Alertmanager has taken these. One that has grown since then is still unheard. */
   synchronized void heard(List<Episode> sent, long endsMs) {
     sent.stream()

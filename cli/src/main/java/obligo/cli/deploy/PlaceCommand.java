@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     name = "place",
     description = {
       "Spread a cluster over machines, and write its deployment, certificates and token.",
-      "Copy DIR to each machine, and run ./obligo machine there."
+      "Keep DIR to yourself: ./obligo pack gives each machine the files that it needs."
     },
     footer = {
       "",

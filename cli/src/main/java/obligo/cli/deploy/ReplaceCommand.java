@@ -61,7 +61,7 @@ public final class ReplaceCommand implements Subcommand {
     System.err.printf(
         """
         Copy %1$s to every machine: their processes see the change by themselves.
-        Copy it with the rules and the secrets to %2$s, and run there: ./obligo machine %1$s %2$s
+        Run ./obligo pack %1$s %2$s DIR, copy DIR to %2$s, and run ./obligo machine there.
         """,
         file, machine);
     if (survivors != null) {

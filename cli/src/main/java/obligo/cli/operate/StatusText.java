@@ -7,14 +7,19 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
+import obligo.node.report.Trouble;
+import obligo.node.report.Trouble.Cause;
 
 /** A cluster's status on one screen, with the worst first. With {@code all}, nothing is cut. */
 record StatusText(ClusterStatus status, boolean all) {
   private static final int NODES_TO_SHOW = 20;
   private static final int RULES_TO_SHOW = 3;
+  private static final int TROUBLES_OF_A_CAUSE = 5;
 
   String text() {
     var out = new StringBuilder();
@@ -29,6 +34,7 @@ record StatusText(ClusterStatus status, boolean all) {
         .forEach(
             (owner, why) ->
                 out.append("\nThe monitor of " + owner + " needs attention: " + why + ".\n"));
+    troubles(out);
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
     }
@@ -95,17 +101,46 @@ record StatusText(ClusterStatus status, boolean all) {
   }
 
   private void silentLedgers(StringBuilder out) {
-    List<String> silent = status.nodes().stream().filter(Node::silent).map(Node::name).toList();
+    List<String> refused =
+        status.troubles().stream()
+            .filter(it -> it.has(Cause.LEDGER_REFUSED))
+            .map(Trouble::subject)
+            .toList();
+    List<String> silent =
+        status.nodes().stream()
+            .filter(Node::silent)
+            .map(Node::name)
+            .filter(name -> !refused.contains(name))
+            .toList();
     if (silent.isEmpty()) {
       return;
     }
-    if (status.nodes().stream().allMatch(node -> node.silent() || node.closed())) {
+    if (status.nodes().stream().allMatch(node -> silent.contains(node.name()) || node.closed())) {
       out.append("\nNo ledger is sending, so no epoch ends and no deadline passes.\n");
       return;
     }
     int shown = all ? silent.size() : Math.min(NODES_TO_SHOW, silent.size());
     out.append("\nLedgers that are not sending: " + String.join(", ", silent.subList(0, shown)));
     out.append(shown < silent.size() ? ", and " + (silent.size() - shown) + " more\n" : "\n");
+  }
+
+  private void troubles(StringBuilder out) {
+    Map<String, List<Trouble>> byCause =
+        status.troubles().stream()
+            .filter(each -> !each.detail().equals(status.stopped().get(each.subject())))
+            .collect(Collectors.groupingBy(Trouble::cause, TreeMap::new, Collectors.toList()));
+    if (!byCause.isEmpty()) {
+      out.append("\nTroubles:\n");
+    }
+    for (List<Trouble> alike : byCause.values()) {
+      int shown = all ? alike.size() : Math.min(TROUBLES_OF_A_CAUSE, alike.size());
+      alike
+          .subList(0, shown)
+          .forEach(it -> out.append("  " + it.subject() + ": " + it.detail() + "\n"));
+      if (shown < alike.size()) {
+        out.append("  and " + (alike.size() - shown) + " more like that; see --all\n");
+      }
+    }
   }
 
   private void clocks(StringBuilder out) {

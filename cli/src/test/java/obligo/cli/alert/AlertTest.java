@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +19,9 @@ import obligo.client.Operator;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
+import obligo.node.security.Tokens;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,19 +87,53 @@ class AlertTest {
       alerter.destroyForcibly().waitFor();
       new Bookmark("c2-1.a_1.a_", List.of()).write(folder.resolve("cursor.json"));
       alerter = startAlerter();
-      assertThat(alerter.onExit())
-          .succeedsWithin(Duration.ofMinutes(1))
-          .extracting(Process::exitValue)
-          .isEqualTo(2);
+      await("it counts from the start of the log", () -> saved() == 7000);
       assertThat(alertmanager.alerts("ObligoCursorRefused"))
           .singleElement()
           .satisfies(
               alert ->
-                  assertThat(texts(alert, "annotations").get("description"))
-                      .contains("history", "cursor.json"));
+                  assertThat(texts(alert, "annotations").get("description")).contains("history"));
     } finally {
       alerter.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void itPagesAboutARevokedTokenAndGoesOnWithANewOne() throws Exception {
+    alertmanager.start();
+    assertThat(status()).contains("no_alerter");
+    Process alerter = startAlerter("--quiet-seconds=1");
+    try {
+      await("the cluster knows of the alerter", () -> !status().contains("no_alerter"));
+
+      tokens().revoke(new Grant.Reader());
+      await("it pages", () -> !alertmanager.alerts("ObligoAlerterRefused").isEmpty());
+      ask(0, 9, 1);
+      send(1, "'epoch':0,'through':9");
+      issueToken();
+
+      await("it goes on", () -> broken().size() == 2);
+      assertThat(alertmanager.alerts("ObligoRuleBroken"))
+          .as("they outlast Alertmanager's usual group_wait")
+          .hasSize(2)
+          .allMatch(
+              alert ->
+                  Instant.parse(alert.get("endsAt").text()).isAfter(Instant.now().plusSeconds(30)));
+    } finally {
+      alerter.destroyForcibly().waitFor();
+    }
+  }
+
+  private String status() {
+    return new Operator(cluster.connection().any()).get("/v1/status");
+  }
+
+  private Tokens tokens() {
+    return Secrets.of(cluster.deployment()).tokens();
+  }
+
+  private Path issueToken() throws IOException {
+    return Files.writeString(folder.resolve("reader.token"), tokens().issue(new Grant.Reader()));
   }
 
   private void theAlertCarriesItsRule() {
@@ -115,16 +152,23 @@ class AlertTest {
   }
 
   private Process startAlerter() throws IOException {
+    return startAlerter("--quiet-seconds=300");
+  }
+
+  private Process startAlerter(String quiet) throws IOException {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-cp",
             System.getProperty("java.class.path"),
             Obligo.class.getName(),
             "alert",
-            "--data=" + cluster.folder().path(),
+            "--url=" + cluster.connection().any().urls().getFirst(),
+            "--token-file=" + issueToken(),
+            quiet,
             "--alertmanager=" + alertmanager.url(),
             "--cursor-file=" + folder.resolve("cursor.json"),
             "--label=cluster=test",
+            "--label=on_call=anybody",
             "--look-seconds=1")
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();

@@ -9,6 +9,7 @@ import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.ClusterStatus.Partition;
+import obligo.node.report.Trouble;
 import org.junit.jupiter.api.Test;
 
 class StatusTextTest {
@@ -26,7 +27,8 @@ class StatusTextTest {
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
             List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
-            Map.of());
+            Map.of(),
+            List.of());
     assertThat(new StatusText(status, false).text())
         .isEqualTo(
             """
@@ -58,10 +60,23 @@ class StatusTextTest {
   @Test
   void aMonitorThatCannotWorkIsNamedWithWhatToDo() {
     var stopped = Map.of("partition 1", "restore every process");
-    var status = new ClusterStatus(false, List.of(), List.of(), List.of(), List.of(), stopped);
+    var status =
+        new ClusterStatus(false, List.of(), List.of(), List.of(), List.of(), stopped, List.of());
 
     assertThat(new StatusText(status, false).text())
         .contains("The monitor of partition 1 needs attention: restore every process.");
+  }
+
+  @Test
+  void aLedgerThatIsRefusedIsNotSaidToBeSilent() {
+    var refusal = Trouble.Cause.LEDGER_REFUSED.of("a", "it has no room");
+    var nodes = List.of(node("a", true), node("b", true));
+    var status =
+        new ClusterStatus(
+            false, List.of(), nodes, List.of(), List.of(), Map.of(), List.of(refusal));
+
+    assertThat(new StatusText(status, false).text())
+        .contains("not sending: b\n", "  a: it has no room\n");
   }
 
   private static Node node(String name, boolean silent) {
@@ -70,7 +85,8 @@ class StatusTextTest {
 
   private static String textOf(Node... nodes) {
     return new StatusText(
-            new ClusterStatus(true, List.of(), List.of(nodes), List.of(), List.of(), Map.of()),
+            new ClusterStatus(
+                true, List.of(), List.of(nodes), List.of(), List.of(), Map.of(), List.of()),
             false)
         .text();
   }

@@ -5,6 +5,8 @@ import java.util.function.Supplier;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Estimates what one node would send to a {@link Collector}. Ingest only counts, and keeps hold of
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * last question. Payloads come only in JSON, so one such request stands for all until the next.
  */
 public final class CentralEstimate {
+  private static final Logger LOG = LoggerFactory.getLogger(CentralEstimate.class);
+
   /** JSON is dear to weigh, and payloads seldom change their size. */
   private static final Duration BETWEEN_PAYLOADS = Duration.ofSeconds(10);
 
@@ -29,6 +33,7 @@ public final class CentralEstimate {
   private volatile byte @Nullable [] request;
 
   private final Object weighing = new Object();
+  private boolean hasWarned;
   private Totals totals = new Totals(0, 0, 0);
   private @Nullable RuleSet weighedUnder;
   private @Nullable Collector collector;
@@ -58,10 +63,21 @@ public final class CentralEstimate {
 
   public Totals totals() {
     synchronized (weighing) {
-      weighPayload();
-      Unweighed fresh = take();
-      if (fresh != null) {
-        totals = plus(fresh);
+      try {
+        weighPayload();
+        Unweighed fresh = take();
+        if (fresh != null) {
+          totals = plus(fresh);
+        }
+      } catch (LinkageError noZstd) {
+        // Reports and metrics include these totals, and matter far more than they do.
+        if (!hasWarned) {
+          hasWarned = true;
+          LOG.warn(
+              "The byte shares cannot be estimated, since zstd does not load. Set"
+                  + " java.io.tmpdir to a folder that allows programs",
+              noZstd);
+        }
       }
       return totals;
     }

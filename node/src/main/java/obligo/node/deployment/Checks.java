@@ -37,8 +37,9 @@ final class Checks {
         deployment.digestSecret().matches("[0-9a-f]{16}"),
         "digest_secret must be 16 hexadecimal digits");
     require(
-        settings.journalRetentionEpochs() >= 0 && settings.verdictRetentionMib() >= 0,
-        "a retention cannot be negative");
+        settings.journalRetentionEpochs() >= 0
+            && settings.verdictRetentionMib() >= Settings.HALF_THE_DISK,
+        "a retention cannot be negative, but for a verdict_retention_mib of -1");
     var _ = settings.timetable().offset();
     var _ = settings.limits().check();
     Tuning tuning = settings.tuning();

@@ -86,6 +86,21 @@ public record Deployment(
     return processes.stream().filter(process -> process.machine().equals(machine)).toList();
   }
 
+  /** How much of each partition a process keeps. A disk of unknown size, 0, sets no limit. */
+  public long verdictBytesAt(String process, long diskBytes) {
+    long mib = settings.verdictRetentionMib();
+    if (mib == Settings.HALF_THE_DISK && diskBytes > 0) {
+      String machine = process(process).machine();
+      long replicas =
+          partitions.stream()
+              .flatMap(partition -> partition.seats().stream())
+              .filter(seat -> process(seat).machine().equals(machine))
+              .count();
+      return diskBytes / 2 / Math.max(1, replicas);
+    }
+    return mib > 0 ? mib << 20 : Long.MAX_VALUE;
+  }
+
   /** This deployment with successors to one machine's processes, of the same names and ports. */
   public Deployment replacing(String machine, String newMachine, String newHost) {
     if (processesOn(machine).isEmpty()) {

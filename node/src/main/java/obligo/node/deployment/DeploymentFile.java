@@ -71,6 +71,8 @@ public final class DeploymentFile {
       Format.DEPLOYMENT_FILE.require(
           root.has("format") ? root.remove("format").asLong(-1) : Format.DEPLOYMENT_FILE.version());
       root.putIfAbsent("settings", JSON.createObjectNode());
+      // No verdict is deleted unless the file itself says so.
+      fillIn(root.get("settings"), JSON.createObjectNode().put("verdict_retention_mib", 0));
       fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {
         fillIn(process, JSON.createObjectNode().put("busy", false).put("generation", 0));

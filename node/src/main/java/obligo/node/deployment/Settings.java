@@ -14,10 +14,9 @@ import obligo.transport.Address;
  *     are dear and each ledger can send its events again
  * @param journalRetentionEpochs how long a journal keeps an epoch that no monitor needs, so that a
  *     batch sent again can be compared with it
- * @param verdictRetentionMib how much of each partition's verdicts is kept; 0 keeps everything. A
- *     limit bounds the disk: with 32 MiB, six replicas' archives stayed under 290 MiB in all
- *     through 237 million verdicts (journal/running-for-hours.md). It is off because it deletes
- *     verdicts that a subscriber may not have read. Turn it on once they are kept elsewhere
+ * @param verdictRetentionMib how much of each partition's verdicts is kept. A new cluster gets
+ *     {@link #HALF_THE_DISK}. With 0, or in a file that leaves it out, everything is kept until the
+ *     disk is full (journal/p54-the-log-filled-its-disk.md)
  * @param undeclaredTypes whether events of undeclared types pass as payload. That spares a ledger
  *     from filtering its events, a gain that was not measured. It is off because a misspelt type is
  *     then taken for an absence, and no event can be added later (journal/changing-rules.md). Turn
@@ -43,11 +42,14 @@ public record Settings(
     IngestLimits limits,
     Tuning tuning) {
 
+  /** As a retention: the replicas of the log on a machine share half of its disk. */
+  public static final long HALF_THE_DISK = -1;
+
   public static final Settings DEFAULT =
       new Settings(
           JournalMode.REPLICATED,
           6000,
-          0,
+          HALF_THE_DISK,
           false,
           false,
           false,

@@ -2,9 +2,11 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,10 +31,13 @@ import obligo.node.link.Links;
 import obligo.node.link.PacketProtocol;
 import obligo.node.link.RpcProtocol;
 import obligo.node.report.Activity;
+import obligo.node.report.Diagnosis;
 import obligo.node.report.ProcessReport;
+import obligo.node.report.Trouble;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
 import obligo.node.security.Umask;
+import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
 import obligo.storage.Store;
 import obligo.transport.Address;
@@ -65,6 +70,7 @@ public final class Host implements AutoCloseable {
   private final RpcProtocol calls;
   private final IngestLease lease;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
+  private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile @Nullable Store store;
 
   public Host(Identity identity, Cluster cluster, Directory directory, LongSupplier monotonicMs) {
@@ -170,12 +176,11 @@ public final class Host implements AutoCloseable {
   }
 
   private Settings storeSettings(Path folder, Deployment deployment) {
-    long verdictMib = deployment.settings().verdictRetentionMib();
     return Settings.defaults(name, folder)
         .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
         .withRetention(
             deployment.settings().journalRetentionEpochs(),
-            verdictMib == 0 ? Long.MAX_VALUE : verdictMib << 20);
+            deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));
   }
 
   private void deliver(Address from, Address to, byte[] packet) {
@@ -296,6 +301,7 @@ public final class Host implements AutoCloseable {
                         : CompletableFuture.completedFuture(replica.report(Optional.empty())))
             .toList();
     Usage usage = Usage.now();
+    List<ProcessReport.Replica> answers = seats.stream().map(CompletableFuture::join).toList();
     return new ProcessReport(
         name,
         ProcessHandle.current().pid(),
@@ -309,8 +315,31 @@ public final class Host implements AutoCloseable {
         replicas.values().stream()
             .map(replica -> replica.obligations.counts())
             .reduce(ObligationCounts.ZERO, ObligationCounts::plus),
-        seats.stream().map(CompletableFuture::join).toList(),
-        askMonitors ? activity() : null);
+        answers,
+        askMonitors ? activity() : null,
+        askMonitors ? troubles(answers) : List.of());
+  }
+
+  private List<Trouble> troubles(List<ProcessReport.Replica> answers) {
+    var diagnosis = new Diagnosis(directory.deployment().settings().tuning().epochMs());
+    List<Trouble> all = new ArrayList<>();
+    for (ProcessReport.Replica answer : answers) {
+      Replica replica = Objects.requireNonNull(replicas.get(answer.participant()));
+      diagnosis.of(answer, replica.status().leaderSeat().isPresent()).ifPresent(all::add);
+    }
+    lease.refusal().ifPresent(why -> all.add(Trouble.Cause.LEDGER_REFUSED.of(name, why)));
+    journals().forEach(journal -> journal.refusal().ifPresent(all::add));
+    diskHealth().ifPresent(disk -> all.addAll(Diagnosis.of(name, disk)));
+    alerter.trouble().ifPresent(all::add);
+    return all;
+  }
+
+  public Optional<DiskHealth> diskHealth() {
+    return Optional.ofNullable(store).map(Store::diskHealth);
+  }
+
+  public AlerterHeartbeat alerter() {
+    return alerter;
   }
 
   private Activity activity() {

@@ -26,11 +26,13 @@ import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
+import obligo.node.report.Trouble;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.storage.journal.Frontier;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 import obligo.verdicts.triggers.Triggers;
@@ -57,6 +59,8 @@ public final class JournalReplica extends Replica {
 
   private final Journal journal;
   private final IngestGate gate = new IngestGate(this::warnOfOverflow);
+  private final LedgerRefusals refusals = new LedgerRefusals();
+  private volatile Optional<String> fullestRule = Optional.empty();
   private final int epochMs;
   private final CentralEstimate central;
   private volatile @Nullable Long originMs;
@@ -123,6 +127,42 @@ public final class JournalReplica extends Replica {
   /** The journal's position is in the ledgers' numbering, and the monitor's epoch in its own. */
   static boolean isFarAhead(Position saved, EpochOffset offset, long monitorsEpoch) {
     return offset.internal(saved.epoch()) - monitorsEpoch > MAX_LAG_EPOCHS;
+  }
+
+  public LedgerRefusals refusals() {
+    return refusals;
+  }
+
+  /** As far as this replica knows, whether or not it leads. */
+  public Frontier savedHere() {
+    return journal.savedHere();
+  }
+
+  @Override
+  void tend() {
+    if (!leading()) {
+      refusals.clear();
+    }
+    if (refusals.explanation().isEmpty()) {
+      fullestRule = Optional.empty();
+    } else if (refusals.isOverloaded() && fullestRule.isEmpty()) {
+      var _ =
+          monitors
+              .ask(
+                  it -> ((NodeMonitor) it).pending().flatMap(OpenInstanceSample::commonestRule),
+                  PATIENCE)
+              .thenAccept(answer -> answer.ifPresent(rule -> fullestRule = rule));
+    }
+  }
+
+  /** Why its ledger is refused, if it is. */
+  Optional<Trouble> refusal() {
+    String rule =
+        fullestRule.map(". In a sample, rule %s has the most open instances"::formatted).orElse("");
+    return refusals
+        .explanation()
+        .filter(_ -> !savedHere().closed())
+        .map(why -> Trouble.Cause.LEDGER_REFUSED.of(name(), why + rule));
   }
 
   /** See {@link CentralEstimate#sample}. */

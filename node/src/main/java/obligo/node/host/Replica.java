@@ -106,7 +106,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return monitors.droppedPackets();
   }
 
-  boolean serving() {
+  /** Whether it leads, or has caught up with a leader that it knows. */
+  public boolean serving() {
     ReplicaStatus status = status();
     return leading() || (status.serving() && status.leaderSeat().isPresent());
   }
@@ -172,7 +173,12 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         phase,
         status.term(),
         lead.orElse(null),
-        whyHalted().or(monitors::whyStopped).orElse(null));
+        whyStopped().orElse(null));
+  }
+
+  /** Why it or its monitor cannot do all its work, and what to do. */
+  public Optional<String> whyStopped() {
+    return whyHalted().or(monitors::whyStopped);
   }
 
   Lead describe(

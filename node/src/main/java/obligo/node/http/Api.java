@@ -66,6 +66,7 @@ public final class Api {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
+            post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
             get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),
             get("/v1/counts", READER, (request, _) -> overviews.counts(request)),

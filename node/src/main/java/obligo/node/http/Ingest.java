@@ -13,8 +13,10 @@ import obligo.model.Schema;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
+import obligo.node.host.LedgerRefusals;
 import obligo.node.security.Grant;
 import obligo.storage.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** What a ledger asks: to save batches, and where the next one begins. */
 final class Ingest {
@@ -50,8 +52,10 @@ final class Ingest {
     if (grant instanceof Grant.Reader) {
       throw Problem.forbidden("the role reader may not send batches");
     }
+    LedgerRefusals refusals = null;
     try {
       JournalReplica journal = destination(request, grant);
+      refusals = journal.refusals();
       byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
       Parsed parsed = parse(request, bytes);
       List<NodeBatch> batches = parsed.batches();
@@ -62,13 +66,21 @@ final class Ingest {
         journal.sample(bytes);
       }
       answer(request, outcome);
+      refusals.clear();
       metrics.acknowledged(System.nanoTime() - startNanos);
     } catch (BadInput bad) {
-      metrics.refused(400);
+      noteRefusal(400, bad, refusals);
       throw bad;
     } catch (Problem refusal) {
-      metrics.refused(refusal.status());
+      noteRefusal(refusal.status(), refusal, refusals);
       throw refusal;
+    }
+  }
+
+  private void noteRefusal(int status, RuntimeException why, @Nullable LedgerRefusals ofItsNode) {
+    metrics.refused(status);
+    if (ofItsNode != null) {
+      ofItsNode.refused(status, String.valueOf(why.getMessage()));
     }
   }
 

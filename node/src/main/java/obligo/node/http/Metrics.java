@@ -29,6 +29,8 @@ import obligo.node.host.Replica;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
+import obligo.node.report.Trouble;
+import obligo.storage.DiskHealth;
 
 /**
  * Answers {@code GET /metrics}. Nearly all is read when it is asked for, and costs nothing before.
@@ -69,9 +71,17 @@ final class Metrics {
   private enum Gauged {
     CONNECTIONS("obligo_connections", "Open connections with other processes."),
     LEADING("obligo_leading", "1 if this replica leads."),
-    SERVING("obligo_serving", "1 if this replica leads or follows."),
+    SERVING("obligo_serving", "1 if this replica leads, or follows a leader."),
+    TROUBLE(
+        "obligo_trouble", "1 for each thing that holds up verdicts. ./obligo status explains it."),
+    ALERTER(
+        "obligo_alerter_heard",
+        "1 if ./obligo alert has lately told this process that it delivers."),
+    SYNC("obligo_disk_sync_seconds", "How long a small sync takes: the median of the last few."),
+    FREE("obligo_disk_free_bytes", "Free space on the disk of the data folder."),
+    CLOSED("obligo_closed", "1 if the node has closed for good."),
     TERM("obligo_term", "This replica's term."),
-    SAVED("obligo_saved_epoch", "The node's last whole epoch."),
+    SAVED("obligo_saved_epoch", "The node's last whole epoch, as far as this replica knows."),
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
@@ -136,6 +146,8 @@ final class Metrics {
     Reading reading = new Reading();
     reading.process(report);
     host.replicas().forEach(reading::replica);
+    host.diskHealth().ifPresent(reading::disk);
+    reading.add(Gauged.ALERTER, host.alerter().isFresh() ? 1 : 0);
     List<MetricSnapshot> all =
         new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
     reading.counters.values().forEach(counter -> all.add(counter.build()));
@@ -170,6 +182,11 @@ final class Metrics {
       traffic("monitoring", report.monitoring());
       traffic("copy", report.copy());
       report.replicas().forEach(this::standing);
+      report.troubles().stream()
+          .filter(trouble -> !trouble.has(Trouble.Cause.NO_ALERTER))
+          .map(trouble -> List.of("cause", trouble.cause(), "subject", trouble.subject()))
+          .distinct()
+          .forEach(labels -> add(Gauged.TROUBLE, 1, labels.toArray(String[]::new)));
       Activity activity = report.activity();
       if (activity != null) {
         activity.nodes().forEach(this::intake);
@@ -208,9 +225,7 @@ final class Metrics {
 
     private void standing(ProcessReport.Replica replica) {
       String name = replica.name();
-      boolean serving = replica.leading() || replica.phase().equals("following");
       add(Gauged.LEADING, replica.leading() ? 1 : 0, "replica", name);
-      add(Gauged.SERVING, serving ? 1 : 0, "replica", name);
       add(Gauged.TERM, replica.term(), "replica", name);
       ProcessReport.Lead lead = replica.lead();
       if (lead == null) {
@@ -218,7 +233,6 @@ final class Metrics {
       }
       add(Gauged.OPEN, lead.openInstances(), "owner", name);
       if (lead.position() != null) {
-        add(Gauged.SAVED, lead.savedThrough(), "node", name);
         add(Gauged.LAG, Math.max(0, lead.savedThrough() - lead.progressedThrough()), "node", name);
       }
       add(Gauged.COSTLY_RULES, lead.costly().size(), "owner", name);
@@ -230,7 +244,13 @@ final class Metrics {
       }
     }
 
+    void disk(DiskHealth disk) {
+      add(Gauged.SYNC, disk.syncTime().toNanos() / 1e9);
+      add(Gauged.FREE, disk.freeBytes());
+    }
+
     void replica(Replica replica) {
+      add(Gauged.SERVING, replica.serving() ? 1 : 0, "replica", replica.name());
       add(Counted.FAILURES, replica.monitorFailures(), "replica", replica.name());
       add(Counted.MALFORMED, replica.malformedMessages(), "replica", replica.name());
       add(Counted.LATE_MATCHES, replica.lateMatches(), "replica", replica.name());
@@ -238,6 +258,9 @@ final class Metrics {
       add(Counted.UNDELIVERED, replica.droppedPackets(), "replica", replica.name());
       switch (replica) {
         case JournalReplica journal -> {
+          var saved = journal.savedHere();
+          add(Gauged.SAVED, saved.wholeEpochs() - 1, "node", journal.name());
+          add(Gauged.CLOSED, saved.closed() ? 1 : 0, "node", journal.name());
           add(Counted.EVENTS, journal.events(), "node", journal.name());
           add(Counted.BATCHES, journal.batches(), "node", journal.name());
         }

@@ -40,7 +40,11 @@ final class Status {
   void health(Request request) throws IOException {
     if (!host.serving(System.nanoTime())) {
       throw Problem.unavailable(
-          host.name() + " is waiting for its replicas or the log, or catching up");
+          host.replicas().stream()
+              .flatMap(
+                  replica -> replica.whyStopped().map(why -> replica.name() + ": " + why).stream())
+              .findFirst()
+              .orElse(host.name() + " is waiting for its replicas or the log, or catching up"));
     }
     request.send(200, "text/plain", "ok\n");
   }
@@ -72,6 +76,11 @@ final class Status {
     censuses.json(
         request,
         () -> ReportJson.write(of(deployment, reports(deployment, Depth.PROOF, request.token()))));
+  }
+
+  void alerterDelivers(Request request) throws IOException {
+    host.alerter().note();
+    request.json("{}");
   }
 
   void lost(Request request, String process) throws IOException {

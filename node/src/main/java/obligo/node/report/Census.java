@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.model.Position;
@@ -15,6 +17,7 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.report.ClusterStatus.CostlyRule;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.ProcessReport.Replica;
+import obligo.node.report.Trouble.Cause;
 
 /** Puts the reports of the processes that answered together into the status of the cluster. */
 public final class Census {
@@ -71,7 +74,31 @@ public final class Census {
         IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
         IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
         costly(),
-        stopped());
+        stopped(),
+        troubles());
+  }
+
+  private List<Trouble> troubles() {
+    Set<String> led =
+        leaders.values().stream().map(it -> it.replica().name()).collect(Collectors.toSet());
+    // The alerter tells only some processes that it is there.
+    boolean isAlerting =
+        reports.values().stream()
+            .anyMatch(it -> it.troubles().stream().noneMatch(each -> each.has(Cause.NO_ALERTER)));
+    return reports.values().stream()
+        .flatMap(report -> report.troubles().stream().map(each -> placed(each, report.name(), led)))
+        .filter(trouble -> !(isAlerting && trouble.has(Cause.NO_ALERTER)))
+        .distinct()
+        .sorted(Comparator.comparing(Trouble::cause).thenComparing(Trouble::subject))
+        .toList();
+  }
+
+  /** If a replica knows of no leader though there is one, the trouble is its process's. */
+  private static Trouble placed(Trouble trouble, String process, Set<String> led) {
+    return trouble.has(Cause.NO_LEADER) && led.contains(trouble.subject())
+        ? Cause.NO_LEADER.of(
+            process, "its replica of " + trouble.subject() + " does not hear the leader")
+        : trouble;
   }
 
   private Map<String, String> stopped() {

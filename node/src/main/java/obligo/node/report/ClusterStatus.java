@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Position;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param costly those with the most instances first
  * @param stopped the nodes and partitions whose monitors cannot do all their work, each with what
  *     to do
+ * @param troubles all that stops or delays verdicts or pages
  */
 public record ClusterStatus(
     boolean settled,
@@ -19,7 +22,8 @@ public record ClusterStatus(
     List<Node> nodes,
     List<Partition> partitions,
     List<CostlyRule> costly,
-    Map<String, String> stopped) {
+    Map<String, String> stopped,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trouble> troubles) {
   /**
    * A rule that is late because of what it costs. A change of rules can abandon its open instances.
    *

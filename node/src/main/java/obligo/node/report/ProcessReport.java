@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Position;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param copy what it has sent from its copy port
  * @param obligations those that its owners have sent to other monitors
  * @param activity absent if only the counters were asked for
+ * @param troubles as this process sees them; none if only the counters were asked for
  */
 public record ProcessReport(
     String name,
@@ -28,7 +31,8 @@ public record ProcessReport(
     Traffic copy,
     ObligationCounts obligations,
     List<Replica> replicas,
-    @Nullable Activity activity) {
+    @Nullable Activity activity,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trouble> troubles) {
 
   /**
    * One of its seats.

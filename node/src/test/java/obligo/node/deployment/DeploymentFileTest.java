@@ -50,6 +50,22 @@ class DeploymentFileTest {
     assertThat(DeploymentFile.read(file)).isEqualTo(deployment);
   }
 
+  @Test
+  void aFileThatSetsNoRetentionKeepsEveryVerdict() {
+    assertThat(DeploymentFile.read(file).verdictBytesAt("x", 1000)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void inANewClusterTheLogsReplicasOnAMachineShareHalfItsDisk() throws IOException {
+    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
+    DeploymentFile.write(DeploymentFile.read(file).withSettings(settings), file);
+    Deployment deployment = DeploymentFile.read(file);
+
+    assertThat(deployment.verdictBytesAt("x", 1000)).isEqualTo(250);
+    assertThat(deployment.verdictBytesAt("y", 1000)).isEqualTo(500);
+    assertThat(deployment.verdictBytesAt("y", 0)).isEqualTo(Long.MAX_VALUE);
+  }
+
   /** A new field with a default needs no new version: older builds refuse it by its name. */
   @Test
   void aStoredFileKeepsItsMeaning() throws IOException {

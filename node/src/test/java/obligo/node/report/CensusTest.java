@@ -54,7 +54,19 @@ class CensusTest {
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);
     var report =
         new ProcessReport(
-            "a", 1, 0, 0, 0, 0, 0, none, none, ObligationCounts.ZERO, List.of(seat), null);
+            "a",
+            1,
+            0,
+            0,
+            0,
+            0,
+            0,
+            none,
+            none,
+            ObligationCounts.ZERO,
+            List.of(seat),
+            null,
+            List.of());
     return new Census(deployment, List.of(report)).status().nodes().getFirst().behindEpochs();
   }
 }

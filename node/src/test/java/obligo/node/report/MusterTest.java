@@ -76,7 +76,19 @@ class MusterTest {
       Traffic none = new Traffic(0, 0, 0, 0, 0, 0, 0);
       return Optional.of(
               new ProcessReport(
-                  process, 0, 0, 0, 0, 0, 0, none, none, ObligationCounts.ZERO, List.of(), null))
+                  process,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  none,
+                  none,
+                  ObligationCounts.ZERO,
+                  List.of(),
+                  null,
+                  List.of()))
           .filter(_ -> !down.contains(process));
     }
   }

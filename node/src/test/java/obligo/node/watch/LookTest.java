@@ -73,7 +73,19 @@ class LookTest {
     var activity =
         new Activity(List.of(new Activity.Intake(name, events, 0, 0, 0, originMs)), List.of());
     return new ProcessReport(
-        name, pid, events, 0, 0, 0, 0, NONE, NONE, ObligationCounts.ZERO, List.of(), activity);
+        name,
+        pid,
+        events,
+        0,
+        0,
+        0,
+        0,
+        NONE,
+        NONE,
+        ObligationCounts.ZERO,
+        List.of(),
+        activity,
+        List.of());
   }
 
   private static ProcessReport log(int partition, Percentiles origins) {
@@ -92,6 +104,7 @@ class LookTest {
         NONE,
         ObligationCounts.ZERO,
         List.of(),
-        activity);
+        activity,
+        List.of());
   }
 }

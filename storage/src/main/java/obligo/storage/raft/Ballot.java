@@ -1,8 +1,8 @@
 package obligo.storage.raft;
 
-import java.util.function.Consumer;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.disk.TermIndexes;

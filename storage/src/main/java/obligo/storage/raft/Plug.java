@@ -66,7 +66,11 @@ final class Plug implements ServerFactory, RaftServerRpc {
     if (!member.mayStand(ballot)) {
       throw new IOException("this replica may not stand yet");
     }
-    Ballot.Vote vote = ballot.putTo(peers, addressee(request.getServerRequest()), ballot.preVote() ? _ -> {} : member.timeout()::noteVote);
+    Ballot.Vote vote =
+        ballot.putTo(
+            peers,
+            addressee(request.getServerRequest()),
+            ballot.preVote() ? _ -> {} : member.timeout()::noteVote);
     // With no last entry in it, Ratis counts the vote of an empty replica, as the gate allows.
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(reply(request.getServerRequest(), vote.granted()))

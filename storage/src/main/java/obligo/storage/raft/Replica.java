@@ -1,9 +1,8 @@
 package obligo.storage.raft;
 
-import java.util.function.Supplier;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.ReplicaStatus;
@@ -39,7 +39,8 @@ public final class Replica implements AutoCloseable {
   }
 
   /** {@code slowSync} gives the time of a sync while the disk is slow. */
-  public Replica(Settings settings, Peers peers, Path directory, Supplier<Optional<Duration>> slowSync) {
+  public Replica(
+      Settings settings, Peers peers, Path directory, Supplier<Optional<Duration>> slowSync) {
     this.peers = peers;
     this.disk = new Disk(directory, peers.groupId());
     this.keeper = new Keeper(settings, peers, disk, slowSync);

@@ -1,0 +1,76 @@
+package obligo.cli.deploy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.cli.Subcommand;
+import obligo.formats.DurableFiles;
+import obligo.formats.PrivateFiles;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.security.Secrets;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo pack}. */
+@Command(
+    name = "pack",
+    description = {
+      "Copy the files that one machine needs into a folder.",
+      "It gets its own processes' keys, and neither the authority's key nor any token."
+    },
+    footer = {"", "Example:", "  ./obligo pack cluster/deployment.json m1 for-m1"})
+public final class PackCommand implements Subcommand {
+  @Parameters(index = "0", paramLabel = "DEPLOYMENT", description = "The deployment file.")
+  Path file = Path.of("");
+
+  @Parameters(index = "1", paramLabel = "MACHINE", description = "The machine's name in it.")
+  String machine = "";
+
+  @Parameters(index = "2", paramLabel = "DIR", description = "A folder that is not there yet.")
+  Path target = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    Path root = file.toAbsolutePath().normalize().resolveSibling("");
+    List<Path> needed = needed(DeploymentFile.read(file));
+    List<Path> outside = needed.stream().filter(each -> !each.startsWith(root)).toList();
+    if (!outside.isEmpty()) {
+      throw new BadInput(
+          "only files under " + root + " can be packed, and these are not: " + outside);
+    }
+    // A folder that has been used may hold another machine's keys.
+    if (DurableFiles.exists(target)) {
+      throw new BadInput(target + " is there already; name a new folder");
+    }
+    for (Path source : needed) {
+      Path copy = target.resolve(root.relativize(source));
+      PrivateFiles.createFolders(copy.resolveSibling(""));
+      DurableFiles.replace(copy, Files.readAllBytes(source));
+    }
+    System.out.println(target.resolve(file.getFileName()));
+    return 0;
+  }
+
+  private List<Path> needed(Deployment deployment) throws IOException {
+    List<ProcessSpec> processes = deployment.processesOn(machine);
+    if (processes.isEmpty()) {
+      throw new BadInput(file + " puts no process on a machine called " + machine);
+    }
+    Secrets secrets = Secrets.of(deployment);
+    Path rules = Path.of(deployment.rules());
+    List<Path> files = new ArrayList<>();
+    files.add(file.toAbsolutePath().normalize());
+    files.add(rules.resolve("topology.json"));
+    files.addAll(WorkloadFolder.ruleFiles(rules));
+    files.add(secrets.authorityCertificate());
+    files.add(secrets.tokens().file());
+    processes.forEach(process -> files.add(secrets.identity(process.name())));
+    return files;
+  }
+}

@@ -1,0 +1,89 @@
+package obligo.node.report;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import obligo.node.report.ProcessReport.Lead;
+import obligo.node.report.Trouble.Cause;
+import obligo.storage.DiskHealth;
+
+/** Finds troubles in what one process knows by itself, so it works with every link cut. */
+public final class Diagnosis {
+  /** Longer than a failover, or the pauses of a ledger that sends in bursts. */
+  private static final long STUCK_MS = 15_000;
+
+  private static final long PROMISED_EPOCHS = 5;
+  private static final int NODES_NAMED = 5;
+
+  private final long stuckEpochs;
+
+  public Diagnosis(int epochMs) {
+    this.stuckEpochs = Math.max(PROMISED_EPOCHS, STUCK_MS / epochMs);
+  }
+
+  /** The first thing that is wrong with a replica whose monitor has been asked. */
+  public Optional<Trouble> of(ProcessReport.Replica replica, boolean knowsALeader) {
+    String name = replica.name();
+    if (replica.stopped() != null) {
+      return Optional.of(Cause.STOPPED.of(name, replica.stopped()));
+    } else if (!knowsALeader) {
+      return Optional.of(
+          Cause.NO_LEADER.of(
+              name,
+              "it has no leader. Two of its replicas must run, be able to write, and reach each"
+                  + " other's copy port"));
+    } else if (replica.leading() && replica.lead() == null) {
+      return Optional.of(
+          Cause.MONITOR_SILENT.of(
+              name,
+              "its monitor does not answer. It is starting, failing or short of processor time;"
+                  + " see its leader's log"));
+    }
+    return Optional.ofNullable(replica.lead()).flatMap(lead -> of(name, lead));
+  }
+
+  private Optional<Trouble> of(String name, Lead lead) {
+    long due = Math.max(lead.savedThrough(), lead.progressedThrough()) - stuckEpochs;
+    String awaited =
+        lead.waits().stream()
+            .filter(wait -> wait.answeredThrough() < due)
+            .map(ProcessReport.Wait::node)
+            .limit(NODES_NAMED)
+            .collect(joining(", "));
+    if (!lead.recovered() || lead.unloggedMs() > STUCK_MS) {
+      return Optional.of(
+          Cause.LOG_OVERDUE.of(
+              name,
+              "its monitor waits for the verdict log. Its partition needs a leader that it can"
+                  + " reach on the monitoring port"));
+    } else if (!awaited.isEmpty()) {
+      return Optional.of(
+          Cause.WAITING.of(name, "its instances wait for overdue answers from " + awaited));
+    } else if (lead.progressedThrough() < due) {
+      return Optional.of(Cause.BEHIND.of(name, "its monitor is far behind its ledger"));
+    }
+    return Optional.empty();
+  }
+
+  public static List<Trouble> of(String process, DiskHealth disk) {
+    List<Trouble> troubles = new ArrayList<>();
+    if (disk.slow()) {
+      troubles.add(
+          Cause.SLOW_DISK.of(
+              process,
+              ("its disk has been slow, and a sync now takes %d ms. It leaves the lead to"
+                      + " replicas with sound disks, if there are any")
+                  .formatted(disk.syncTime().toMillis())));
+    }
+    if (disk.full()) {
+      troubles.add(
+          Cause.FULL_DISK.of(
+              process,
+              "its disk has less free than min_free_disk_mib. Make room before ledgers are"
+                  + " refused and the log stops"));
+    }
+    return troubles;
+  }
+}

@@ -1,0 +1,39 @@
+package obligo.node.report;
+
+import java.util.Locale;
+
+/**
+ * Something that stops or delays verdicts or pages. {@code status} and the metrics both show these,
+ * so that every alert has its explanation.
+ *
+ * @param cause the word for a {@link Cause}. A later build may have more
+ * @param subject the node, the partition or the process
+ * @param detail what is wrong, and what to do
+ */
+public record Trouble(String cause, String subject, String detail) {
+  /** The rules in ops/ page for any cause that they do not name. */
+  public enum Cause {
+    NO_LEADER,
+    STOPPED,
+    MONITOR_SILENT,
+    LOG_OVERDUE,
+    BEHIND,
+    WAITING,
+    LEDGER_REFUSED,
+    SLOW_DISK,
+    FULL_DISK,
+    NO_ALERTER;
+
+    public Trouble of(String subject, String detail) {
+      return new Trouble(word(), subject, detail);
+    }
+
+    private String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public boolean has(Cause other) {
+    return cause.equals(other.word());
+  }
+}
