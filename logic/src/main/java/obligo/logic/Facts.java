@@ -76,12 +76,22 @@ public final class Facts {
    * {@link #ANY_NODE} the whole place counts as late.
    */
   public void state(int slot, int node, long epoch, int deltaOn, int deltaUnknown) {
-    slot(slot).rows().add(epoch, node, deltaOn, deltaUnknown);
+    slot(slot).change(node, epoch, deltaOn, deltaUnknown);
   }
 
   /** The final answer for a {@link Formula.Given}. */
   public void given(int slot, Verdict verdict) {
     slot(slot).give(verdict);
+  }
+
+  /** Forgets a slot's matches and gaps before an epoch, and sums up its state's changes there. */
+  public void dropBefore(int slot, long epoch) {
+    slot(slot).dropBefore(epoch);
+  }
+
+  /** How many matches, changes and gaps are held. */
+  public int size() {
+    return Arrays.stream(slots, 0, size).mapToInt(SlotFacts::size).sum();
   }
 
   /** The earliest epoch that exists. */

@@ -52,7 +52,7 @@ final class Catalogue {
     QueryName name = new Naming("state").with(state.name()).fields(state.fromKey()).name();
     Query query = query(name, id -> new Query.States(id, name, state));
     List<KeyPart> key = atom.tests().stream().map(Catalogue::keyPart).toList();
-    return Request.of(query, key, List.of(), atom.place());
+    return new Request(nameOf(state.name(), atom), query, key, List.of(), atom.place());
   }
 
   private Request ofEvents(EventAtom atom) {
@@ -69,7 +69,8 @@ final class Catalogue {
     QueryName name = new Naming("events").with(index.name()).tests(filter).name();
     Query query = query(name, id -> new Query.Events(id, name, index, List.copyOf(filter)));
     List<KeyPart> key = keyTests.values().stream().map(Catalogue::keyPart).toList();
-    return Request.of(query, key, parameters.triggerFields(), atom.place());
+    return new Request(
+        nameOf(atom.type().name(), atom), query, key, parameters.triggerFields(), atom.place());
   }
 
   /**
@@ -99,5 +100,10 @@ final class Catalogue {
     return indexes.computeIfAbsent(
         new Naming("index").with(type.name()).fields(key).name(),
         name -> new Index(indexes.size(), name, type, key));
+  }
+
+  /** By the text of the atom alone, so that it outlives any change in how keys are chosen. */
+  private static QueryName nameOf(String subject, Atom atom) {
+    return new Naming("atom").with(subject).tests(atom.tests()).with(atom.place()).name();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import obligo.language.Place;
+import obligo.logic.Reasons;
 import obligo.model.Event;
 import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
@@ -45,5 +46,10 @@ public record Lookup(
     var values = new Values.Builder();
     argumentFields.forEach(field -> values.field(requireNonNull(trigger), field));
     return values.build();
+  }
+
+  Reasons.Subject subject() {
+    boolean atGroup = place instanceof Place.Named named && named.members().size() > 1;
+    return new Reasons.Subject(query.subject(), atGroup, first, last);
   }
 }

@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.language.Formula;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.logic.Facts;
+import obligo.logic.Formula;
+import obligo.logic.Reasons;
+import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** A rule set, compiled. Any number of monitors and threads may share one. */
@@ -38,7 +41,7 @@ public final class Plan {
 
   public static Plan of(RuleSet ruleSet) {
     Catalogue catalogue = new Catalogue();
-    Map<Formula, RulePlan> compiled = new HashMap<>();
+    Map<obligo.language.Formula, RulePlan> compiled = new HashMap<>();
     List<RulePlan> rules = new ArrayList<>();
     for (Rule rule : ruleSet.rules()) {
       RulePlan alike =
@@ -82,5 +85,15 @@ public final class Plan {
   /** It is made anew at each call. */
   public Triggers triggersAt(int node) {
     return new Triggers(triggersByType, node);
+  }
+
+  /**
+   * The reason in the evidence of a verdict.
+   *
+   * @param formula the rule's own, or the residual that the facts were kept for
+   */
+  public String reason(RulePlan rule, Formula formula, long epoch, Facts facts, Verdict verdict) {
+    return new Reasons(ruleSet.topology().nodes(), epoch, verdict)
+        .describe(formula, rule.lookups().stream().map(Lookup::subject).toList(), facts);
   }
 }

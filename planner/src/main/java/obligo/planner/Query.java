@@ -1,6 +1,7 @@
 package obligo.planner;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import obligo.language.FieldTest;
 import obligo.language.State;
 import obligo.logic.Formula;
@@ -15,6 +16,19 @@ public sealed interface Query {
   int id();
 
   QueryName name();
+
+  /** What it is about, in an operator's words. */
+  default String subject() {
+    return switch (this) {
+      case Events events -> events.index().type().name();
+      case States states -> states.state().name();
+      case Part part ->
+          part.lookups().stream()
+              .map(lookup -> lookup.query().subject())
+              .distinct()
+              .collect(Collectors.joining(", ", "the part about ", ""));
+    };
+  }
 
   /** Asks for the events that are filed under a key and pass the filter. */
   record Events(int id, QueryName name, Index index, List<FieldTest> filter) implements Query {

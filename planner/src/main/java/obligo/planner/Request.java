@@ -9,16 +9,6 @@ import obligo.model.Field;
 
 /** A {@link Lookup} before it is known how the formula uses it. */
 record Request(QueryName name, Query query, List<KeyPart> key, List<Field> arguments, Place place) {
-  static Request of(Query query, List<KeyPart> key, List<Field> arguments, Place place) {
-    Naming naming = new Naming("lookup").with(query.name()).fields(arguments).with(place);
-    for (KeyPart part : key) {
-      switch (part) {
-        case KeyPart.Fixed(var value) -> naming.with("fixed").literal(value);
-        case KeyPart.OfTrigger(var field) -> naming.with("trigger").with(field);
-      }
-    }
-    return new Request(naming.name(), query, key, arguments, place);
-  }
 
   /** Takes the uses of the slot by a formula that is judged at epoch 0. */
   Lookup lookup(int slot, List<SlotUse> uses) {

@@ -20,7 +20,11 @@ public record RulePlan(int number, Rule source, Formula formula, List<Lookup> lo
   }
 
   /** Resets the facts for an instance, and puts in what its trigger alone says. */
-  public void begin(Facts facts, @Nullable Event trigger, int node, long epoch) {
+  public void begin(Facts facts, @Nullable Event trigger, int node, long epoch, int position) {
     facts.reset(lookups.size());
+  }
+
+  List<QueryName> slotNames() {
+    return lookups.stream().map(Lookup::name).toList();
   }
 }

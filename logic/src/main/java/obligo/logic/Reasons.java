@@ -1,0 +1,172 @@
+package obligo.logic;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import obligo.model.Epochs;
+import obligo.model.Verdict;
+
+/**
+ * Says in a line what was seen for an instance, such as "no capture; release at +4". Epochs count
+ * from the instance's own, so that lines repeat and cost the log little.
+ */
+public final class Reasons {
+  private static final int MOST_ITEMS = 4;
+
+  /**
+   * What a slot is called, and the epochs in which the rule reads it, counted from the instance's.
+   */
+  public record Subject(String name, boolean atGroup, long first, long last) {}
+
+  private record Sighting(long epoch, int node) {}
+
+  private final List<String> nodes;
+  private final long epoch;
+  private final boolean undecided;
+  private final Set<String> parts = new LinkedHashSet<>();
+
+  public Reasons(List<String> nodes, long epoch, Verdict verdict) {
+    this.nodes = nodes;
+    this.epoch = epoch;
+    undecided = verdict == Verdict.UNDECIDED;
+  }
+
+  /** If the formula is a residual, the line speaks only of the epochs that it still reads. */
+  public String describe(Formula formula, List<Subject> subjects, Facts facts) {
+    List<SlotUse> uses = SlotUse.of(formula, epoch, epoch);
+    for (int slot = 0; slot < subjects.size(); slot++) {
+      long first = Epochs.FOREVER;
+      long last = -Epochs.FOREVER;
+      Formula leaf = null;
+      for (SlotUse use : uses) {
+        if (use.slot() == slot) {
+          first = Math.min(first, use.first());
+          last = Math.max(last, use.last());
+          leaf = use.leaf();
+        }
+      }
+      if (leaf instanceof Formula.Given) {
+        describeGiven(subjects.get(slot), facts.slot(slot));
+      } else if (leaf != null) {
+        boolean ofState = leaf instanceof Formula.Nodes counted && counted.ofState();
+        describeAtom(subjects.get(slot), ofState, Math.max(0, first), last, facts.slot(slot));
+        if (undecided && first < 0 && facts.slot(slot).hasGap(first, Math.min(-1, last))) {
+          parts.add("the epochs before the first are unknown");
+        }
+      }
+    }
+    return parts.isEmpty() ? "nothing more had to be read" : listed(parts, "; ");
+  }
+
+  private void describeGiven(Subject subject, SlotFacts facts) {
+    switch (facts.given()) {
+      case MET -> parts.add(subject.name() + " is true");
+      case BROKEN -> parts.add(subject.name() + " is false");
+      case UNDECIDED -> parts.add(subject.name() + " is unknown, for a gap or a close");
+      case null -> {}
+    }
+  }
+
+  private void describeAtom(
+      Subject subject, boolean ofState, long first, long last, SlotFacts facts) {
+    facts.gaps().stream()
+        .filter(gap -> undecided && gap.from() <= last && gap.to() >= first)
+        .mapToInt(SlotFacts.Gap::node)
+        .sorted()
+        .distinct()
+        .limit(MOST_ITEMS + 1)
+        .forEach(node -> parts.add(nameOf(node) + " has a gap or is closed"));
+    Rows rows = facts.rows();
+    var found = ofState ? onsets(rows, rows::amount, first, last) : matches(rows, first, last);
+    List<Sighting> unknown = ofState ? onsets(rows, rows::unknown, first, last) : List.of();
+    if (ofState) {
+      // A state lasts, but is known to only as far as its node has answered.
+      found.removeIf(seen -> seen.epoch() > facts.heardFrom(seen.node()));
+      unknown.removeIf(seen -> seen.epoch() > facts.heardFrom(seen.node()));
+    }
+    if (!found.isEmpty()) {
+      parts.add(subject.name() + " at " + listed(subject, found));
+    } else if (unknown.isEmpty()) {
+      describeAbsence(subject, first, last, facts.heardFromAll());
+    }
+    if (!unknown.isEmpty() && (undecided || found.isEmpty())) {
+      parts.add(subject.name() + " unknown at " + listed(subject, unknown));
+    }
+  }
+
+  /** Says that an atom was absent, but only of the epochs that were read and answered for. */
+  private void describeAbsence(Subject subject, long first, long last, long heard) {
+    long through = Math.min(last, heard);
+    if (Epochs.plus(epoch, subject.last()) < 0) {
+      parts.add("no " + subject.name());
+    } else if (first <= through) {
+      parts.add(
+          "no "
+              + subject.name()
+              + (first > Math.max(0, epoch + subject.first()) ? " from " + offset(first) : "")
+              + (through < Epochs.plus(epoch, subject.last()) ? " up to " + offset(through) : ""));
+    }
+  }
+
+  private static List<Sighting> matches(Rows rows, long first, long last) {
+    List<Sighting> found = new ArrayList<>();
+    for (int row = rows.firstFrom(first), end = rows.firstFrom(last + 1); row < end; row++) {
+      for (long times = Math.min(rows.amount(row), MOST_ITEMS + 1); times > 0; times--) {
+        found.add(new Sighting(rows.epoch(row), rows.node(row)));
+      }
+    }
+    return found;
+  }
+
+  /** The epochs from which the sum of a node's changes is above 0. */
+  private static List<Sighting> onsets(Rows rows, IntToLongFunction change, long first, long last) {
+    List<Sighting> found = new ArrayList<>();
+    var sums = new Int2LongLinkedOpenHashMap();
+    IntSet above = new IntOpenHashSet();
+    for (int row = 0, end = first > last ? 0 : rows.firstFrom(last + 1); row < end; ) {
+      long at = Math.max(first, rows.epoch(row));
+      for (; row < end && rows.epoch(row) <= at; row++) {
+        sums.addTo(rows.node(row), change.applyAsLong(row));
+      }
+      for (var sum : sums.int2LongEntrySet()) {
+        if (sum.getLongValue() <= 0) {
+          above.remove(sum.getIntKey());
+        } else if (above.add(sum.getIntKey())) {
+          found.add(new Sighting(at, sum.getIntKey()));
+        }
+      }
+    }
+    return found;
+  }
+
+  private String listed(Subject subject, List<Sighting> sightings) {
+    return listed(
+        sightings.stream()
+            .sorted(Comparator.comparingInt(Sighting::node).thenComparingLong(Sighting::epoch))
+            .limit(MOST_ITEMS + 1)
+            .map(
+                seen -> (subject.atGroup() ? nameOf(seen.node()) + " " : "") + offset(seen.epoch()))
+            .toList(),
+        ", ");
+  }
+
+  private static String listed(Collection<String> items, String separator) {
+    String shown = String.join(separator, items.stream().limit(MOST_ITEMS).toList());
+    return items.size() > MOST_ITEMS ? shown + separator + "..." : shown;
+  }
+
+  private String nameOf(int node) {
+    return node == Facts.ANY_NODE ? "a member" : nodes.get(node);
+  }
+
+  private String offset(long other) {
+    return (other < epoch ? "" : "+") + (other - epoch);
+  }
+}
