@@ -1,16 +1,15 @@
 package obligo.language;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.formats.BatchJson;
-import obligo.formats.DurableFiles;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
@@ -29,30 +28,17 @@ public final class TraceFiles implements AutoCloseable {
 
   /** Each node's batches, in the order of the topology. A node with no file has none. */
   public List<Iterator<Batch>> ledgers() throws IOException {
-    List<Path> files = folder.topology().nodes().stream().map(folder::traceOf).toList();
-    refuseStrays(files);
+    Map<String, Path> files = TraceFolder.files(folder);
     List<Iterator<Batch>> ledgers = new ArrayList<>();
-    for (Path file : files) {
-      ledgers.add(
-          DurableFiles.exists(file) ? open(file, ledgers.size()) : Collections.emptyIterator());
+    for (String node : folder.topology().nodes()) {
+      Path file = files.get(node);
+      ledgers.add(file == null ? Collections.emptyIterator() : open(file, ledgers.size()));
     }
     return ledgers;
   }
 
-  /** A misnamed file would leave its node without events, and the verdicts silently different. */
-  private static void refuseStrays(List<Path> files) throws IOException {
-    Path trace = files.getFirst().resolveSibling("");
-    try (Stream<Path> present = Files.isDirectory(trace) ? Files.list(trace) : Stream.empty()) {
-      Optional<Path> stray =
-          present.filter(f -> f.toString().endsWith(".jsonl") && !files.contains(f)).findAny();
-      if (stray.isPresent()) {
-        throw new BadInput(stray.get() + " is not named after a node of the topology");
-      }
-    }
-  }
-
-  private Iterator<Batch> open(Path file, int node) throws IOException {
-    BatchJson.Reader reader = format.open(Files.newInputStream(file));
+  private Iterator<Batch> open(Path file, int node) {
+    BatchJson.Reader reader = format.open(FolderListing.open(file));
     readers.add(reader);
     return Stream.generate(() -> next(reader, file, node))
         .takeWhile(Optional::isPresent)

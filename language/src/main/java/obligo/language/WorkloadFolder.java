@@ -1,16 +1,12 @@
 package obligo.language;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import obligo.formats.TopologyJson;
 import obligo.model.BadInput;
 import obligo.model.Topology;
@@ -23,7 +19,7 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
   /** Reads and compiles a folder, or throws {@link BadInput}. */
   public static WorkloadFolder load(Path path) {
     List<RuleFile> sources = ruleFiles(path).stream().map(WorkloadFolder::read).toList();
-    Topology topology = TopologyJson.read(path.resolve("topology.json"));
+    Topology topology = TopologyJson.read(FolderListing.entry(path, "topology.json"));
     return new WorkloadFolder(path, sources, Rules.compile(sources, topology));
   }
 
@@ -32,7 +28,7 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
     if (!Files.isDirectory(folder)) {
       throw new BadInput(folder + " is not a folder; name one with topology.json and rules.obl");
     }
-    List<Path> files = filesOfKind(folder, ".obl");
+    List<Path> files = RuleFolder.files(folder, ".obl");
     if (files.isEmpty()) {
       throw new BadInput(folder + " has no rules; write them in rules.obl, or in rules/*.obl");
     }
@@ -41,31 +37,8 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
 
   /** A folder's files of scenarios, which lie beside its rule files. */
   public static List<Path> scenarioFiles(Path folder) {
-    return filesOfKind(folder, Scenario.EXTENSION);
-  }
 
-  private static List<Path> filesOfKind(Path folder, String extension) {
-    refuseStrays(folder, extension);
-    Path many = folder.resolve("rules");
-    try (Stream<Path> under =
-        Files.isDirectory(many) ? Files.walk(many, FileVisitOption.FOLLOW_LINKS) : Stream.empty()) {
-      return Stream.concat(Stream.of(folder.resolve("rules" + extension)), under.sorted())
-          .filter(file -> file.toString().endsWith(extension) && Files.isRegularFile(file))
-          .toList();
-    } catch (IOException | UncheckedIOException e) {
-      throw new BadInput("cannot list " + many + ": " + e.getMessage(), e);
-    }
-  }
-
-  /** Were it passed over in silence, its author would think that its rules are being watched. */
-  private static void refuseStrays(Path folder, String extension) {
-    String[] names = Objects.requireNonNullElse(folder.toFile().list(), new String[0]);
-    for (String name : Stream.of(names).sorted().toList()) {
-      if (name.endsWith(extension) && !name.equals("rules" + extension) && !name.startsWith(".")) {
-        throw new BadInput(
-            folder.resolve(name) + " would not be read; move it into " + folder.resolve("rules"));
-      }
-    }
+    return RuleFolder.files(folder, Scenario.EXTENSION);
   }
 
   /** Reads one file of rules or of scenarios. */
@@ -81,7 +54,7 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
 
   /** The text of {@code sources.json}, if the folder has that file. */
   public Optional<String> sourcesJson() {
-    Path file = path.resolve("sources.json");
+    Path file = FolderListing.entry(path, "sources.json");
     return Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
         ? Optional.empty()
         : Optional.of(read(file).text());
@@ -89,10 +62,5 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
 
   public Topology topology() {
     return ruleSet.topology();
-  }
-
-  /** Where a node's batches are, if it has any. */
-  public Path traceOf(String node) {
-    return path.resolve("trace").resolve(node + ".jsonl");
   }
 }

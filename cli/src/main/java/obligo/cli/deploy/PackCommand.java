@@ -8,6 +8,7 @@ import java.util.List;
 import obligo.cli.Subcommand;
 import obligo.formats.DurableFiles;
 import obligo.formats.PrivateFiles;
+import obligo.language.FolderListing;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -66,7 +67,7 @@ public final class PackCommand implements Subcommand {
     Path rules = Path.of(deployment.rules());
     List<Path> files = new ArrayList<>();
     files.add(file.toAbsolutePath().normalize());
-    files.add(rules.resolve("topology.json"));
+    files.add(FolderListing.entry(rules, "topology.json"));
     files.addAll(WorkloadFolder.ruleFiles(rules));
     files.add(secrets.authorityCertificate());
     files.add(secrets.tokens().file());

@@ -1,7 +1,6 @@
 package obligo.cli.local;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.Feed;
+import obligo.language.TraceFolder;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import picocli.CommandLine.Command;
@@ -53,7 +53,7 @@ public final class FeedCommand implements Subcommand {
   private List<Integer> nodes(WorkloadFolder workload) {
     var topology = workload.topology();
     List<String> withFiles =
-        topology.nodes().stream().filter(node -> !Files.notExists(workload.traceOf(node))).toList();
+        topology.nodes().stream().filter(TraceFolder.files(workload)::containsKey).toList();
     return (named.isEmpty() ? withFiles : named)
         .stream()
             .distinct()

@@ -2,6 +2,7 @@ package obligo.language.compiler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import obligo.language.BadRules;
 import obligo.language.Diagnostic;
@@ -44,7 +45,7 @@ public final class Formatter {
   public static String format(RuleFile source) {
     var formatter = new Formatter(source.text());
     List<Diagnostic> diagnostics =
-        source.name().endsWith(Scenario.EXTENSION)
+        source.name().toLowerCase(Locale.ROOT).endsWith(Scenario.EXTENSION)
             ? DeclarationReader.readScenarios(source, formatter::declaration)
             : DeclarationReader.readRules(source, formatter::declaration);
     if (!diagnostics.isEmpty()) {

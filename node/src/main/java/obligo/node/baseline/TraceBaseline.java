@@ -1,9 +1,6 @@
 package obligo.node.baseline;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -12,7 +9,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import obligo.formats.BatchJson;
 import obligo.formats.Vocabulary;
+import obligo.language.FolderListing;
 import obligo.language.RuleSet;
+import obligo.language.TraceFolder;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -70,8 +69,8 @@ public final class TraceBaseline {
 
   /** Empty if the node has no file. */
   public static Map<Long, Baseline> byEpoch(WorkloadFolder folder, String node) {
-    Path file = folder.traceOf(node);
-    return Files.exists(file)
+    Path file = TraceFolder.files(folder).get(node);
+    return file != null
         ? new TraceBaseline(folder.ruleSet(), Long.MAX_VALUE).weigh(file)
         : Map.of();
   }
@@ -98,8 +97,8 @@ public final class TraceBaseline {
 
   /** Reads the file twice in step: once for the declared fields, and once for the rest. */
   private Map<Long, Baseline> weigh(Path file) {
-    try (var batches = format().open(Files.newInputStream(file));
-        var raw = JSON.createParser(ObjectReadContext.empty(), file)) {
+    try (var batches = format().open(FolderListing.open(file));
+        var raw = JSON.createParser(ObjectReadContext.empty(), FolderListing.open(file))) {
       Map<Long, Baseline> epochs = new HashMap<>();
       Position saved = Position.START;
       int node = 0;
@@ -119,8 +118,6 @@ public final class TraceBaseline {
       }
       epochs.put(saved.epoch(), collector.send(node, saved.epoch()));
       return epochs;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

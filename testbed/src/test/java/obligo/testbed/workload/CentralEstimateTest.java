@@ -29,7 +29,7 @@ class CentralEstimateTest {
     long central = 0;
     long lean = 0;
     for (String node : folder.topology().nodes()) {
-      List<String> lines = Files.readAllLines(folder.traceOf(node));
+      List<String> lines = Files.readAllLines(folder.path().resolve("trace/" + node + ".jsonl"));
       CentralEstimate.Totals seen = watch(folder, lines, true);
       CentralEstimate.Totals bare = watch(folder, lines, false);
 
