@@ -1,0 +1,190 @@
+package obligo.testbed.conformance;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.formats.Json;
+import obligo.golden.Golden;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Opens the data folders that released builds wrote, which {@code golden/write-clusters} describes.
+ * It knows the cluster only as users do, through commands and HTTP, so it holds for any engine.
+ */
+@Timeout(300)
+class StoredClustersTest {
+  private static final Pattern RUN_OF_INDEXES = Pattern.compile("(.* )(\\d+)\\.\\.(\\d+)( .*)");
+
+  @TempDir Path sample;
+
+  @AutoClose
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @ParameterizedTest
+  @CsvSource({"level-1/replicated, replicated", "level-1/local, local", "level-1/postponed, local"})
+  void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
+      throws Exception {
+    unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
+    moveToFreePorts();
+    List<String> logged = Files.readAllLines(sample.resolve("logged.jsonl"));
+    Set<String> old = Set.copyOf(logged.stream().map(StoredClustersTest::outcome).toList());
+    List<String> expected =
+        Files.readAllLines(sample.resolve("expected.txt")).stream()
+            .flatMap(StoredClustersTest::eachIndex)
+            .toList();
+
+    try (var commands = new Commands(sample)) {
+      Process up = commands.up(data().resolve("workload"), data(), "--journal", journal);
+      Set<JsonNode> served =
+          Set.copyOf(get("/v1/verdicts").map(StoredClustersTest::withoutCursor).toList());
+      assertThat(logged)
+          .as("old verdicts, with their evidence")
+          .filteredOn(line -> !served.contains(withoutCursor(line)))
+          .isEmpty();
+
+      sendTheRest();
+      while (!Json.parse(String.join("\n", get("/v1/status").toList())).get("settled").bool()) {
+        Thread.sleep(200);
+      }
+
+      assertVerdicts("/v1/verdicts", expected);
+      assertVerdicts(
+          "/v1/verdicts?after=" + Json.parse(logged.getLast()).get("cursor").text(),
+          expected.stream().filter(outcome -> !old.contains(outcome)).toList());
+      up.destroy();
+      assertThat(up.waitFor()).isZero();
+    }
+  }
+
+  private Path data() {
+    return sample.resolve("cluster");
+  }
+
+  private void unzip(Path file) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(file);
+        Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, sample.resolve(entry.toString().substring(1)));
+      }
+    }
+  }
+
+  private void moveToFreePorts() {
+    Path file = data().resolve("deployment.json");
+    JsonNode deployment = JsonMapper.shared().readTree(file);
+    for (JsonNode process : deployment.get("processes")) {
+      ((ObjectNode) process).putPOJO("ports", PortPlan.free().next(Machine.LOCAL));
+    }
+    JsonMapper.shared().writeValue(file, deployment);
+  }
+
+  private void sendTheRest() throws IOException, InterruptedException {
+    var byNode =
+        Files.readAllLines(sample.resolve("rest.jsonl")).stream()
+            .collect(groupingBy(batch -> Json.parse(batch).get("node").text()));
+    for (List<String> batches : byNode.values()) {
+      ask("POST", "/v1/batches", String.join("\n", batches)).close();
+    }
+  }
+
+  /** Names only the first few differences, since a sample may have a million verdicts. */
+  private void assertVerdicts(String path, Collection<String> expected)
+      throws IOException, InterruptedException {
+    Set<String> missing = new HashSet<>(expected);
+    List<String> wrong = new ArrayList<>();
+    get(path)
+        .map(StoredClustersTest::outcome)
+        .forEach(
+            outcome -> {
+              if (!missing.remove(outcome)) {
+                wrong.add(outcome);
+              }
+            });
+    assertThat(wrong.stream().limit(10))
+        .as("%d wrong or repeated in %s", wrong.size(), path)
+        .isEmpty();
+    assertThat(missing.stream().limit(10)).as("%d missing in %s", missing.size(), path).isEmpty();
+  }
+
+  private Stream<String> get(String path) throws IOException, InterruptedException {
+    return ask("GET", path, "");
+  }
+
+  /** Asks the processes in turn, for as long as they say to ask elsewhere or later. */
+  private Stream<String> ask(String method, String path, String body)
+      throws IOException, InterruptedException {
+    List<Json> processes =
+        Json.parse(Files.readString(data().resolve("processes.json"))).elements();
+    String token = Files.readString(data().resolve("token")).strip();
+    for (int attempt = 0; ; attempt++) {
+      String url = processes.get(attempt % processes.size()).get("url").text();
+      HttpResponse<Stream<String>> answer =
+          http.send(
+              HttpRequest.newBuilder(URI.create(url + path))
+                  .header("Authorization", "Bearer " + token)
+                  .method(method, BodyPublishers.ofString(body))
+                  .build(),
+              BodyHandlers.ofLines());
+      if (answer.statusCode() == 200) {
+        return answer.body();
+      }
+      assertThat(answer.statusCode())
+          .as("%s: %s", path, answer.body().toList())
+          .isIn(307, 429, 503);
+      Thread.sleep(50);
+    }
+  }
+
+  /** A cursor depends on the order in which a read has merged the partitions. */
+  private static JsonNode withoutCursor(String line) {
+    return ((ObjectNode) JsonMapper.shared().readTree(line)).without("cursor");
+  }
+
+  private static Stream<String> eachIndex(String line) {
+    Matcher run = RUN_OF_INDEXES.matcher(line);
+    return run.matches()
+        ? IntStream.rangeClosed(Integer.parseInt(run.group(2)), Integer.parseInt(run.group(3)))
+            .mapToObj(index -> run.group(1) + index + run.group(4))
+        : Stream.of(line);
+  }
+
+  /** A verdict as {@code expected.txt} has it. */
+  private static String outcome(String line) {
+    JsonNode verdict = JsonMapper.shared().readTree(line);
+    return String.join(
+        " ",
+        Stream.of("rule", "node", "epoch", "index", "version", "verdict")
+            .map(field -> verdict.path(field).asString("-"))
+            .toList());
+  }
+}
