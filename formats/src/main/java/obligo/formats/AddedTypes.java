@@ -3,6 +3,7 @@ package obligo.formats;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -79,7 +80,12 @@ public final class AddedTypes {
     var declaration = new StringBuilder(type.name());
     type.fields()
         .forEach(
-            field -> declaration.append(' ').append(field.name()).append(':').append(field.type()));
+            field ->
+                declaration
+                    .append(' ')
+                    .append(field.name())
+                    .append(':')
+                    .append(field.declared().toString().toUpperCase(Locale.ROOT)));
     long digest = ByteBuffer.wrap(Sha256.of(declaration.toString())).getLong();
     return FIRST_CODE + Math.floorMod(digest, Integer.MAX_VALUE - 1 - FIRST_CODE);
   }

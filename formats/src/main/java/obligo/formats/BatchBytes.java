@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
+ *         a decimal is its int. An optional field is 0 and then its value, or 1 if it is absent
  * </pre>
  *
  * What is {@linkplain #stored stored} may also hold types that were declared after its schema.
@@ -133,7 +134,12 @@ public final class BatchBytes {
       return;
     }
     for (Field field : fieldsOfType[event.type()]) {
-      write(event, field, out);
+      if (field.isOptional()) {
+        out.writeVarint(event.words()[field.absenceSlot()]);
+      }
+      if (!field.isAbsentIn(event)) {
+        write(event, field, out);
+      }
     }
   }
 
@@ -202,9 +208,18 @@ public final class BatchBytes {
     Event event = types[id].blank();
     long[] words = event.words();
     for (Field field : fieldsOfType[id]) {
+      if (field.isOptional() && in.readBelow(2) == 1) {
+        field.leaveOutOf(event);
+        continue;
+      }
       int slot = field.slot();
       switch (field.type()) {
-        case INT -> words[slot] = in.readZigzag();
+        case INT -> {
+          words[slot] = in.readZigzag();
+          if (words[slot] < 0 && field.declared().nonNegative()) {
+            throw in.bad("field \"" + field.name() + "\" must not be negative");
+          }
+        }
         case BOOL -> words[slot] = in.readBelow(2);
         case NODE -> words[slot] = in.readBelow(nodes);
         case TEXT -> event.texts()[slot] = BatchLimits.checkText(in.readText(recentTexts));

@@ -1,16 +1,35 @@
 package obligo.formats;
 
+import java.math.BigDecimal;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.Topology;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one event from its fields' values, and checks each against the declaration. */
 public final class EventBuilder {
   private static final int UUID_CHARS = 36;
+
+  /** Up to here a double holds every whole number. */
+  private static final long EXACT_DOUBLES = 1L << 53;
+
+  /** A number as JSON writes it, which no float has rounded. */
+  record Digits(String text) {
+    private static final int LONGEST = 1000;
+
+    private static final Pattern PLAIN = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+
+    /** The digits of an int or a decimal with no exponent; any other text as it is. */
+    static Object ifPlain(String text) {
+      return PLAIN.matcher(text).matches() ? new Digits(text) : text;
+    }
+  }
 
   private final EventType type;
   private final Topology topology;
@@ -26,9 +45,11 @@ public final class EventBuilder {
 
   /**
    * Gives a field its value: a {@code Long} or {@code Integer} for an int, a {@code Boolean} for a
-   * bool, a {@code String} for a text or a node, and a {@code UUID} or {@code String} for a uuid.
+   * bool, a {@code String} for a text or a node, and a {@code UUID} or {@code String} for a uuid. A
+   * decimal takes a {@code BigDecimal}, or its digits in a {@code String}. Null leaves an optional
+   * field out.
    */
-  public EventBuilder set(String field, Object value) {
+  public EventBuilder set(String field, @Nullable Object value) {
     int place = placeOf(field);
     if (place < 0) {
       throw new BadInput(type.name() + " has no field \"" + field + "\"");
@@ -37,18 +58,23 @@ public final class EventBuilder {
     return this;
   }
 
-  /** The event, once every field has been set. */
+  /** The event, once every required field has been set. */
   public Event build() {
     for (int place = 0; place < given.length; place++) {
       if (!given[place]) {
-        throw bad(type.fields().get(place), "is missing");
+        Field field = type.fields().get(place);
+        if (!field.isOptional()) {
+          throw bad(field, "is missing");
+        }
+        field.leaveOutOf(event);
+        given[place] = true;
       }
     }
     return event;
   }
 
   /** The place of a field in the declaration, or -1. */
-  int placeOf(String field) {
+  private int placeOf(String field) {
     for (int place = 0; place < given.length; place++) {
       if (type.fields().get(place).name().equals(field)) {
         return place;
@@ -57,13 +83,22 @@ public final class EventBuilder {
     return -1;
   }
 
-  void set(int place, Object value) {
+  void set(int place, @Nullable Object value) {
     Field field = type.fields().get(place);
     if (given[place]) {
       throw bad(field, "is given twice");
     }
+    if (value == null && field.isOptional()) {
+      field.leaveOutOf(event);
+    } else {
+      put(field, value);
+    }
+    given[place] = true;
+  }
+
+  private void put(Field field, @Nullable Object value) {
     switch (field.type()) {
-      case INT -> event.words()[field.slot()] = integer(field, value);
+      case INT -> event.words()[field.slot()] = number(field, value);
       case BOOL -> event.words()[field.slot()] = bool(field, value) ? 1 : 0;
       case TEXT -> event.texts()[field.slot()] = BatchLimits.checkText(text(field, value));
       case NODE -> event.words()[field.slot()] = node(field, value);
@@ -73,31 +108,72 @@ public final class EventBuilder {
         event.words()[field.slot() + 1] = uuid.getLeastSignificantBits();
       }
     }
-    given[place] = true;
   }
 
-  private long integer(Field field, Object value) {
+  private long number(Field field, @Nullable Object value) {
+    long word = field.declared().decimal() ? decimal(field, value) : integer(field, value);
+    if (word < 0 && field.declared().nonNegative()) {
+      throw bad(field, "must not be negative");
+    }
+    return word;
+  }
+
+  private long integer(Field field, @Nullable Object value) {
     if (value instanceof Long || value instanceof Integer) {
       return ((Number) value).longValue();
     }
-    throw bad(field, "must be a whole number of 64 bits");
+    long word =
+        word(field, value).orElseThrow(() -> bad(field, "must be a whole number of 64 bits"));
+    if ((word >= EXACT_DOUBLES || word <= -EXACT_DOUBLES)
+        && value instanceof Digits(String text)
+        && !text.matches("-?[0-9]+")) {
+      throw bad(
+          field, "is too large for a float, so it may have been rounded; write only its digits");
+    }
+    return word;
   }
 
-  private boolean bool(Field field, Object value) {
+  private long decimal(Field field, @Nullable Object value) {
+    return word(field, value instanceof String text ? Digits.ifPlain(text) : value)
+        .orElseThrow(
+            () ->
+                bad(
+                    field,
+                    "must be a number with at most %d digits after the point, and 64 bits without it"
+                        .formatted(field.declared().scale())));
+  }
+
+  private static OptionalLong word(Field field, @Nullable Object value) {
+    try {
+      return switch (value) {
+        case BigDecimal number -> field.word(number);
+        case Long number -> field.word(BigDecimal.valueOf(number));
+        case Integer number -> field.word(BigDecimal.valueOf(number));
+        case Digits(String text) when text.length() <= Digits.LONGEST ->
+            field.word(new BigDecimal(text));
+        case null, default -> OptionalLong.empty();
+      };
+    } catch (NumberFormatException _) {
+      // Its exponent alone is beyond 32 bits, so no field can hold it.
+      return OptionalLong.empty();
+    }
+  }
+
+  private boolean bool(Field field, @Nullable Object value) {
     if (value instanceof Boolean bool) {
       return bool;
     }
     throw bad(field, "must be true or false");
   }
 
-  private String text(Field field, Object value) {
+  private String text(Field field, @Nullable Object value) {
     if (value instanceof String text) {
       return text;
     }
     throw bad(field, "must be a string");
   }
 
-  private int node(Field field, Object value) {
+  private int node(Field field, @Nullable Object value) {
     String name = text(field, value);
     return topology
         .number(name)
@@ -118,6 +194,10 @@ public final class EventBuilder {
   }
 
   private BadInput bad(Field field, String problem) {
-    return new BadInput("field \"" + field.name() + "\" of " + type.name() + " " + problem);
+    return bad(field.name(), problem);
+  }
+
+  BadInput bad(String field, String problem) {
+    return new BadInput("field \"" + field + "\" of " + type.name() + " " + problem);
   }
 }

@@ -2,13 +2,13 @@ package obligo.formats;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import obligo.formats.MemberTree.Member;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
@@ -26,20 +26,30 @@ public final class EventJson {
   /** No declared event can have this name. */
   private static final String UNDECLARED_TYPE = "(undeclared)";
 
-  /** Stands for a value that no field can take: a null, a fraction, a list or an object. */
-  private static final Object UNUSABLE = new Object();
+  /** The values that no field can take. */
+  private enum Other {
+    NULL,
+    OBJECT,
+    LIST
+  }
 
   private final Vocabulary vocabulary;
   private final Map<String, EventType> types = new HashMap<>();
-  private final Set<String> fieldNames = new HashSet<>();
+  private final List<MemberTree> trees;
+  private final MemberTree ofAnyType;
 
   public EventJson(Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
-    vocabulary.schema().types().forEach(type -> types.put(type.name(), type));
-    types.values().forEach(type -> type.fields().forEach(field -> fieldNames.add(field.name())));
+    List<EventType> declared = vocabulary.schema().types();
+    declared.forEach(type -> types.put(type.name(), type));
+    trees = declared.stream().map(type -> new MemberTree(type.fields())).toList();
+    ofAnyType = new MemberTree(declared.stream().flatMap(type -> type.fields().stream()).toList());
   }
 
-  /** The event's type and fields by name, in the forms that {@link EventBuilder} takes. */
+  /**
+   * The event's type, and its fields by their declared names, in the forms that {@link
+   * EventBuilder} takes. A decimal is a string, and an absent field is left out.
+   */
   public Map<String, Object> members(Event event) {
     if (event.type() < 0) {
       return Map.of(TYPE, UNDECLARED_TYPE);
@@ -47,7 +57,11 @@ public final class EventJson {
     EventType type = vocabulary.schema().type(event.type());
     Map<String, Object> members = new LinkedHashMap<>();
     members.put(TYPE, type.name());
-    type.fields().forEach(field -> members.put(field.name(), value(event, field)));
+    for (Field field : type.fields()) {
+      if (!field.isAbsentIn(event)) {
+        members.put(field.name(), value(event, field));
+      }
+    }
     return members;
   }
 
@@ -60,7 +74,22 @@ public final class EventJson {
     }
     EventBuilder event = new EventBuilder(type, vocabulary.topology());
     for (Field field : type.fields()) {
-      event.set(field.name(), members.getOrDefault(field.name(), UNUSABLE));
+      event.set(field.name(), members.get(field.name()));
+    }
+    return event.build();
+  }
+
+  /**
+   * An event of a given type, from each field's value as text, or null if it has none. An optional
+   * field whose text is empty is absent.
+   */
+  public Event ofTexts(EventType type, Function<String, @Nullable String> textOfField) {
+    EventBuilder event = new EventBuilder(type, vocabulary.topology());
+    for (Field field : type.fields()) {
+      String text = textOfField.apply(field.name());
+      if (text != null && !(text.isEmpty() && field.isOptional())) {
+        event.set(field.name(), valueOfText(field, text));
+      }
     }
     return event.build();
   }
@@ -72,68 +101,20 @@ public final class EventJson {
 
   /** Writes into an open object, to which the caller may add payload. */
   public void writeMembers(Event event, JsonGenerator out) {
-    members(event)
-        .forEach(
-            (name, value) -> {
-              switch (value) {
-                case Long number -> out.writeNumberProperty(name, number.longValue());
-                case Boolean bool -> out.writeBooleanProperty(name, bool);
-                default -> out.writeStringProperty(name, value.toString());
-              }
-            });
-  }
-
-  private Object value(Event event, Field field) {
-    int slot = field.slot();
-    return switch (field.type()) {
-      case INT -> event.words()[slot];
-      case BOOL -> event.words()[slot] != 0;
-      case TEXT -> event.texts()[slot];
-      case NODE -> vocabulary.nodeName((int) event.words()[slot]);
-      case UUID -> new UUID(event.words()[slot], event.words()[slot + 1]);
-    };
+    if (event.type() < 0) {
+      out.writeStringProperty(TYPE, UNDECLARED_TYPE);
+      return;
+    }
+    EventType type = vocabulary.schema().type(event.type());
+    out.writeStringProperty(TYPE, type.name());
+    writeInside(trees.get(type.id()).root(), event, type, out);
   }
 
   /** An event of a given type, from the object that the parser has just begun. */
   public Event readFields(EventType type, JsonParser in) {
-    EventBuilder event = new EventBuilder(type, vocabulary.topology());
-    for (String name = in.nextName(); name != null; name = in.nextName()) {
-      in.nextToken();
-      readMember(event, name, in);
-    }
-    return event.build();
-  }
-
-  /** An event of a given type, from each field's value as text, or null if it has none. */
-  public Event ofTexts(EventType type, Function<String, @Nullable String> textOfField) {
-    EventBuilder event = new EventBuilder(type, vocabulary.topology());
-    for (Field field : type.fields()) {
-      String text = textOfField.apply(field.name());
-      if (text != null) {
-        event.set(field.name(), valueOfText(field, text));
-      }
-    }
-    return event.build();
-  }
-
-  private static Object valueOfText(Field field, String text) {
-    if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
-      return Boolean.valueOf(text);
-    }
-    try {
-      return field.type() == FieldType.INT ? Long.valueOf(text) : text;
-    } catch (NumberFormatException _) {
-      return UNUSABLE;
-    }
-  }
-
-  private static void readMember(EventBuilder event, String name, JsonParser in) {
-    int place = event.placeOf(name);
-    if (place >= 0) {
-      event.set(place, readValue(in));
-    } else {
-      in.skipChildren();
-    }
+    var draft = new Draft(type);
+    readInside(draft.tree.root(), in, draft);
+    return draft.event.build();
   }
 
   /** Reads the value that the parser has just begun. */
@@ -149,36 +130,116 @@ public final class EventJson {
       }
       return Event.UNDECLARED;
     }
-    EventBuilder event = new EventBuilder(type, vocabulary.topology());
-    for (var member : beforeType) {
-      int place = event.placeOf(member.getKey());
-      if (place >= 0) {
-        event.set(place, member.getValue());
+    var draft = new Draft(type);
+    for (var early : beforeType) {
+      Member member = draft.tree.at(early.getKey());
+      if (member != null) {
+        draft.accept(member, early.getValue());
       }
     }
     for (String name = nextMember(in); name != null; name = nextMember(in)) {
-      readMember(event, name, in);
+      readMember(draft.tree.root(), name, in, draft);
     }
-    return event.build();
+    return draft.event.build();
+  }
+
+  /** An event whose members are still arriving. */
+  private final class Draft implements BiConsumer<Member, Object> {
+    final EventBuilder event;
+    final MemberTree tree;
+    private final boolean[] seen;
+
+    Draft(EventType type) {
+      event = new EventBuilder(type, vocabulary.topology());
+      tree = trees.get(type.id());
+      seen = new boolean[tree.size()];
+    }
+
+    @Override
+    public void accept(Member member, Object value) {
+      if (seen[member.number()]) {
+        throw event.bad(member.path(), "is given twice");
+      }
+      seen[member.number()] = true;
+      if (member.field() >= 0) {
+        event.set(member.field(), value == Other.NULL ? null : value);
+      } else if (value != Other.OBJECT && value != Other.NULL) {
+        throw event.bad(member.path(), "must be an object");
+      }
+    }
+  }
+
+  private void writeInside(Member object, Event event, EventType type, JsonGenerator out) {
+    object
+        .inner()
+        .forEach(
+            (name, member) -> {
+              if (member.field() < 0) {
+                writeInside(member, event, type, out.writeObjectPropertyStart(name));
+                out.writeEndObject();
+              } else {
+                writeField(event, type.fields().get(member.field()), out.writeName(name));
+              }
+            });
+  }
+
+  private void writeField(Event event, Field field, JsonGenerator out) {
+    if (field.isAbsentIn(event)) {
+      out.writeNull();
+      return;
+    }
+    switch (value(event, field)) {
+      case Long number -> out.writeNumber(number.longValue());
+      case Boolean bool -> out.writeBoolean(bool);
+      case String digits when field.declared().decimal() -> out.writeNumber(digits);
+      case Object text -> out.writeString(text.toString());
+    }
+  }
+
+  private Object value(Event event, Field field) {
+    int slot = field.slot();
+    if (field.declared().decimal()) {
+      return field.number(event.words()[slot]).toPlainString();
+    }
+    return switch (field.type()) {
+      case INT -> event.words()[slot];
+      case BOOL -> event.words()[slot] != 0;
+      case TEXT -> event.texts()[slot];
+      case NODE -> vocabulary.nodeName((int) event.words()[slot]);
+      case UUID -> new UUID(event.words()[slot], event.words()[slot + 1]);
+    };
+  }
+
+  private static Object valueOfText(Field field, String text) {
+    if (field.type() == FieldType.BOOL && text.matches("(?i)true|false")) {
+      return Boolean.valueOf(text);
+    }
+    return field.type() == FieldType.INT ? EventBuilder.Digits.ifPlain(text) : text;
   }
 
   /**
-   * The members before the type that may turn out to be its fields. Each name is kept at most
+   * The members before the type that may turn out to be its fields, by path. Each is kept at most
    * twice, which is enough to refuse it, so the list is no longer than the schema allows.
    */
   private List<Map.Entry<String, Object>> readUpToType(JsonParser in) {
+    String first = in.nextName();
+    if (TYPE.equals(first)) {
+      return List.of();
+    }
     List<Map.Entry<String, Object>> members = new ArrayList<>();
     Map<String, Integer> times = new HashMap<>();
-    for (String name = in.nextName(); !TYPE.equals(name); name = in.nextName()) {
+    BiConsumer<Member, Object> keep =
+        (member, value) -> {
+          if (times.merge(member.path(), 1, Integer::sum) <= 2) {
+            members.add(Map.entry(member.path(), value));
+          }
+        };
+    for (String name = first; !TYPE.equals(name); name = in.nextName()) {
       if (name == null) {
         throw new BadInput("field \"type\" is missing");
       }
       in.nextToken();
-      if (fieldNames.contains(name) && times.merge(name, 1, Integer::sum) <= 2) {
-        members.add(Map.entry(name, readValue(in)));
-      } else {
-        in.skipChildren();
-      }
+      readMember(ofAnyType.root(), name, in, keep);
     }
     return members;
   }
@@ -207,14 +268,37 @@ public final class EventJson {
     return name;
   }
 
+  private static void readInside(Member object, JsonParser in, BiConsumer<Member, Object> each) {
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      in.nextToken();
+      readMember(object, name, in, each);
+    }
+  }
+
+  /** Hands over the value that has just begun, and those inside it. Payload is skipped. */
+  private static void readMember(
+      Member object, String name, JsonParser in, BiConsumer<Member, Object> each) {
+    Member member = object.inner().get(name);
+    if (member == null) {
+      in.skipChildren();
+    } else if (in.currentToken() == JsonToken.START_OBJECT) {
+      each.accept(member, Other.OBJECT);
+      readInside(member, in, each);
+    } else {
+      each.accept(member, readValue(in));
+    }
+  }
+
   private static Object readValue(JsonParser in) {
     return switch (in.currentToken()) {
       case VALUE_STRING -> in.getString();
       case VALUE_NUMBER_INT -> in.getNumberValue();
+      case VALUE_NUMBER_FLOAT -> new EventBuilder.Digits(in.getString());
       case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
+      case VALUE_NULL -> Other.NULL;
       default -> {
         in.skipChildren();
-        yield UNUSABLE;
+        yield Other.LIST;
       }
     };
   }

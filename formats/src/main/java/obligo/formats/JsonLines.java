@@ -13,6 +13,9 @@ public final class JsonLines {
   /** The parser's factory remembers thousands of names between requests, so they must be short. */
   private static final int MAX_NAME_CHARS = 1024;
 
+  /** For payload of 256 levels, inside a batch, its list of events and an event. */
+  private static final int MAX_DEPTH = 256 + 3;
+
   /** A string is held twice while it is read, in two bytes for each character. */
   private static final long BUFFER_BYTES_PER_CHAR = 4;
 
@@ -24,6 +27,7 @@ public final class JsonLines {
                   .streamReadConstraints()
                   .rebuild()
                   .maxStringLength(MAX_STRING_CHARS)
+                  .maxNestingDepth(MAX_DEPTH)
                   .maxNameLength(MAX_NAME_CHARS)
                   .build())
           .build();

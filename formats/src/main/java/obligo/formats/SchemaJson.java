@@ -3,12 +3,11 @@ package obligo.formats;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import obligo.model.DeclaredType;
 import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
@@ -37,7 +36,7 @@ public final class SchemaJson {
             out.writeArrayPropertyStart("fields");
             for (Field field : type.fields()) {
               out.writeStartObject().writeStringProperty("name", field.name());
-              out.writeStringProperty("type", word(field.type())).writeEndObject();
+              out.writeStringProperty("type", field.declared().toString()).writeEndObject();
             }
             out.writeEndArray().writeEndObject();
           }
@@ -50,11 +49,11 @@ public final class SchemaJson {
     List<String> nodes = document.get("nodes").elements().stream().map(Json::text).toList();
     List<EventType> types = new ArrayList<>();
     for (Json event : document.get("events").elements()) {
-      SequencedMap<String, FieldType> fields = new LinkedHashMap<>();
+      SequencedMap<String, DeclaredType> fields = new LinkedHashMap<>();
       for (Json field : event.get("fields").elements()) {
         fields.put(field.get("name").text(), fieldType(field.get("type")));
       }
-      types.add(EventType.of(types.size(), event.get("name").text(), fields));
+      types.add(EventType.declare(types.size(), event.get("name").text(), fields));
     }
     return new Vocabulary(
         new Schema(List.copyOf(types)),
@@ -62,16 +61,7 @@ public final class SchemaJson {
         document.get("allows_undeclared").bool());
   }
 
-  private static FieldType fieldType(Json name) {
-    for (FieldType type : FieldType.values()) {
-      if (word(type).equals(name.text())) {
-        return type;
-      }
-    }
-    throw name.bad("is not a type of field");
-  }
-
-  private static String word(FieldType type) {
-    return type.name().toLowerCase(Locale.ROOT);
+  private static DeclaredType fieldType(Json name) {
+    return DeclaredType.parse(name.text()).orElseThrow(() -> name.bad("is not a type of field"));
   }
 }

@@ -10,6 +10,7 @@ import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Evidence;
 import obligo.model.Field;
+import obligo.model.Schema;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ public final class VerdictJson implements VerdictSink {
   public static final String CONTENT_TYPE = "application/x-ndjson";
   private static final int BUFFER_CHARS = 32 * 1024;
 
+  private @Nullable Schema schemaOfEvents;
+  private @Nullable EventJson events;
   private final Vocabulary vocabulary;
   private final Versions versions;
   private final OutputStream out;
@@ -90,7 +93,7 @@ public final class VerdictJson implements VerdictSink {
     if (evidence != null) {
       Event trigger = evidence.trigger();
       if (trigger != null) {
-        appendTrigger(trigger, versions.inForceAt(epoch).schema().type(trigger.type()));
+        appendTrigger(trigger, versions.inForceAt(epoch).schema());
       }
       lines.append(",\"reason\":");
       appendText(evidence.reason());
@@ -105,7 +108,22 @@ public final class VerdictJson implements VerdictSink {
     }
   }
 
-  private void appendTrigger(Event trigger, EventType type) {
+  @SuppressWarnings("ReferenceEquality") // To compare two schemas is to read all of them.
+  private void appendTrigger(Event trigger, Schema schema) {
+    EventType type = schema.type(trigger.type());
+    if (type.isFlat()) {
+      appendFlatTrigger(trigger, type);
+      return;
+    }
+    if (events == null || schema != schemaOfEvents) {
+      schemaOfEvents = schema;
+      events = new EventJson(new Vocabulary(schema, vocabulary.topology()));
+    }
+    EventJson json = events;
+    lines.append(",\"trigger\":").append(Json.write(out -> json.write(trigger, out)));
+  }
+
+  private void appendFlatTrigger(Event trigger, EventType type) {
     lines.append(",\"trigger\":{\"type\":\"").append(type.name()).append('"');
     long[] words = trigger.words();
     for (Field field : type.fields()) {

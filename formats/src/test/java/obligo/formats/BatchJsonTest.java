@@ -162,7 +162,7 @@ class BatchJsonTest {
           "wire": true    | "wire": null            | field "wire" of hold must be true or false
           "type": "hold"  | "amount":1,"type":"hold" | field "amount" of hold is given twice
           -5              | "5"                     | field "amount" of hold must be a whole number
-          -5              | 5e0                     | field "amount" of hold must be a whole number
+          -5              | 5e-1                    | field "amount" of hold must be a whole number
           -5              | 9223372036854775808     | field "amount" of hold must be a whole number
           "EUR"           | ["EUR"]                 | field "currency" of hold must be a string
           "s0"            | "all"                   | field "settle" of hold must name a node

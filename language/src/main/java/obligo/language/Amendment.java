@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import obligo.formats.TopologyJson;
 import obligo.language.compiler.Compilation;
 import obligo.language.compiler.Declarations;
+import obligo.language.compiler.ThousandsSeparators;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
 import obligo.model.Topology;
@@ -42,6 +43,8 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
       RuleSet base, List<RuleFile> sources, Topology topology, List<String> abandoned) {
     var compilation = new Compilation(Declarations.after(base, topology));
     RuleSet next = compilation.compile(sources);
+    sources.forEach(ThousandsSeparators::refuse);
+    BasicForms.require(next);
     Difference difference = Difference.between(base, next).abandoning(abandoned);
     var original = new TextPatch.Original(Revision.textOf(base));
     String groups = TopologyJson.toText(topology);

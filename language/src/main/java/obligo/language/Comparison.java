@@ -19,6 +19,17 @@ public enum Comparison {
     return symbol;
   }
 
+  /** The comparison that says the same with its sides swapped. */
+  public Comparison mirrored() {
+    return switch (this) {
+      case EQUAL, NOT_EQUAL -> this;
+      case LESS -> GREATER;
+      case AT_MOST -> AT_LEAST;
+      case GREATER -> LESS;
+      case AT_LEAST -> AT_MOST;
+    };
+  }
+
   public boolean holds(long left, long right) {
     return switch (this) {
       case EQUAL -> left == right;

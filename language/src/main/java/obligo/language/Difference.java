@@ -38,6 +38,11 @@ public record Difference(
    * @throws BadInput if a running cluster cannot go from the one to the other
    */
   public static Difference between(RuleSet before, RuleSet after) {
+    if (before.epochMillis() != after.epochMillis()) {
+      throw new BadInput(
+          "this cluster's epochs last %1$dms, and that is fixed for its life; declare: epoch %1$dms"
+              .formatted(before.epochMillis()));
+    }
     requireSame("node", before.topology().nodes(), after.topology().nodes(), name -> name);
     List<String> declared = newEvents(before.schema(), after.schema());
     requireSame("state", before.states(), after.states(), State::name);

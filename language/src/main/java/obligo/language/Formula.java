@@ -7,50 +7,51 @@ import obligo.model.EventType;
 
 /**
  * A checked formula, with every name resolved. {@code next} and {@code previous} appear as {@link
- * Eventually} and {@link Once}.
+ * Eventually} and {@link Once}, and {@code every} as the negation of a {@link Some}.
  */
 public sealed interface Formula {
+  /** The formulas directly inside it, in the order of the text. */
+  default List<Formula> operands() {
+    return switch (this) {
+      case Atom _, Constant _ -> List.of();
+      case Nodes nodes -> List.of(nodes.atom());
+      case Count count -> List.of(count.atom());
+      case Holds holds -> holds.aggregates().<Formula>map(Value.Aggregate::atom).toList();
+      case Not(var operand) -> List.of(operand);
+      case And(var operands) -> operands;
+      case Or(var operands) -> operands;
+      case Implies(var premise, var conclusion) -> List.of(premise, conclusion);
+      case Eventually(_, var operand) -> List.of(operand);
+      case Always(_, var operand) -> List.of(operand);
+      case Once(_, var operand) -> List.of(operand);
+      case Historically(_, var operand) -> List.of(operand);
+      case Until(var hold, _, var goal) -> List.of(hold, goal);
+      case Unless(var hold, var goal) -> List.of(hold, goal);
+      case Since(var hold, _, var goal) -> List.of(hold, goal);
+      case Some some -> List.of(some.atom(), some.body());
+      case From(_, var operand) -> List.of(operand);
+    };
+  }
+
   /** Every atom in it, in the order of the text. */
   default Stream<Atom> atoms() {
-    return switch (this) {
-      case Atom atom -> Stream.of(atom);
-      case Nodes nodes -> Stream.of(nodes.atom());
-      case Count count -> Stream.of(count.atom());
-      case Not(var operand) -> operand.atoms();
-      case And(var operands) -> operands.stream().flatMap(Formula::atoms);
-      case Or(var operands) -> operands.stream().flatMap(Formula::atoms);
-      case Implies(var premise, var conclusion) ->
-          Stream.concat(premise.atoms(), conclusion.atoms());
-      case Eventually(_, var operand) -> operand.atoms();
-      case Always(_, var operand) -> operand.atoms();
-      case Once(_, var operand) -> operand.atoms();
-      case Historically(_, var operand) -> operand.atoms();
-      case Until(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
-      case Unless(var hold, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
-      case Since(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
-    };
+    return this instanceof Atom atom
+        ? Stream.of(atom)
+        : operands().stream().flatMap(Formula::atoms);
   }
 
   /** Whether each window that looks ahead has an end, as it is written. */
   default boolean hasDeadline() {
-    return switch (this) {
-      case Atom _, Nodes _ -> true;
-      case Count count -> count.window().to() < Epochs.FOREVER;
-      case Not(var operand) -> operand.hasDeadline();
-      case And(var operands) -> operands.stream().allMatch(Formula::hasDeadline);
-      case Or(var operands) -> operands.stream().allMatch(Formula::hasDeadline);
-      case Implies(var premise, var conclusion) ->
-          premise.hasDeadline() && conclusion.hasDeadline();
-      case Eventually(var window, var operand) ->
-          window.to() < Epochs.FOREVER && operand.hasDeadline();
-      case Always(var window, var operand) -> window.to() < Epochs.FOREVER && operand.hasDeadline();
-      case Once(_, var operand) -> operand.hasDeadline();
-      case Historically(_, var operand) -> operand.hasDeadline();
-      case Until(var hold, var window, var goal) ->
-          window.to() < Epochs.FOREVER && hold.hasDeadline() && goal.hasDeadline();
-      case Unless _ -> false;
-      case Since(var hold, _, var goal) -> hold.hasDeadline() && goal.hasDeadline();
-    };
+    long end =
+        switch (this) {
+          case Eventually(var window, _) -> window.to();
+          case Always(var window, _) -> window.to();
+          case Until(_, var window, _) -> window.to();
+          case Some some -> some.window().to();
+          case Unless _ -> Epochs.FOREVER;
+          default -> 0;
+        };
+    return end < Epochs.FOREVER && operands().stream().allMatch(Formula::hasDeadline);
   }
 
   /** Something that holds or not at each node in each epoch. */
@@ -91,4 +92,22 @@ public sealed interface Formula {
   record Unless(Formula hold, Formula goal) implements Formula {}
 
   record Since(Formula hold, Window window, Formula goal) implements Formula {}
+
+  record Constant(boolean value) implements Formula {}
+
+  /** A condition, unless it compares a lone count with an int: see {@link Nodes}, {@link Count}. */
+  record Holds(Condition condition) implements Formula {
+    public Stream<Value.Aggregate> aggregates() {
+      return condition
+          .leaves()
+          .filter(Value.Aggregate.class::isInstance)
+          .map(Value.Aggregate.class::cast);
+    }
+  }
+
+  /** The body is judged at the epoch of each match, with the variable bound to that match. */
+  record Some(Window window, Variable variable, EventAtom atom, Formula body) implements Formula {}
+
+  /** The operand is judged at the epoch of a bound event. */
+  record From(Variable event, Formula operand) implements Formula {}
 }

@@ -5,12 +5,22 @@ import obligo.model.Field;
 
 /** A constant, in the form in which an event keeps a value of its type. */
 public sealed interface Literal {
-  /** An int, a bool or a node. */
+  /** An int, a bool, a node, or a decimal at the scale of its field. */
   record Word(long value) implements Literal {}
 
   record Uuid(long high, long low) implements Literal {}
 
   record Text(String value) implements Literal {}
+
+  /** What an event keeps in a field. */
+  static Literal of(Event event, Field field) {
+    int slot = field.slot();
+    return switch (field.type()) {
+      case INT, BOOL, NODE -> new Word(event.words()[slot]);
+      case TEXT -> new Text(event.texts()[slot]);
+      case UUID -> new Uuid(event.words()[slot], event.words()[slot + 1]);
+    };
+  }
 
   /** Fills in a field of a blank event. */
   default void putIn(Event blank, Field field) {

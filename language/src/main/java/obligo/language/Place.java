@@ -3,7 +3,7 @@ package obligo.language;
 import java.util.List;
 import obligo.model.Field;
 
-/** Where an atom looks. */
+/** Where an atom looks. If a field names the place and is absent, the place has no nodes. */
 public sealed interface Place {
   /** A node or a group, with the numbers of its nodes in ascending order. */
   record Named(String name, List<Integer> members) implements Place {
@@ -24,4 +24,7 @@ public sealed interface Place {
 
   /** The node that a field of the triggering event names. */
   record Addressed(Field triggerField) implements Place {}
+
+  /** The node that a field of any other bound event names. */
+  record OfBound(Variable event, Field field) implements Place {}
 }

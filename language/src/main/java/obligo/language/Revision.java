@@ -53,7 +53,14 @@ record Revision(
         }
       }
     }
-    var next = new RuleSet(nodes, written.schema(), written.states(), List.copyOf(rules), sources);
+    var next =
+        new RuleSet(
+            nodes,
+            written.epochMillis(),
+            written.schema(),
+            written.states(),
+            List.copyOf(rules),
+            sources);
     if (digestOf(next) != digest) {
       throw new IllegalStateException("A change of the rules was made from other rules than these");
     }

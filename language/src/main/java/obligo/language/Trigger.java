@@ -9,7 +9,7 @@ public sealed interface Trigger {
 
   record OnEpoch() implements Trigger {}
 
-  /** No test of a trigger is {@link FieldTest.Bound}. */
+  /** No test of a trigger names a bound event. */
   record OnEvent(String variable, EventType type, List<FieldTest> tests, Place.Named place)
       implements Trigger {}
 }

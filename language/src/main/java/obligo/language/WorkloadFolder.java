@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import obligo.formats.TopologyJson;
+import obligo.language.compiler.ThousandsSeparators;
 import obligo.model.BadInput;
 import obligo.model.Topology;
 
@@ -16,8 +17,28 @@ import obligo.model.Topology;
  * The rules are in {@code rules.obl}, in the {@code *.obl} files under {@code rules/}, or in both.
  */
 public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet) {
-  /** Reads and compiles a folder, or throws {@link BadInput}. */
+  /** Reads and compiles a user's folder for the default core, or throws {@link BadInput}. */
   public static WorkloadFolder load(Path path) {
+    WorkloadFolder folder = loadAnyForms(path);
+    BasicForms.require(folder.ruleSet);
+    return folder;
+  }
+
+  /** The same, where the rules may go beyond the {@linkplain BasicForms basic forms}. */
+  public static WorkloadFolder loadAnyForms(Path path) {
+    WorkloadFolder folder = compile(path);
+    folder.sources.forEach(ThousandsSeparators::refuse);
+    return folder;
+  }
+
+  /** The rules that a cluster began with. They cannot be edited, so no likely slip is refused. */
+  public static WorkloadFolder loadStored(Path path) {
+    WorkloadFolder folder = compile(path);
+    BasicForms.require(folder.ruleSet);
+    return folder;
+  }
+
+  private static WorkloadFolder compile(Path path) {
     List<RuleFile> sources = ruleFiles(path).stream().map(WorkloadFolder::read).toList();
     Topology topology = TopologyJson.read(FolderListing.entry(path, "topology.json"));
     return new WorkloadFolder(path, sources, Rules.compile(sources, topology));

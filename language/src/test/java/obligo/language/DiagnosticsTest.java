@@ -28,7 +28,7 @@ class DiagnosticsTest {
           a at ^region                              | did you mean 'regions'?
           a at ^h.amount                            | needs a field of type node
           a at ^g.settle                            | write h.settle
-          hold(currency ^< "a") at r0               | only ints are ordered
+          hold(currency ^< "a") at r0               | only numbers are ordered
           hold(amount == ^h.id) at r0               | compare fields of one type
           hold(amount == ^"3") at r0                | write a number
           hold(currency == ^EUR) at r0              | in double quotes
@@ -62,6 +62,32 @@ class DiagnosticsTest {
           (a at r0^                                 | found the end of the file
           a ^and b at r0                            | expected 'at'
           a at r0 ^b at r0                          | join formulas
+          always[0,^150ms] a at r0                  | not a whole number of epochs of 100ms
+          always[0,^9223372036854775807d] a at r0   | too long
+          always[0,^1.5s] a at r0                   | in whole numbers
+          always^[1m,1s] a at r0                    | write [1s,1m]
+          h.amount > ^5s                            | write a number
+          h.amount ^-1 > 0                          | put a space after the -
+          h.^amount-1 > 0                           | put spaces around the -
+          ^amount > 1                               | write h.amount
+          h.amount > ^)                             | expected a value
+          ^h.currency + 1 > 0                       | takes numbers
+          h.amount * 0.5 ^/ 2 > 0                   | would round a decimal
+          h.amount / ^0 > 0                         | above 0
+          h.amount % ^h.amount > 0                  | above 0
+          h.amount > ^0.1234567890123456789         | at most 18 digits
+          ^h.id like "a*"                           | field of type text
+          hold(before ^g) at r0                     | write h
+          hold(amount > 1, ^) at r0                 | expected a test
+          hold(amount > ^count[0,1](a at r0)) at r0 | a test cannot hold
+          ^sum(amount of hold at r0) > 1            | needs a window
+          ^sum[0,1](hold at r0) > 1                 | FIELD of ATOM
+          sum[0,1](^id of hold at r0) > 1           | takes numbers
+          some ^h: a at r0 then true                | already bound
+          some x: ^primary at r0 then true          | some takes events
+          some x: a at r0 ^b at r0                  | expected 'then'
+          some x: hold at r0 then true and a at ^x.settle | no event here is called 'x'
+          from ^g a at r0                           | write h
           a at ^$x                                  | for each x in
           """)
   void aBadFormulaIsLocatedAndExplained(String formula, String advice) {
@@ -80,6 +106,17 @@ class DiagnosticsTest {
           event e(^type: int)                                      | rename this field
           event e(x: int, ^x: int)                                 | already has a field
           event e(x: ^uid)                                         | did you mean 'uuid'?
+          event e(^type.x: int)                                    | rename this field
+          event e(^x.y: int, x: int)                               | inside the field 'x'
+          event e(x: ^decimal)                                     | write decimal(2)
+          event e(x: ^decimal(19))                                 | 0 to 18
+          event e(x: text >= ^0)                                   | on an int or a decimal
+          event e(x: int >= ^1)                                    | the only limit
+          event e(zone: text?) state s(^zone) from e to demoted    | is optional
+          event e(term: decimal(1)) state s(^term) from e to demoted | the same type in both
+          epoch ^0s                                                | must last
+          epoch ^100                                               | expected a duration
+          epoch 1s ^epoch 1s                                       | keep one
           state s() from a to ^a                                   | two different events
           state s() from a to ^primary                             | is a state
           state s(^term) from promoted to demoted                  | promoted has no field
@@ -117,10 +154,26 @@ class DiagnosticsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(", "not ", "a at r0 implies ", "a at r0 until ", "a at r0 or (next "})
+  @ValueSource(
+      strings = {
+        "(",
+        "not ",
+        "a at r0 implies ",
+        "a at r0 until ",
+        "a at r0 or (next ",
+        "from h ",
+        "1 < count[0,1](a("
+      })
   void deepNestingIsAnErrorAndNotAnOverflow(String level) {
     assertThat(diagnostics(TRIGGERED + level.repeat(100_000) + "a at r0").getFirst().message())
         .contains("nested more than 200 deep");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(", "not ", "1 + (", "1 + ", "amount > 1 or ("})
+  void aDeepTestIsAnErrorAndNotAnOverflow(String level) {
+    String rule = TRIGGERED + "hold(" + level.repeat(100_000) + "amount > 1) at r0";
+    assertThat(diagnostics(rule).getFirst().message()).contains("more than 200");
   }
 
   @Test

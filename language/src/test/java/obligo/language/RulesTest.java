@@ -43,7 +43,8 @@ class RulesTest {
     List<RuleFile> files = List.of(new RuleFile("odd.obl", odd), new RuleFile("empty.obl", ""));
     RuleSet some = compile("");
 
-    assertThat(new RuleSet(some.topology(), some.schema(), List.of(), List.of(), files).sources())
+    assertThat(
+            new RuleSet(some.topology(), 100, some.schema(), List.of(), List.of(), files).sources())
         .isEqualTo(files);
   }
 
@@ -90,7 +91,9 @@ class RulesTest {
   @Test
   void aStateAtomListsItsKeyInTheDeclaredOrder() {
     var atom = (Formula.StateAtom) formula("primary(zone == h.currency, shard == 7) at here");
-    assertThat(atom.tests()).extracting(FieldTest::field).isEqualTo(atom.state().fromKey());
+    assertThat(atom.tests())
+        .extracting(test -> test.simple().field())
+        .isEqualTo(atom.state().fromKey());
     assertThat(atom.state().toKey()).extracting(Field::slot).containsExactly(1, 0);
   }
 

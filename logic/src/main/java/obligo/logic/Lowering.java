@@ -7,6 +7,7 @@ import static obligo.logic.Formulas.sometime;
 import static obligo.logic.Formulas.throughout;
 
 import java.util.function.LongFunction;
+import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.Formula.Always;
 import obligo.language.Formula.And;
@@ -55,6 +56,7 @@ public record Lowering(Slots slots) {
       case Unless(var hold, var goal) -> Formulas.unless(lower(hold), lower(goal));
       case Since(var hold, var window, var goal) ->
           Formulas.since(lower(hold), window.from(), window.to(), lower(goal));
+      default -> throw BasicForms.unexpected(source);
     };
   }
 

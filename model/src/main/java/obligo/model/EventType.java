@@ -1,6 +1,7 @@
 package obligo.model;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -13,15 +14,25 @@ import java.util.SequencedMap;
  * @param textCount the length of an event's texts
  */
 public record EventType(int id, String name, List<Field> fields, int wordCount, int textCount) {
-  /** Gives each field its slot, in the order of declaration. */
-  public static EventType of(int id, String name, SequencedMap<String, FieldType> declared) {
+  /** An event whose fields are all required, and may hold any value of their types. */
+  public static EventType of(int id, String name, SequencedMap<String, FieldType> fields) {
+    SequencedMap<String, DeclaredType> declared = new LinkedHashMap<>();
+    fields.forEach((field, type) -> declared.put(field, DeclaredType.of(type)));
+    return declare(id, name, declared);
+  }
+
+  /** Gives each field its slots, in the order of declaration. */
+  public static EventType declare(
+      int id, String name, SequencedMap<String, DeclaredType> declared) {
     List<Field> fields = new ArrayList<>();
     int words = 0;
     int texts = 0;
     for (var entry : declared.entrySet()) {
-      FieldType type = entry.getValue();
-      fields.add(new Field(entry.getKey(), type, type == FieldType.TEXT ? texts : words));
-      switch (type) {
+      DeclaredType type = entry.getValue();
+      int absenceSlot = type.optional() ? words++ : -1;
+      int slot = type.stored() == FieldType.TEXT ? texts : words;
+      fields.add(new Field(entry.getKey(), type, slot, absenceSlot));
+      switch (type.stored()) {
         case TEXT -> texts++;
         case UUID -> words += 2;
         case INT, BOOL, NODE -> words++;
@@ -38,5 +49,17 @@ public record EventType(int id, String name, List<Field> fields, int wordCount, 
 
   public Optional<Field> field(String name) {
     return fields.stream().filter(field -> field.name().equals(name)).findFirst();
+  }
+
+  /**
+   * Whether each field is of a {@linkplain DeclaredType#isPlain plain} type, and none is nested.
+   */
+  public boolean isFlat() {
+    for (Field field : fields) {
+      if (!field.declared().isPlain() || field.name().indexOf('.') >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 }

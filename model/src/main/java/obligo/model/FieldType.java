@@ -1,6 +1,6 @@
 package obligo.model;
 
-/** The type of a declared field. */
+/** How an event keeps a field. See {@link DeclaredType} for the rest of its declaration. */
 public enum FieldType {
   INT,
   TEXT,

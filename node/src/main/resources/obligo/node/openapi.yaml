@@ -650,7 +650,7 @@ components:
                 items:
                   type: object
                   required: [name, type]
-                  properties: {name: {type: string}, type: {type: string, enum: [int, text, bool, uuid, node]}}
+                  properties: {name: {type: string}, type: {type: string, description: 'As the rules declare it, such as uuid or decimal(2)? >= 0.'}}
 
     LoggedVerdict:
       description: An instance of `on epoch` or `on start` has no node or index. Only what is not met has evidence.

@@ -20,7 +20,7 @@ final class Filters {
   }
 
   private static boolean passes(FieldTest test, Event event, Event arguments) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Constant(var field, var comparison, var value) ->
           comparison.holds(compare(valueOf(event, field), value), 0);
       case FieldTest.Bound(var field, var comparison, var parameter) ->

@@ -4,6 +4,7 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Sha256;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Place;
 import obligo.model.Field;
@@ -48,6 +49,7 @@ final class Naming implements ValueSink {
       case Place.Here _ -> with("here");
       case Place.Named named -> with("named").with(named.name());
       case Place.Addressed(var field) -> with("addressed").with(field);
+      default -> throw BasicForms.unexpected(place);
     };
   }
 
@@ -60,7 +62,7 @@ final class Naming implements ValueSink {
   Naming tests(List<FieldTest> tests) {
     word(tests.size());
     for (FieldTest test : tests) {
-      switch (test) {
+      switch (test.simple()) {
         case FieldTest.Constant(var field, var comparison, var value) ->
             with("constant").with(field).with(comparison.symbol()).literal(value);
         case FieldTest.Bound(var field, var comparison, var parameter) ->

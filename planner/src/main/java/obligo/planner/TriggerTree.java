@@ -53,7 +53,7 @@ final class TriggerTree {
     fields =
         rules.stream()
             .flatMap(rule -> trigger(rule).tests().stream())
-            .map(FieldTest::field)
+            .map(test -> test.simple().field())
             .distinct()
             .toList();
     codes = fields.stream().map(FieldCodes::new).toArray(FieldCodes[]::new);
@@ -76,7 +76,7 @@ final class TriggerTree {
     List<long[]> edges = new ArrayList<>();
     for (Field field : fields) {
       List<FieldTest> tests = new ArrayList<>(trigger(rule).tests());
-      tests.removeIf(test -> !test.field().equals(field));
+      tests.removeIf(test -> !test.simple().field().equals(field));
       edges.add(tests.isEmpty() ? EVERY_CODE : codes[edges.size()].passing(tests));
     }
     return new Child(rule, edges);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import obligo.language.Comparison;
+import obligo.language.Conditions;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.RuleSet;
@@ -46,6 +47,21 @@ class TriggersTest {
     for (Event event : Samples.events(new Random(1), 500)) {
       assertFinds(triggers, event, tryEach(rules, 0, event), "");
     }
+  }
+
+  @Test
+  void findsRulesWhoseTestsNoIndexServes() {
+    RuleSet rules =
+        Samples.compile(
+            """
+            rule odd on h: hold(amount % 2 == 1) at all expect ping at a
+            rule mixed on h: hold(amount % 2 == 1, shop > 3, urgent == true or amount < shop) at all expect ping at a
+            rule plain on h: hold(shop > 3) at all expect ping at a
+            """);
+    Triggers triggers = new PendingInstances(Samples.LAYOUT, 0, Rulebook.of(rules)).triggersAt(0);
+    var events = Samples.events(new Random(1), 500);
+    events.forEach(event -> assertFinds(triggers, event, tryEach(rules, 0, event), ""));
+    assertThat(events).anyMatch(event -> tryEach(rules, 0, event).length == 3);
   }
 
   @Test
@@ -98,8 +114,11 @@ class TriggersTest {
   }
 
   private static boolean passes(FieldTest test, Event event) {
-    Literal value = valueOf(test.field(), event);
-    return switch (test) {
+    if (test instanceof FieldTest.General(var condition)) {
+      return Conditions.passes(condition, event);
+    }
+    Literal value = valueOf(test.simple().field(), event);
+    return switch (test.simple()) {
       case FieldTest.OneOf(_, List<Literal> values) -> values.contains(value);
       case FieldTest.Constant(_, var comparison, Literal.Word(long constant)) ->
           comparison.holds(((Literal.Word) value).value(), constant);

@@ -182,7 +182,7 @@ public record DataFolder(Path path) {
 
   private void requireSameCluster(RuleSet given, Settings settings) {
     Deployment deployment = deployment();
-    RuleSet first = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
+    RuleSet first = WorkloadFolder.loadStored(Path.of(deployment.rules())).ruleSet();
     if (!first.topology().nodes().equals(given.topology().nodes())
         || !first.schema().types().stream().allMatch(event -> isDeclared(event, given))) {
       throw new BadInput(path + " holds a cluster with other nodes or events; use another --data");

@@ -124,7 +124,7 @@ final class Rehearsal {
 
   /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
   private static void attempt(Deployment deployment, Size size) throws InterruptedException {
-    RuleSet whole = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
+    RuleSet whole = WorkloadFolder.loadStored(Path.of(deployment.rules())).ruleSet();
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     try {

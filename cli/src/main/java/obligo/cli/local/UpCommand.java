@@ -72,7 +72,7 @@ public final class UpCommand implements Subcommand {
       }
       System.err.println(mistake.getMessage());
       System.err.println("resuming with the cluster's own rules");
-      return WorkloadFolder.load(Path.of(existing.deployment().rules()));
+      return WorkloadFolder.loadStored(Path.of(existing.deployment().rules()));
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Formula.Always;
@@ -66,6 +67,7 @@ public final class Miniature {
     int stride = Math.ceilDiv(rules.size(), mostRules);
     return new RuleSet(
         new Topology(IntStream.range(0, nodes).mapToObj(part -> "n" + part).toList(), Map.of()),
+        whole.epochMillis(),
         whole.schema(),
         whole.states(),
         IntStream.iterate(0, rule -> rule < rules.size(), rule -> rule + stride)
@@ -118,6 +120,7 @@ public final class Miniature {
       case Until(var hold, var window, var goal) -> new Until(formula(hold), window, formula(goal));
       case Unless(var hold, var goal) -> new Unless(formula(hold), formula(goal));
       case Since(var hold, var window, var goal) -> new Since(formula(hold), window, formula(goal));
+      default -> throw BasicForms.unexpected(formula);
     };
   }
 
@@ -154,7 +157,7 @@ public final class Miniature {
   }
 
   private FieldTest test(FieldTest test) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Constant(var field, var comparison, var value) ->
           new FieldTest.Constant(field, comparison, literal(field, value));
       case FieldTest.OneOf(var field, var values) ->

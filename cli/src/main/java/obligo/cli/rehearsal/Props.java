@@ -47,8 +47,8 @@ final class Props {
 
   /** Whether an event passes a trigger's test. */
   static boolean passes(Event event, FieldTest test) {
-    Literal actual = valueOf(event, test.field());
-    return switch (test) {
+    Literal actual = valueOf(event, test.simple().field());
+    return switch (test.simple()) {
       case FieldTest.OneOf oneOf -> oneOf.values().contains(actual);
       case FieldTest.Constant(_, var comparison, Literal.Word(long word)) ->
           comparison.holds(((Literal.Word) actual).value(), word);
@@ -60,21 +60,21 @@ final class Props {
 
   Event any(EventType type) {
     Event event = type.blank();
-    type.fields().forEach(field -> any(field).putIn(event, field));
+    type.fields().forEach(field -> put(any(field), event, field));
     return event;
   }
 
   /** Changes an event so that it is likely to pass a test. */
   void fit(Event event, FieldTest test, Event trigger) {
     Literal value =
-        switch (test) {
+        switch (test.simple()) {
           case FieldTest.OneOf(_, var values) -> values.get(random.nextInt(values.size()));
           case FieldTest.Constant(var field, var comparison, var constant) ->
               passes(event, test) ? valueOf(event, field) : near(field, comparison, constant);
           case FieldTest.Bound(var field, var comparison, var theirs) ->
               near(field, comparison, valueOf(trigger, theirs));
         };
-    value.putIn(event, test.field());
+    put(value, event, test.simple().field());
   }
 
   /** A copy whose keys are different for each salt, and equal where the original's are. */
@@ -84,7 +84,7 @@ final class Props {
       if (keys.contains(field.name())) {
         int slot = field.slot();
         switch (field.type()) {
-          case INT -> copy.words()[slot] += salt >>> 38;
+          case INT -> put(new Literal.Word(copy.words()[slot] + (salt >>> 38)), copy, field);
           case TEXT -> copy.texts()[slot] += salt >>> 38;
           case UUID -> {
             copy.words()[slot] ^= salt & ~0xF000L;
@@ -97,10 +97,18 @@ final class Props {
     return copy;
   }
 
+  /** A journal would refuse a negative value in a field that is declared {@code >= 0}. */
+  private static void put(Literal value, Event event, Field field) {
+    value.putIn(event, field);
+    if (field.declared().nonNegative()) {
+      event.words()[field.slot()] &= Long.MAX_VALUE;
+    }
+  }
+
   private void note(FieldTest test) {
-    switch (test) {
-      case FieldTest.Constant constant -> constantsOf(test.field()).add(constant.value());
-      case FieldTest.OneOf oneOf -> constantsOf(test.field()).addAll(oneOf.values());
+    switch (test.simple()) {
+      case FieldTest.Constant constant -> constantsOf(test.simple().field()).add(constant.value());
+      case FieldTest.OneOf oneOf -> constantsOf(test.simple().field()).addAll(oneOf.values());
       case FieldTest.Bound(var field, var comparison, var theirs) -> {
         if (comparison == Comparison.EQUAL) {
           keys.addAll(List.of(field.name(), theirs.name()));

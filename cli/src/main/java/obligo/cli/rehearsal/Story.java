@@ -3,6 +3,7 @@ package obligo.cli.rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Formula.Atom;
@@ -128,6 +129,7 @@ final class Story {
           arrange(goal, truth, trigger, epoch + within(Window.UNBOUNDED));
       case Formula.Since(_, var window, var goal) ->
           arrange(goal, truth, trigger, epoch - within(window));
+      default -> throw BasicForms.unexpected(formula);
     }
   }
 
@@ -183,6 +185,7 @@ final class Story {
       case Place.Here _ -> trigger.node;
       case Place.Addressed(Field field) -> (int) trigger.event.words()[field.slot()];
       case Place.Named named -> skewed(named, random);
+      default -> throw BasicForms.unexpected(place);
     };
   }
 }

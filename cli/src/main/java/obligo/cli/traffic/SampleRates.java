@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.formats.Vocabulary;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Place;
@@ -107,6 +108,7 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
       case Place.Addressed(Field field) -> (int) trigger.words()[field.slot()];
       case Place.Named(_, List<Integer> members) ->
           members.size() == 1 ? members.getFirst() : A_GROUP;
+      default -> throw BasicForms.unexpected(place);
     };
   }
 

@@ -3,17 +3,21 @@
 // value), because the checker can say how to mend those better than a parser can.
 grammar Obl;
 
-declaration : eventDeclaration | stateDeclaration | ruleDeclaration ;
+// No word is reserved. Lookahead gives these types to words and brackets, by what follows them.
+tokens { SUBJECT, TRUTH, BINDER, AGGREGATE, HAS, ORDER, VALUE_BRACKET }
 
-eventDeclaration : 'event' name '(' (field (',' field)*)? ')' ;
-field            : name ':' type=name ;
-stateDeclaration : 'state' name '(' keys ')' 'from' turnsOn=name 'to' turnsOff=name ;
-keys             : (name (',' name)*)? ;
+declaration : epochDeclaration | eventDeclaration | stateDeclaration | ruleDeclaration ;
+
+epochDeclaration : 'epoch' DURATION ;
+eventDeclaration : 'event' path '(' (field (',' field)*)? ')' ;
+field            : path ':' type=name ('(' scale=INT ')')? optional='?'? ('>=' least=INT)? ;
+stateDeclaration : 'state' name '(' keys ')' 'from' turnsOn=path 'to' turnsOff=path ;
+keys             : (path (',' path)*)? ;
 
 ruleDeclaration : 'rule' name STRING? (forEach | label)* 'on' trigger 'expect' formula ;
 forEach         : 'for' 'each' name 'in' (first=INT '..' last=INT | list) ;
 label           : 'label' name '=' STRING ;
-trigger         : name (':' event=name tests? 'at' place)? ;
+trigger         : name (':' event=path tests? 'at' place)? ;
 
 formula     : disjunction ('implies' formula)? ;
 disjunction : conjunction ('or' conjunction)* ;
@@ -21,51 +25,76 @@ conjunction : binary ('and' binary)* ;
 binary      : unary (op=('until' | 'unless' | 'since') window? binary)? ;
 unary
   : op=('not' | 'next' | 'previous' | 'eventually' | 'always' | 'once' | 'historically')
-    window? unary                                                    # prefixed
-  | op=('nodes' | 'count') window? '(' atom ')' comparison integer   # counted
-  | '(' formula ')'                                                  # bracketed
-  | atom                                                             # atomic
+    window? unary                                    # prefixed
+  | '(' formula ')'                                  # bracketed
+  | 'from' name unary                                # anchored
+  | op=BINDER window? name ':' atom 'then' unary     # binder
+  | TRUTH                                            # truth
+  | atom                                             # atomic
+  | condition                                        # conditional
   ;
-window : '[' from=integer ',' to=integer ']' ;
+window : '[' from=span ',' to=span ']' ;
+span   : INT | DURATION | PARAMETER ;
 
-atom       : subject tests? 'at' place ;
-tests      : '(' (test (',' test)*)? ')' ;
-test       : name (comparison value | 'in' list) ;
-list       : '[' value (',' value)* ']' ;
+atom    : subject tests? 'at' place ;
+subject : SUBJECT ('.' name)* ;
+place   : PARAMETER | path ;
+tests   : '(' (test (',' test)*)? ')' ;
+test    : both ('or' both)* ;
+both    : check ('and' check)* ;
+check   : 'not' check | '(' test ')' | ORDER name | condition ;
+
+condition
+  : HAS path
+  | left=value
+    ( comparison right=value
+    | 'not'? 'in' list
+    | 'like' pattern=(STRING | PARAMETER) (folding='ignoring' 'case')?
+    )
+  ;
 comparison : '==' | '!=' | '<' | '<=' | '>' | '>=' ;
-value      : INT | STRING | PARAMETER | reference ;
-place      : PARAMETER | reference ;
-reference  : name ('.' member=name)? ;
-integer    : INT | PARAMETER ;
+list       : '[' literal (',' literal)* ']' ;
+literal    : INT | DECIMAL | DURATION | STRING | PARAMETER | path ;
+value      : product (operators+=('+' | '-') product)* ;
+product    : factor (operators+=('*' | '/' | '%') factor)* ;
+factor
+  : constant=(INT | DECIMAL | DURATION | STRING | PARAMETER)
+  | VALUE_BRACKET value ')'
+  | aggregate
+  | reference
+  ;
+aggregate : AGGREGATE window? '(' (summed=path 'of')? atom ')' ;
+reference : NAME ('.' name)* ;
+path      : name ('.' name)* ;
 
 // A file of tests is a series of scenarios.
 scenario    : 'scenario' STRING 'through' INT step* expectation* ;
-step        : epochs ':' what=name assignments? 'at' node=name ;
+step        : epochs ':' what=path assignments? 'at' node=name ;
 assignments : '(' (assignment (',' assignment)*)? ')' ;
-assignment  : name '=' value ;
+assignment  : path '=' literal ;
 expectation : 'expect' ruleName=name ('at' node=name)? ('in' epochs)? ':' verdicts ;
 verdicts    : name (',' name)* ;
 epochs      : first=INT ('..' last=INT)? ;
 
-// No word is reserved, but the subject of an atom cannot be one that begins a formula.
-subject
-  : NAME | 'event' | 'state' | 'from' | 'to' | 'rule' | 'for' | 'each' | 'in' | 'label' | 'on'
-  | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since' | 'scenario' | 'through'
-  ;
 name
   : NAME | 'event' | 'state' | 'from' | 'to' | 'rule' | 'for' | 'each' | 'in' | 'label' | 'on'
   | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since' | 'scenario' | 'through'
   | 'not' | 'next' | 'previous' | 'eventually' | 'always' | 'once' | 'historically' | 'nodes'
-  | 'count'
+  | 'count' | 'epoch' | 'then' | 'of' | 'like' | 'ignoring' | 'case'
   ;
 
+EPOCH     : 'epoch' ;
 EVENT     : 'event' ;
 STATE     : 'state' ;
 RULE      : 'rule' ;
 SCENARIO  : 'scenario' ;
+NOT       : 'not' ;
 NAME      : [A-Za-z_] [A-Za-z0-9_-]* ;
 PARAMETER : '$' NAME ;
 INT       : '-'? [0-9]+ ;
+DECIMAL   : INT '.' [0-9]+ ;
+// In "< 2since[0,1]" the s begins a word.
+DURATION  : INT ('ms' | [smhd]) {!Character.isLetterOrDigit(_input.LA(1)) && "_-".indexOf(_input.LA(1)) < 0}? ;
 STRING    : '"' (~["\\\r\n] | '\\' ~[\r\n])* '"' ;
 COMMENT   : '#' ~[\r\n]* -> skip ;
 SPACE     : [ \t\r\n\f\uFEFF]+ -> skip ;

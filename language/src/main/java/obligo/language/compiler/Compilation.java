@@ -57,6 +57,7 @@ public final class Compilation {
     for (int file = 0; file < sources.size(); file++) {
       read(file, sources.get(file));
     }
+    declared.settleEpoch();
     // A stage runs only if the last was clean, or one mistake would show again in all its uses.
     if (diagnostics.isEmpty()) {
       postponedStates.forEach(state -> report(() -> declared.declare(state)));
@@ -104,7 +105,9 @@ public final class Compilation {
 
   /** Returns the list that will hold its rules. */
   private List<Rule> take(DeclarationContext declaration) {
-    if (declaration.eventDeclaration() != null) {
+    if (declaration.epochDeclaration() != null) {
+      report(() -> declared.declare(declaration.epochDeclaration()));
+    } else if (declaration.eventDeclaration() != null) {
       report(() -> declared.declare(declaration.eventDeclaration()));
     } else if (declaration.stateDeclaration() != null) {
       StateDeclarationContext state = declaration.stateDeclaration();

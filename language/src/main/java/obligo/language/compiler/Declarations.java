@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingInt;
 import static obligo.language.compiler.Tokens.word;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,24 +17,28 @@ import obligo.language.Rule;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.State;
+import obligo.language.syntax.OblParser.EpochDeclarationContext;
 import obligo.language.syntax.OblParser.EventDeclarationContext;
 import obligo.language.syntax.OblParser.FieldContext;
-import obligo.language.syntax.OblParser.NameContext;
+import obligo.language.syntax.OblParser.PathContext;
 import obligo.language.syntax.OblParser.StateDeclarationContext;
+import obligo.model.DeclaredType;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Topology;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** What the names in a rule can stand for: events, states, nodes and groups. */
 public final class Declarations {
-  private static final Set<String> BEGIN_A_FORMULA =
+  static final Set<String> BEGIN_A_FORMULA =
       Set.of("not next previous eventually always once historically nodes count".split(" "));
   private static final List<String> TYPES =
-      Arrays.stream(FieldType.values()).map(Declarations::spell).toList();
+      List.of("int", "decimal", "text", "bool", "uuid", "node");
+  private static final int MAX_PATH_NAMES = 32;
 
   private final Topology topology;
   private final Map<String, EventType> events = new LinkedHashMap<>();
@@ -44,6 +47,9 @@ public final class Declarations {
 
   private final Map<String, Integer> eventNumbers = new HashMap<>();
   private final Map<String, Integer> stateNumbers = new HashMap<>();
+
+  /** Zero until it is declared, or all the files have been read. */
+  private long epochMillis;
 
   public Declarations(Topology topology) {
     this.topology = topology;
@@ -71,29 +77,59 @@ public final class Declarations {
   RuleSet with(List<Rule> rules, List<RuleFile> sources) {
     return new RuleSet(
         topology,
+        epochMillis,
         new Schema(events.values().stream().sorted(comparingInt(EventType::id)).toList()),
         states.values().stream().sorted(comparingInt(State::id)).toList(),
         rules,
         List.copyOf(sources));
   }
 
+  void declare(EpochDeclarationContext epoch) {
+    if (epochMillis != 0) {
+      throw new Mistake(epoch, "the length of an epoch is already declared; keep one of them");
+    }
+    long millis = Tokens.millis(epoch.getStop());
+    if (millis <= 0) {
+      throw new Mistake(epoch.getStop(), "an epoch must last some time; write one such as 100ms");
+    }
+    epochMillis = millis;
+  }
+
+  /** Says that no {@code epoch} will be declared from now on. */
+  void settleEpoch() {
+    epochMillis = epochMillis == 0 ? RuleSet.DEFAULT_EPOCH_MILLIS : epochMillis;
+  }
+
+  /** Until it is settled, this fails as any name does that may be declared later. */
+  long epochMillis(Token duration) {
+    if (epochMillis == 0) {
+      throw new Mistake(duration, "the length of an epoch is not known yet");
+    }
+    return epochMillis;
+  }
+
   void declare(EventDeclarationContext event) {
-    String name = freshName(event.name());
-    SequencedMap<String, FieldType> fields = new LinkedHashMap<>();
+    String name = freshName(event.path());
+    SequencedMap<String, DeclaredType> fields = new LinkedHashMap<>();
     for (FieldContext field : event.field()) {
-      String fieldName = word(field);
-      if (fieldName.equals("type")) {
+      String fieldName = field.path().getText();
+      if (word(field).equals("type")) {
         throw new Mistake(field, "'type' names the event itself in a batch; rename this field");
       }
-      if (fields.put(fieldName, type(field.type)) != null) {
+      if (field.path().name().size() > MAX_PATH_NAMES) {
+        throw new Mistake(
+            field, "a field's path has at most " + MAX_PATH_NAMES + " names; shorten it");
+      }
+      if (fields.put(fieldName, type(field)) != null) {
         throw new Mistake(field, name + " already has a field '" + fieldName + "'; rename one");
       }
     }
-    events.put(name, EventType.of(number(name, eventNumbers), name, fields));
+    event.field().forEach(field -> requireOutside(fields.keySet(), field));
+    events.put(name, EventType.declare(number(name, eventNumbers), name, fields));
   }
 
   void declare(StateDeclarationContext state) {
-    String name = freshName(state.name(0));
+    String name = freshName(state.name());
     EventType from = event(state.turnsOn, "a state is turned on by an event");
     EventType to = event(state.turnsOff, "a state is turned off by an event");
     if (from.id() == to.id()) {
@@ -101,17 +137,23 @@ public final class Declarations {
     }
     List<Field> fromKey = new ArrayList<>();
     List<Field> toKey = new ArrayList<>();
-    for (NameContext key : state.keys().name()) {
+    for (PathContext key : state.keys().path()) {
       Field on = field(from, key);
       Field off = field(to, key);
       if (fromKey.contains(on)) {
         throw new Mistake(key, "the key already has '" + on.name() + "'; list it once");
       }
-      if (on.type() != off.type()) {
+      if (on.isOptional() || off.isOptional()) {
+        throw new Mistake(
+            key, "'" + on.name() + "' is optional, so it cannot be in a key; remove its ?");
+      }
+      if (on.type() != off.type()
+          || on.declared().decimal() != off.declared().decimal()
+          || on.declared().scale() != off.declared().scale()) {
         throw new Mistake(
             key,
             "'%s' is of type %s in %s but %s in %s; give it the same type in both"
-                .formatted(on.name(), spell(on.type()), from.name(), spell(off.type()), to.name()));
+                .formatted(on.name(), on.declared(), from.name(), off.declared(), to.name()));
       }
       fromKey.add(on);
       toKey.add(off);
@@ -123,12 +165,12 @@ public final class Declarations {
   }
 
   @Nullable State state(ParserRuleContext name) {
-    return states.get(word(name));
+    return states.get(name.getText());
   }
 
   /** The event of that name. {@code why} is the reason that a state will not do. */
   EventType event(ParserRuleContext at, String why) {
-    String name = word(at);
+    String name = at.getText();
     EventType event = events.get(name);
     if (event != null) {
       return event;
@@ -143,15 +185,22 @@ public final class Declarations {
     throw new Mistake(at, "no event or state is called '" + name + "'; " + advice);
   }
 
-  static Field field(EventType event, NameContext at) {
-    String name = word(at);
+  static Field field(EventType event, ParserRuleContext path) {
+    return field(event, path.getText(), path);
+  }
+
+  static Field field(EventType event, String name, ParserRuleContext at) {
     for (Field field : event.fields()) {
       if (field.name().equals(name)) {
         return field;
       }
     }
     var known = event.fields().stream().map(Field::name).toList();
-    String advice = Mistake.suggest(name, known, "add it to the event's declaration");
+    int minus = name.lastIndexOf('-');
+    String advice =
+        minus > 0 && known.contains(name.substring(0, minus))
+            ? "to subtract, put spaces around the -"
+            : Mistake.suggest(name, known, "add it to the event's declaration");
     throw new Mistake(at, event.name() + " has no field '" + name + "'; " + advice);
   }
 
@@ -168,16 +217,12 @@ public final class Declarations {
     return new Mistake(at, "no node or group is called '" + name + "'; " + advice);
   }
 
-  static String spell(FieldType type) {
-    return type.name().toLowerCase(Locale.ROOT);
-  }
-
   private static int number(String name, Map<String, Integer> numbers) {
     return numbers.computeIfAbsent(name, _ -> numbers.size());
   }
 
-  private String freshName(NameContext at) {
-    String name = word(at);
+  private String freshName(ParserRuleContext at) {
+    String name = at.getText();
     if (BEGIN_A_FORMULA.contains(name)) {
       throw new Mistake(
           at, "'" + name + "' begins a formula, so it cannot name an event or a state; rename it");
@@ -188,12 +233,38 @@ public final class Declarations {
     return name;
   }
 
-  private static FieldType type(NameContext at) {
-    String name = word(at);
+  private static void requireOutside(Set<String> fields, FieldContext field) {
+    String path = field.path().getText();
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      String outer = path.substring(0, dot);
+      if (fields.contains(outer)) {
+        throw new Mistake(
+            field,
+            "'%s' would lie inside the field '%s'; declare only one of them"
+                .formatted(path, outer));
+      }
+    }
+  }
+
+  private static DeclaredType type(FieldContext field) {
+    String name = word(field.type);
     if (!TYPES.contains(name)) {
       String advice = Mistake.suggest(name, TYPES, "choose another");
-      throw new Mistake(at, "there is no type '" + name + "'; " + advice);
+      throw new Mistake(field.type, "there is no type '" + name + "'; " + advice);
     }
-    return FieldType.values()[TYPES.indexOf(name)];
+    boolean decimal = name.equals("decimal");
+    long scale = field.scale == null ? 0 : Tokens.integer(field.scale);
+    if (decimal == (field.scale == null) || scale < 0 || scale > DeclaredType.MAX_SCALE) {
+      throw new Mistake(
+          field.type,
+          "a decimal, and no other type, gives its 0 to 18 digits after the point; write decimal(2)");
+    }
+    FieldType stored = decimal ? FieldType.INT : FieldType.valueOf(name.toUpperCase(Locale.ROOT));
+    if (field.least != null && (stored != FieldType.INT || Tokens.integer(field.least) != 0)) {
+      throw new Mistake(
+          field.least, "the only limit is '>= 0', on an int or a decimal; test others in a rule");
+    }
+    return new DeclaredType(
+        stored, decimal, (int) scale, field.optional != null, field.least != null);
   }
 }

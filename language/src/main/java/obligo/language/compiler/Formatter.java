@@ -10,7 +10,9 @@ import obligo.language.RuleFile;
 import obligo.language.Scenario;
 import obligo.language.syntax.OblParser;
 import obligo.language.syntax.OblParser.BracketedContext;
+import obligo.language.syntax.OblParser.CheckContext;
 import obligo.language.syntax.OblParser.ExpectationContext;
+import obligo.language.syntax.OblParser.FactorContext;
 import obligo.language.syntax.OblParser.ForEachContext;
 import obligo.language.syntax.OblParser.LabelContext;
 import obligo.language.syntax.OblParser.RuleDeclarationContext;
@@ -27,7 +29,7 @@ import org.antlr.v4.runtime.tree.TerminalNode;
  */
 public final class Formatter {
   private static final Set<String> TIGHT_AFTER = Set.of("(", "[", ".", "..");
-  private static final Set<String> TIGHT_BEFORE = Set.of(")", "]", ",", ":", ".", "..");
+  private static final Set<String> TIGHT_BEFORE = Set.of(")", "]", ",", ":", ".", "..", "?");
 
   /** Tokens count their positions in code points. */
   private final int[] text;
@@ -107,7 +109,10 @@ public final class Formatter {
 
   private static boolean isTightBefore(TerminalNode token) {
     return switch (token.getText()) {
-      case "(" -> !(token.getParent() instanceof BracketedContext);
+      case "(" ->
+          !(token.getParent() instanceof BracketedContext
+              || token.getParent() instanceof CheckContext
+              || token.getParent() instanceof FactorContext);
       case "[" -> token.getParent() instanceof WindowContext;
       default -> TIGHT_BEFORE.contains(token.getText());
     };

@@ -3,27 +3,31 @@ package obligo.language.compiler;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.language.Comparison;
+import obligo.language.Condition;
 import obligo.language.Formula;
 import obligo.language.Place;
+import obligo.language.Value;
+import obligo.language.Variable;
 import obligo.language.Window;
-import obligo.language.syntax.OblParser;
+import obligo.language.syntax.OblParser.AnchoredContext;
 import obligo.language.syntax.OblParser.AtomicContext;
 import obligo.language.syntax.OblParser.BinaryContext;
+import obligo.language.syntax.OblParser.BinderContext;
 import obligo.language.syntax.OblParser.BracketedContext;
+import obligo.language.syntax.OblParser.ConditionContext;
+import obligo.language.syntax.OblParser.ConditionalContext;
 import obligo.language.syntax.OblParser.ConjunctionContext;
-import obligo.language.syntax.OblParser.CountedContext;
 import obligo.language.syntax.OblParser.DisjunctionContext;
 import obligo.language.syntax.OblParser.FormulaContext;
-import obligo.language.syntax.OblParser.IntegerContext;
 import obligo.language.syntax.OblParser.PrefixedContext;
+import obligo.language.syntax.OblParser.TruthContext;
 import obligo.language.syntax.OblParser.UnaryContext;
 import obligo.language.syntax.OblParser.WindowContext;
-import obligo.model.Epochs;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the operators of a formula, and their windows and limits. */
-record FormulaChecker(AtomChecker atoms) {
+/** Checks the operators of a formula. */
+record FormulaChecker(Scope scope) {
   private static final Window ONE_EPOCH = new Window(1, 1);
 
   Formula formula(FormulaContext formula) {
@@ -66,9 +70,13 @@ record FormulaChecker(AtomChecker atoms) {
   private Formula unary(UnaryContext unary) {
     return switch (unary) {
       case PrefixedContext prefixed -> prefixed(prefixed);
-      case CountedContext counted -> counted(counted);
+      case ConditionalContext conditional -> conditional(conditional.condition());
+      case BinderContext binder -> binder(binder);
+      case AnchoredContext anchored ->
+          new Formula.From(scope.variable(anchored.name()), unary(anchored.unary()));
+      case TruthContext truth -> new Formula.Constant(truth.getText().equals("true"));
       case BracketedContext bracketed -> formula(bracketed.formula());
-      default -> atoms.atom(((AtomicContext) unary).atom());
+      default -> new AtomChecker(scope).atom(((AtomicContext) unary).atom());
     };
   }
 
@@ -86,24 +94,39 @@ record FormulaChecker(AtomChecker atoms) {
     };
   }
 
-  private Formula counted(CountedContext counted) {
-    Window window = window(counted.op, counted.window());
-    Comparison comparison = AtomChecker.comparison(counted.comparison());
-    long bound = integer(counted.integer());
-    if (counted.op.getText().equals("count")) {
-      Formula.EventAtom atom = atoms.eventAtom(counted.atom());
-      requireBothOutcomes(counted, comparison, bound, Long.MAX_VALUE);
-      return new Formula.Count(window, atom, comparison, bound);
+  private Formula binder(BinderContext binder) {
+    String word = binder.op.getText();
+    Window window = window(binder.op, binder.window());
+    Formula.EventAtom atom =
+        new AtomChecker(scope).eventAtom(binder.atom(), word + " takes events");
+    Variable variable = scope.fresh(binder.name(), atom.type());
+    Formula body = new FormulaChecker(scope.with(variable)).unary(binder.unary());
+    return word.equals("some")
+        ? new Formula.Some(window, variable, atom, body)
+        : new Formula.Not(new Formula.Some(window, variable, atom, new Formula.Not(body)));
+  }
+
+  private Formula conditional(ConditionContext written) {
+    Condition condition = new ConditionChecker(scope).condition(written);
+    if (condition instanceof Condition.Compare(var left, var comparison, Value.Numeral(var number))
+        && number.scale() == 0) {
+      long bound = number.longValueExact();
+      if (left instanceof Value.EventCount(var window, var atom)) {
+        requireBothOutcomes(written, comparison, bound, Long.MAX_VALUE);
+        return new Formula.Count(window, atom, comparison, bound);
+      }
+      if (left instanceof Value.NodeCount(var atom)) {
+        int most = atom.place() instanceof Place.Named named ? named.members().size() : 1;
+        requireBothOutcomes(written, comparison, bound, most);
+        return new Formula.Nodes(atom, comparison, bound);
+      }
     }
-    Formula.Atom atom = atoms.atom(counted.atom());
-    int most = atom.place() instanceof Place.Named named ? named.members().size() : 1;
-    requireBothOutcomes(counted, comparison, bound, most);
-    return new Formula.Nodes(atom, comparison, bound);
+    return new Formula.Holds(condition);
   }
 
   /** A comparison changes its outcome only at its bound, so three numbers show all its outcomes. */
   private static void requireBothOutcomes(
-      CountedContext at, Comparison comparison, long bound, long most) {
+      ConditionContext at, Comparison comparison, long bound, long most) {
     boolean holds = comparison.holds(0, bound);
     if (holds == comparison.holds(most, bound)
         && holds == comparison.holds(Math.clamp(bound, 0, most), bound)) {
@@ -116,51 +139,6 @@ record FormulaChecker(AtomChecker atoms) {
   }
 
   private Window window(Token operator, @Nullable WindowContext window) {
-    String word = operator.getText();
-    boolean needsOne =
-        switch (word) {
-          case "once", "historically", "since", "count" -> true;
-          default -> false;
-        };
-    if (window == null) {
-      if (needsOne) {
-        throw new Mistake(operator, "'" + word + "' needs a window; write " + word + "[0,30]");
-      }
-      return Window.UNBOUNDED;
-    }
-    if (!needsOne
-        && !word.equals("eventually")
-        && !word.equals("always")
-        && !word.equals("until")) {
-      throw new Mistake(window, "'" + word + "' takes no window; remove it");
-    }
-    long from = end(window.from, word);
-    long to = end(window.to, word);
-    if (from > to) {
-      throw new Mistake(
-          window, "this window ends before it begins; write [" + to + "," + from + "]");
-    }
-    return new Window(from, to);
-  }
-
-  private long end(IntegerContext end, String operator) {
-    long epochs = integer(end);
-    if (epochs < 0 && !operator.equals("count")) {
-      throw new Mistake(
-          end,
-          "only the window of count may be negative; look back with once, historically or since");
-    }
-    if (epochs > Epochs.MAX || epochs < -Epochs.MAX) {
-      throw new Mistake(end, "a window reaches at most " + Epochs.MAX + " epochs; shorten it");
-    }
-    return epochs;
-  }
-
-  private long integer(IntegerContext integer) {
-    Token token = atoms.parameters().resolve(integer.getStart());
-    if (token.getType() != OblParser.INT) {
-      throw new Mistake(token, "this parameter is " + token.getText() + "; list numbers for it");
-    }
-    return Tokens.integer(token);
+    return new WindowChecker(scope).window(operator, window);
   }
 }

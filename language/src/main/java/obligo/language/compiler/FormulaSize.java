@@ -22,19 +22,18 @@ final class FormulaSize {
 
   private static long of(Formula formula, int depth) {
     return switch (formula) {
-      case Formula.Atom _, Formula.Nodes _, Formula.Count _ -> 1L + depth;
-      case Formula.Not(var operand) -> of(operand, depth);
+      case Formula.Atom _, Formula.Nodes _, Formula.Count _, Formula.Constant _ -> 1L + depth;
+      case Formula.Holds holds -> Math.max(1, holds.aggregates().count()) * (1 + depth);
       case Formula.And(var operands) -> of(operands, depth);
       case Formula.Or(var operands) -> of(operands, depth);
-      case Formula.Implies(var premise, var conclusion) ->
-          of(premise, depth) + of(conclusion, depth);
-      case Formula.Eventually(_, var operand) -> of(operand, depth + 1);
-      case Formula.Always(_, var operand) -> of(operand, depth + 1);
-      case Formula.Once(_, var operand) -> of(operand, depth + 1);
-      case Formula.Historically(_, var operand) -> of(operand, depth + 1);
-      case Formula.Until(var hold, _, var goal) -> of(hold, depth + 1) + of(goal, depth + 1);
-      case Formula.Unless(var hold, var goal) -> of(hold, depth + 1) + of(goal, depth + 1);
-      case Formula.Since(var hold, _, var goal) -> of(hold, depth + 1) + of(goal, depth + 1);
+      default -> {
+        boolean temporal = !(formula instanceof Formula.Not || formula instanceof Formula.Implies);
+        long size = 0;
+        for (Formula operand : formula.operands()) {
+          size += of(operand, temporal ? depth + 1 : depth);
+        }
+        yield size;
+      }
     };
   }
 

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import obligo.language.syntax.OblParser;
 import obligo.language.syntax.OblParser.ForEachContext;
-import obligo.language.syntax.OblParser.ValueContext;
+import obligo.language.syntax.OblParser.LiteralContext;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 
@@ -112,10 +112,11 @@ final class Parameters {
 
   private static List<Token> listed(ForEachContext clause) {
     List<Token> values = new ArrayList<>();
-    for (ValueContext value : clause.list().value()) {
-      boolean isBool = value.getText().equals("true") || value.getText().equals("false");
-      if (value.INT() == null && value.STRING() == null && !isBool) {
-        throw new Mistake(value, "list numbers, strings, true or false; put a name in quotes");
+    for (LiteralContext value : clause.list().literal()) {
+      if (value.PARAMETER() != null
+          || (value.path() != null && !Tokens.isBool(Tokens.literal(value)))) {
+        throw new Mistake(
+            value, "list numbers, durations, strings, true or false; put a name in quotes");
       }
       values.add(value.getStart());
     }

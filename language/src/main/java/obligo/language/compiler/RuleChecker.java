@@ -11,6 +11,7 @@ import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Trigger;
+import obligo.language.Variable;
 import obligo.language.syntax.OblParser.LabelContext;
 import obligo.language.syntax.OblParser.RuleDeclarationContext;
 import obligo.language.syntax.OblParser.TriggerContext;
@@ -23,9 +24,11 @@ record RuleChecker(Declarations declared, Parameters parameters) {
         rule.STRING() == null ? "" : parameters.fill(Tokens.string(rule.STRING().getSymbol()));
     Map<String, String> labels = labels(rule.label());
     Trigger trigger = trigger(rule.trigger());
-    var atoms =
-        new AtomChecker(declared, parameters, trigger instanceof Trigger.OnEvent on ? on : null);
-    Formula formula = new FormulaChecker(atoms).formula(rule.formula());
+    var scope = new Scope(declared, parameters);
+    if (trigger instanceof Trigger.OnEvent on) {
+      scope = scope.with(new Variable(0, on.variable(), on.type()));
+    }
+    Formula formula = new FormulaChecker(scope).formula(rule.formula());
     long size = FormulaSize.of(formula);
     if (size > FormulaSize.MOST_FOR_A_RULE) {
       throw new Mistake(
@@ -63,8 +66,8 @@ record RuleChecker(Declarations declared, Parameters parameters) {
       };
     }
     EventType event = declared.event(trigger.event, "only an event can trigger a rule");
-    // With no triggering event in scope, the checker admits only literals and named places.
-    var atoms = new AtomChecker(declared, parameters, null);
+    // With no triggering event in scope, the checker admits no bound field, and only named places.
+    var atoms = new AtomChecker(new Scope(declared, parameters));
     List<FieldTest> tests = atoms.tests(event, trigger.tests());
     return new Trigger.OnEvent(name, event, tests, (Place.Named) atoms.place(trigger.place()));
   }

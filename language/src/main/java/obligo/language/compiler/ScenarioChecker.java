@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Scenario;
 import obligo.language.Window;
+import obligo.language.syntax.OblParser;
 import obligo.language.syntax.OblParser.AssignmentContext;
 import obligo.language.syntax.OblParser.EpochsContext;
 import obligo.language.syntax.OblParser.ExpectationContext;
@@ -28,6 +30,7 @@ import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.model.Verdict;
+import org.antlr.v4.runtime.Token;
 
 /** Checks one scenario, and turns its steps into batches. */
 public final class ScenarioChecker {
@@ -43,14 +46,14 @@ public final class ScenarioChecker {
 
   private final RuleSet rules;
   private final ScenarioContext scenario;
-  private final AtomChecker atoms;
+  private final Declarations declared;
   private final long through;
   private final List<SortedMap<Long, Epoch>> nodes = new ArrayList<>();
 
   public ScenarioChecker(RuleSet rules, ScenarioContext scenario) {
     this.rules = rules;
     this.scenario = scenario;
-    this.atoms = new AtomChecker(Declarations.of(rules), Parameters.NONE, null);
+    this.declared = Declarations.of(rules);
     this.through = Tokens.integer(scenario.INT().getSymbol());
     rules.topology().nodes().forEach(_ -> nodes.add(new TreeMap<>()));
   }
@@ -76,38 +79,59 @@ public final class ScenarioChecker {
       Epoch epoch = nodes.get(node).computeIfAbsent(number, _ -> new Epoch());
       if (step.assignments() != null) {
         epoch.events.add(event(step, node));
-      } else if (word(step.what).equals("gap")) {
+      } else if (step.what.getText().equals("gap")) {
         epoch.end = Batch.End.GAP;
-      } else if (word(step.what).equals("restate")) {
+      } else if (step.what.getText().equals("restate")) {
         epoch.restate = true;
       } else {
-        throw new Mistake(step.what, "write gap, restate, or an event: " + word(step.what) + "()");
+        throw new Mistake(
+            step.what, "write gap, restate, or an event: " + step.what.getText() + "()");
       }
     }
   }
 
-  /** A field that is left out is zero, empty or false, or the node of the event itself. */
+  /**
+   * A field that is left out is absent if it may be. Otherwise it is zero, empty or false, or the
+   * node of the event itself.
+   */
   private Event event(StepContext step, int node) {
-    EventType type = atoms.declared().event(step.what, "a ledger sends events");
+    EventType type = declared.event(step.what, "a ledger sends events");
     Event event = type.blank();
     Arrays.fill(event.texts(), "");
     type.fields().stream()
-        .filter(field -> field.type() == FieldType.NODE)
+        .filter(field -> field.type() == FieldType.NODE && !field.isOptional())
         .forEach(field -> event.words()[field.slot()] = node);
     Set<Field> given = new HashSet<>();
     for (AssignmentContext assignment : step.assignments().assignment()) {
-      Field field = Declarations.field(type, assignment.name());
+      Field field = Declarations.field(type, assignment.path());
       if (!given.add(field)) {
         throw new Mistake(assignment, "'" + field.name() + "' is given twice; keep one");
       }
-      boolean shortUuid = field.type() == FieldType.UUID && assignment.value().INT() != null;
-      Literal value =
-          shortUuid
-              ? new Literal.Uuid(0, Tokens.integer(assignment.value().getStart()))
-              : atoms.literal(field, assignment.value());
-      value.putIn(event, field);
+      value(field, Tokens.literal(assignment.literal())).putIn(event, field);
+    }
+    for (Field field : type.fields()) {
+      if (field.isOptional() && !given.contains(field)) {
+        field.leaveOutOf(event);
+      }
     }
     return event;
+  }
+
+  private Literal value(Field field, Token token) {
+    if (field.type() == FieldType.UUID && token.getType() == OblParser.INT) {
+      return new Literal.Uuid(0, Tokens.integer(token));
+    }
+    String subject = "'" + field.name() + "' is of type " + field.declared();
+    var literals = new LiteralChecker(rules.topology(), subject);
+    if (field.type() != FieldType.INT) {
+      return literals.literal(field.type(), token);
+    }
+    OptionalLong word = field.word(literals.number(token));
+    if (word.isEmpty() || (field.declared().nonNegative() && word.getAsLong() < 0)) {
+      throw new Mistake(
+          token, subject + ", so no event can have " + token.getText() + "; write another number");
+    }
+    return new Literal.Word(word.getAsLong());
   }
 
   private List<Batch> batches(SortedMap<Long, Epoch> epochs) {

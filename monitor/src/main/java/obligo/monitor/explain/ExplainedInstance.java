@@ -3,6 +3,7 @@ package obligo.monitor.explain;
 import static obligo.model.Epochs.plus;
 
 import java.util.List;
+import obligo.language.BasicForms;
 import obligo.language.Place;
 import obligo.language.Trigger;
 import obligo.model.EpochOffset;
@@ -47,6 +48,7 @@ public record ExplainedInstance(
       case Place.Here() -> List.of(node);
       case Place.Addressed(var field) -> List.of((int) trigger.words()[field.slot()]);
       case Place.Named named -> named.members();
+      default -> throw BasicForms.unexpected(query.atom().place());
     };
   }
 

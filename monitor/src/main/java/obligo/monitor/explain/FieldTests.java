@@ -22,7 +22,8 @@ final class FieldTests {
   }
 
   static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
-    return tests.stream().allMatch(test -> passes(test, valueOf(event, test.field()), trigger));
+    return tests.stream()
+        .allMatch(test -> passes(test, valueOf(event, test.simple().field()), trigger));
   }
 
   /** The tests that give the same result on an event whose long texts have been cut. */
@@ -31,7 +32,7 @@ final class FieldTests {
   }
 
   private static FieldTest forCutTexts(FieldTest test, Event event) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Bound _ -> test;
       case FieldTest.Constant(var field, var comparison, var constant) ->
           new FieldTest.Constant(field, comparison, cut(constant, event));
@@ -47,7 +48,7 @@ final class FieldTests {
   }
 
   private static boolean passes(FieldTest test, Literal value, Event trigger) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Bound(_, var comparison, var other) ->
           holds(comparison, value, valueOf(trigger, other));
       case FieldTest.Constant(_, var comparison, var constant) ->

@@ -7,6 +7,7 @@ import static obligo.model.Epochs.plus;
 import java.util.List;
 import java.util.function.Function;
 import obligo.formats.Json;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.Place;
@@ -61,8 +62,7 @@ public final class FormulaPrinter {
   /** A query's atom as its settler sees it: with the trigger's values, and no place. */
   public String asked(AtomQuery query, Event event) {
     return query.name()
-        + tests(
-            query.atom().tests(), field -> literal(FieldTests.valueOf(event, field), field.type()));
+        + tests(query.atom().tests(), field -> literal(FieldTests.valueOf(event, field), field));
   }
 
   public String place(Place place) {
@@ -70,6 +70,7 @@ public final class FormulaPrinter {
       case Place.Here() -> "here";
       case Place.Addressed(var field) -> field(field);
       case Place.Named named -> named.name();
+      default -> throw BasicForms.unexpected(place);
     };
   }
 
@@ -175,22 +176,22 @@ public final class FormulaPrinter {
   }
 
   private String test(FieldTest test, Function<Field, String> bound) {
-    FieldType type = test.field().type();
-    return test.field().name()
+    Field own = test.simple().field();
+    return test.simple().field().name()
         + " "
-        + switch (test) {
+        + switch (test.simple()) {
           case FieldTest.Bound(_, var comparison, var field) ->
               comparison.symbol() + " " + bound.apply(field);
           case FieldTest.Constant(_, var comparison, var value) ->
-              comparison.symbol() + " " + literal(value, type);
+              comparison.symbol() + " " + literal(value, own);
           case FieldTest.OneOf(_, var values) ->
-              values.stream().map(each -> literal(each, type)).collect(joining(", ", "in [", "]"));
+              values.stream().map(each -> literal(each, own)).collect(joining(", ", "in [", "]"));
         };
   }
 
-  private String literal(Literal value, FieldType type) {
-    String text = Literals.write(value, type, plan.version().ruleSet().topology());
-    return type == FieldType.INT || type == FieldType.BOOL
+  private String literal(Literal value, Field field) {
+    String text = Literals.write(value, field, plan.version().ruleSet().topology());
+    return field.type() == FieldType.INT || field.type() == FieldType.BOOL
         ? text
         : Json.write(out -> out.writeString(text));
   }

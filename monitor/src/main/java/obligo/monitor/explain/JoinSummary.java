@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import obligo.language.BasicForms;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
@@ -36,6 +37,7 @@ public final class JoinSummary {
           case Place.Here() -> "its own node";
           case Place.Addressed(var field) -> "its " + field.name();
           case Place.Named named -> named.name();
+          default -> throw BasicForms.unexpected(join.place());
         };
     key = join.boundFields().stream().map(Field::name).collect(joining(", "));
   }

@@ -1,8 +1,11 @@
 package obligo.monitor.explain;
 
+import java.math.BigDecimal;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import obligo.language.Literal;
+import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.model.Topology;
 
@@ -10,23 +13,30 @@ import obligo.model.Topology;
 final class Literals {
   private Literals() {}
 
-  static String write(Literal value, FieldType type, Topology topology) {
+  static String write(Literal value, Field field, Topology topology) {
+    FieldType type = field.type();
     return switch (value) {
       case Literal.Word(long word) when type == FieldType.BOOL -> String.valueOf(word != 0);
       case Literal.Word(long word) when type == FieldType.NODE -> topology.nodes().get((int) word);
-      case Literal.Word(long word) -> String.valueOf(word);
+      case Literal.Word(long word) -> field.number(word).toPlainString();
       case Literal.Uuid(long high, long low) -> new UUID(high, low).toString();
       case Literal.Text(String text) -> text;
     };
   }
 
   /** Empty if the text is no value of that type. */
-  static Optional<Literal> read(String text, FieldType type, Topology topology) {
+  static Optional<Literal> read(String text, Field field, Topology topology) {
     try {
       return Optional.ofNullable(
-          switch (type) {
+          switch (field.type()) {
             case TEXT -> new Literal.Text(text);
-            case INT -> new Literal.Word(Long.parseLong(text));
+            case INT -> {
+              OptionalLong word =
+                  text.matches("[-+]?[0-9.]{1,40}")
+                      ? field.word(new BigDecimal(text))
+                      : OptionalLong.empty();
+              yield word.isPresent() ? new Literal.Word(word.getAsLong()) : null;
+            }
             case BOOL ->
                 text.matches("true|false") ? new Literal.Word(text.equals("true") ? 1 : 0) : null;
             case NODE -> {

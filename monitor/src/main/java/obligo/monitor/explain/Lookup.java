@@ -42,7 +42,7 @@ public record Lookup(int query, String name, List<Test> tests, long from, long t
   }
 
   private static Test spelt(FieldTest test, ExplainedInstance subject) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Constant(var field, var comparison, var value) ->
           spelt(field, comparison, List.of(value), subject.topology());
       case FieldTest.OneOf(var field, var values) ->
@@ -61,7 +61,7 @@ public record Lookup(int query, String name, List<Test> tests, long from, long t
     return new Test(
         field.name(),
         comparison,
-        values.stream().map(value -> Literals.write(value, field.type(), topology)).toList());
+        values.stream().map(value -> Literals.write(value, field, topology)).toList());
   }
 
   boolean covers(long epoch) {
@@ -86,7 +86,7 @@ public record Lookup(int query, String name, List<Test> tests, long from, long t
 
   private List<FieldTest> keyOf(State state, RuleSet declared) {
     List<FieldTest> key = testsOn(state.from(), declared);
-    if (!key.stream().map(FieldTest::field).toList().equals(state.fromKey())
+    if (!key.stream().map(test -> test.simple().field()).toList().equals(state.fromKey())
         || key.stream().anyMatch(FieldTest.OneOf.class::isInstance)) {
       throw new BadInput("give one value for each key field of " + name + ", in their order");
     }
@@ -101,9 +101,7 @@ public record Lookup(int query, String name, List<Test> tests, long from, long t
     Field field = type.field(test.field).orElseThrow(() -> unknown(test.field));
     List<Literal> values =
         test.values.stream()
-            .map(
-                text ->
-                    Literals.read(text, field.type(), topology).orElseThrow(() -> unknown(text)))
+            .map(text -> Literals.read(text, field, topology).orElseThrow(() -> unknown(text)))
             .toList();
     return values.size() == 1
         ? new FieldTest.Constant(field, test.comparison, values.getFirst())

@@ -59,7 +59,7 @@ public final class Search {
     for (EventType type : vocabulary.schema().types()) {
       List<Wanted> wanted = new ArrayList<>();
       for (Field field : type.fields()) {
-        Literals.read(key, field.type(), vocabulary.topology())
+        Literals.read(key, field, vocabulary.topology())
             .ifPresent(value -> wanted.add(new Wanted(field, value)));
       }
       for (Wanted each : wanted) {

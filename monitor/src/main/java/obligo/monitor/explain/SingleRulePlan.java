@@ -22,8 +22,7 @@ public final class SingleRulePlan {
   final FormulaPrinter printer;
 
   public SingleRulePlan(RuleSet among, Rule rule) {
-    RuleSet alone =
-        new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule), List.of());
+    RuleSet alone = among.withRules(List.of(rule));
     plan = new Plans(Rulebook.of(alone)).version(1);
     compiled = plan.rules().getFirst();
     printer = new FormulaPrinter(plan, rule.trigger());

@@ -49,7 +49,7 @@ final class KeyChooser {
       return atom.tests().stream()
           .filter(
               test -> test instanceof FieldTest.Constant it && it.comparison() == Comparison.EQUAL)
-          .sorted(Comparator.comparing(test -> test.field().name()))
+          .sorted(Comparator.comparing(test -> test.simple().field().name()))
           .toList();
     }
     List<FieldTest.Bound> selective =
@@ -60,8 +60,11 @@ final class KeyChooser {
 
   private void noteAttributes(List<FieldTest> tests) {
     tests.stream()
-        .filter(test -> !(test instanceof FieldTest.Bound) && test.field().type() != FieldType.UUID)
-        .forEach(test -> attributes.add(test.field().name()));
+        .filter(
+            test ->
+                !(test instanceof FieldTest.Bound)
+                    && test.simple().field().type() != FieldType.UUID)
+        .forEach(test -> attributes.add(test.simple().field().name()));
   }
 
   private static List<FieldTest.Bound> boundEqualities(Formula.Atom atom) {

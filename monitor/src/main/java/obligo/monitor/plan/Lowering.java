@@ -9,6 +9,7 @@ import static obligo.monitor.logic.Formulas.or;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.Formula;
 import obligo.language.Window;
@@ -52,6 +53,7 @@ final class Lowering {
       case Formula.Since(var hold, var window, var goal) -> since(lower(hold), window, lower(goal));
       case Formula.Unless(var hold, var goal) ->
           new CoreFormula.Unless(new Operands(lower(hold), lower(goal)), 0);
+      default -> throw BasicForms.unexpected(formula);
     };
   }
 

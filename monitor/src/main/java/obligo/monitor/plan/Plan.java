@@ -227,7 +227,7 @@ public final class Plan {
     Stream.concat(tests, event == null ? Stream.empty() : event.tests().stream())
         .forEach(
             test -> {
-              switch (test) {
+              switch (test.simple()) {
                 case FieldTest.Constant constant -> noteConstant(constant.value());
                 case FieldTest.OneOf oneOf -> oneOf.values().forEach(this::noteConstant);
                 case FieldTest.Bound(_, _, Field field) -> {

@@ -68,7 +68,7 @@ final class QueryTable {
     numbers.forEach(
         (identity, number) -> {
           IndexUse use = wanted.computeIfAbsent(indexName(identity.atom), _ -> new IndexUse());
-          otherTests(identity.atom).forEach(test -> use.values.add(test.field()));
+          otherTests(identity.atom).forEach(test -> use.values.add(test.simple().field()));
           use.lookBack = Math.max(use.lookBack, -useOf(number).first());
         });
     wanted.forEach(
@@ -104,7 +104,7 @@ final class QueryTable {
     long fields = 0;
     var tests = new LongArrayList();
     for (int i = 0; i < others.size(); i++) {
-      int position = index.values().indexOf(others.get(i).field());
+      int position = index.values().indexOf(others.get(i).simple().field());
       fields |= Index.bit(position);
       tests.addAll(compile(others.get(i), index.offset(position), identity.trigger));
     }
@@ -115,8 +115,8 @@ final class QueryTable {
   }
 
   private LongList compile(FieldTest test, int offset, @Nullable EventType trigger) {
-    int width = Digests.width(test.field());
-    return switch (test) {
+    int width = Digests.width(test.simple().field());
+    return switch (test.simple()) {
       case FieldTest.Bound(_, var comparison, var other) ->
           RowTests.bound(
               offset, width, comparison, Bindings.offset(requireNonNull(trigger), other));
@@ -162,7 +162,8 @@ final class QueryTable {
       case Formula.StateAtom(var state, _, _) ->
           new IndexName(state.from(), state, state.fromKey());
       case Formula.EventAtom(var type, _, _) ->
-          new IndexName(type, null, keys.keyOf(atom).stream().map(FieldTest::field).toList());
+          new IndexName(
+              type, null, keys.keyOf(atom).stream().map(test -> test.simple().field()).toList());
     };
   }
 

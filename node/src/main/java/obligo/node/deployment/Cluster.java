@@ -35,7 +35,7 @@ public record Cluster(
 
   /** Compiles the rules of a deployment whose paths are absolute. */
   public static Cluster of(Deployment deployment) {
-    return of(deployment, WorkloadFolder.load(Path.of(deployment.rules())));
+    return of(deployment, WorkloadFolder.loadStored(Path.of(deployment.rules())));
   }
 
   /** With these rules, in place of those that the deployment names. */

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.Formula;
 import obligo.model.Verdict;
@@ -45,6 +46,7 @@ public final class Decidability {
       case Formula.Until(var hold, var window, var goal) -> plus(window.to(), horizon(hold, goal));
       case Formula.Unless _ -> FOREVER;
       case Formula.Since(var hold, _, var goal) -> horizon(hold, goal);
+      default -> throw BasicForms.unexpected(formula);
     };
   }
 

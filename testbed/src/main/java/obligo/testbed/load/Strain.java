@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
@@ -62,9 +63,7 @@ public enum Strain {
       rules.addAll(made);
       origins.addAll(Collections.nCopies(made.size(), number));
     }
-    return new Strained(
-        new RuleSet(written.topology(), written.schema(), written.states(), rules, List.of()),
-        origins);
+    return new Strained(written.withRules(rules), origins);
   }
 
   private List<Rule> apply(Rule rule, int variant) {
@@ -152,6 +151,7 @@ public enum Strain {
             new Formula.Until(of(f), deadlines.apply(w), of(g));
         case Formula.Unless(var f, var g) -> new Formula.Unless(of(f), of(g));
         case Formula.Since(var f, var w, var g) -> new Formula.Since(of(f), w, of(g));
+        default -> throw BasicForms.unexpected(formula);
       };
     }
   }

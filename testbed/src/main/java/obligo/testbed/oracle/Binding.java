@@ -1,6 +1,7 @@
 package obligo.testbed.oracle;
 
 import java.util.List;
+import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
@@ -18,12 +19,13 @@ record Binding(int here, Event trigger) {
       case Place.Named named -> named.members();
       case Place.Here _ -> List.of(here);
       case Place.Addressed(Field field) -> List.of((int) trigger.words()[field.slot()]);
+      default -> throw BasicForms.unexpected(place);
     };
   }
 
   boolean passesAll(List<FieldTest> tests, Event event) {
     for (FieldTest test : tests) {
-      if (!passes(test, valueOf(event, test.field()))) {
+      if (!passes(test, valueOf(event, test.simple().field()))) {
         return false;
       }
     }
@@ -31,7 +33,7 @@ record Binding(int here, Event trigger) {
   }
 
   boolean passes(FieldTest test, Literal value) {
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Constant(_, var comparison, var other) -> holds(value, comparison, other);
       case FieldTest.OneOf(_, var options) -> options.contains(value);
       case FieldTest.Bound(_, var comparison, var field) ->

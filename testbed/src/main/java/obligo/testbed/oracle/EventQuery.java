@@ -85,7 +85,7 @@ final class EventQuery {
 
   private Condition compile(FieldTest test, Field field, ToIntFunction<Field> parameterOf) {
     int column = table.columnOf(field);
-    return switch (test) {
+    return switch (test.simple()) {
       case FieldTest.Constant(_, var comparison, var value) ->
           new Condition(column, comparison, CONSTANT, EventTable.cellOf(value));
       case FieldTest.OneOf(_, var values) ->

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Place;
@@ -120,6 +121,7 @@ final class IndexedRule {
           case Place.Named named -> trace.coverageOf(named);
           case Place.Here _ -> trace.coverageOf((int) binding[parameters.size()]);
           case Place.Addressed(Field field) -> trace.coverageOf((int) binding[parameterOf(field)]);
+          default -> throw BasicForms.unexpected(atom.place());
         };
     return queries.getOrDefault(atom, List.of()).stream()
         .map(query -> query.bind(binding, place))
@@ -153,6 +155,6 @@ final class IndexedRule {
   }
 
   private static List<Field> fieldsOf(List<FieldTest> tests) {
-    return tests.stream().map(FieldTest::field).toList();
+    return tests.stream().map(test -> test.simple().field()).toList();
   }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import obligo.language.BasicForms;
 import obligo.language.Formula;
 import obligo.language.Window;
 import obligo.model.Epochs;
@@ -52,6 +53,7 @@ final class Judge {
       case Formula.Historically(var window, var f) ->
           -since(_ -> Certainty.TRUE, window, isNot(f), t);
       case Formula.Since(var f, var window, var g) -> since(is(f), window, is(g), t);
+      default -> throw BasicForms.unexpected(formula);
     };
   }
 

@@ -2,6 +2,7 @@ package obligo.testbed.oracle;
 
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.language.BasicForms;
 import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Window;
@@ -31,6 +32,7 @@ record Reach(long back, long ahead, List<Place> places) {
       case Formula.Once(var window, var operand) -> of(operand).earlier(window);
       case Formula.Historically(var window, var operand) -> of(operand).earlier(window);
       case Formula.Since(var hold, var window, var goal) -> of(List.of(hold, goal)).earlier(window);
+      default -> throw BasicForms.unexpected(formula);
     };
   }
 

@@ -149,9 +149,14 @@ final class FailureCodec {
     EventType type = schema.type(count(coder, Count.TYPE, schema.types().size() - 1, given.type()));
     long[] words = coder.reading() ? new long[type.wordCount()] : given.words().clone();
     String[] strings = new String[type.textCount()];
+    var event = new Event(type.id(), words, strings);
     for (Field field : type.fields()) {
       int slot = field.slot();
       int place = (type.id() * 7 + slot) % PLACES;
+      if (field.isOptional() && coder.raw(1, words[field.absenceSlot()]) == 1) {
+        field.leaveOutOf(event);
+        continue;
+      }
       switch (field.type()) {
         case INT -> words[slot] = signed(coder, fields, place, words[slot]);
         case BOOL -> words[slot] = coder.raw(1, words[slot]);
@@ -166,7 +171,7 @@ final class FailureCodec {
         }
       }
     }
-    return new Event(type.id(), words, strings);
+    return event;
   }
 
   private String reason(Coder coder, String given, long epoch) {

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Comparison;
+import obligo.language.Condition;
+import obligo.language.Conditions;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.model.Event;
@@ -31,6 +33,9 @@ public abstract sealed class PredicateClasses {
    * The classes for the tests of one field. Either all the tests are {@link #ordered}, or none is.
    */
   static PredicateClasses of(List<FieldTest> tests) {
+    if (tests.getFirst() instanceof FieldTest.General(var condition)) {
+      return new Outcomes(condition);
+    }
     return ordered(tests.getFirst()) ? new Bands(tests) : new Names(tests);
   }
 
@@ -57,6 +62,30 @@ public abstract sealed class PredicateClasses {
     return edges.toIntArray();
   }
 
+  /** Class 1 for the events that pass one general test, and class 0 for all others. */
+  static final class Outcomes extends PredicateClasses {
+    private final Condition condition;
+
+    private Outcomes(Condition condition) {
+      this.condition = condition;
+    }
+
+    @Override
+    public int classIds() {
+      return 2;
+    }
+
+    @Override
+    int classIdOf(Event event) {
+      return Conditions.passes(condition, event) ? 1 : 0;
+    }
+
+    @Override
+    int[] passing(FieldTest test) {
+      return new int[] {1};
+    }
+  }
+
   /** A class for each value that some test names, and class 0 for all others. */
   static final class Names extends PredicateClasses {
     private final Field field;
@@ -65,7 +94,7 @@ public abstract sealed class PredicateClasses {
     private final Object2IntOpenHashMap<Literal> literals = new Object2IntOpenHashMap<>();
 
     private Names(List<FieldTest> tests) {
-      field = tests.getFirst().field();
+      field = tests.getFirst().simple().field();
       for (FieldTest test : tests) {
         for (Literal value : named(test)) {
           literals.putIfAbsent(value, literals.size() + 1);
@@ -115,7 +144,7 @@ public abstract sealed class PredicateClasses {
     }
 
     private static List<Literal> named(FieldTest test) {
-      return switch (test) {
+      return switch (test.simple()) {
         case FieldTest.Constant constant -> List.of(constant.value());
         case FieldTest.OneOf oneOf -> oneOf.values();
         case FieldTest.Bound _ -> throw new IllegalArgumentException("A trigger has no variable");
@@ -131,7 +160,7 @@ public abstract sealed class PredicateClasses {
     private final long[] tops;
 
     private Bands(List<FieldTest> tests) {
-      slot = tests.getFirst().field().slot();
+      slot = tests.getFirst().simple().field().slot();
       tops =
           tests.stream()
               .map(FieldTest.Constant.class::cast)

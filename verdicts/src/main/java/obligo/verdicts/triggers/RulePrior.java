@@ -53,6 +53,15 @@ public record RulePrior(boolean holds, long deadline, boolean remote, int depth)
       case Formula.Until(_, var window, var goal) -> of(goal).eventually(window);
       case Formula.Unless(_, var goal) -> of(goal).eventually(Window.UNBOUNDED);
       case Formula.Since(_, var window, var goal) -> of(goal).after(-window.from());
+      case Formula.Constant(boolean value) -> new RulePrior(value, 0, false, 0);
+      case Formula.Holds holds ->
+          new RulePrior(
+              true,
+              holds.aggregates().mapToLong(each -> each.window().to()).reduce(0, Math::max),
+              holds.atoms().anyMatch(atom -> of(atom).remote),
+              holds.operands().isEmpty() ? 0 : 1);
+      case Formula.Some some -> of(some.atom()).eventually(some.window());
+      case Formula.From(_, var operand) -> of(operand);
     };
   }
 

@@ -3,6 +3,7 @@ package obligo.verdicts.triggers;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import obligo.language.Condition;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Literal;
@@ -11,6 +12,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
+import obligo.language.Value;
 import obligo.language.Window;
 import obligo.model.Layout;
 
@@ -39,10 +41,16 @@ public final class RuleSetHash {
     for (var type : ruleSet.schema().types()) {
       hash.putString(type.name());
       type.fields().forEach(field -> hash.putString(field.name()).putInt(field.type().ordinal()));
+      type.fields().stream()
+          .filter(field -> !field.declared().isPlain())
+          .forEach(field -> hash.putString(field.name() + field.declared()));
     }
     for (var state : ruleSet.states()) {
       hash.putInt(state.from().id()).putInt(state.to().id());
       state.fromKey().forEach(field -> hash.putString(field.name()));
+    }
+    if (ruleSet.epochMillis() != RuleSet.DEFAULT_EPOCH_MILLIS) {
+      hash.putLong(ruleSet.epochMillis());
     }
     ruleSet.rules().forEach(print::rule);
     return hash.getAsLong();
@@ -78,6 +86,11 @@ public final class RuleSetHash {
       case Formula.Until(var hold, var window, var goal) -> temporal("until", window, hold, goal);
       case Formula.Unless(var hold, var goal) -> operator("unless", List.of(hold, goal));
       case Formula.Since(var hold, var window, var goal) -> temporal("since", window, hold, goal);
+      case Formula.Constant(boolean value) -> hash.putString(String.valueOf(value));
+      case Formula.Holds(var condition) -> condition(condition);
+      case Formula.Some(var window, _, var atom, var body) -> temporal("some", window, atom, body);
+      case Formula.From(var event, var operand) ->
+          operator("from" + event.depth(), List.of(operand));
     }
   }
 
@@ -99,11 +112,14 @@ public final class RuleSetHash {
           case Place.Named named -> named.name();
           case Place.Here _ -> "here";
           case Place.Addressed addressed -> "." + addressed.triggerField().name();
+          case Place.OfBound(var event, var field) -> event.depth() + "." + field.name();
         });
   }
 
   private void test(FieldTest test) {
-    hash.putString(test.field().name());
+    if (test instanceof FieldTest.Simple simple) {
+      hash.putString(simple.field().name());
+    }
     switch (test) {
       case FieldTest.Constant(_, var comparison, var value) -> {
         hash.putString(comparison.symbol());
@@ -115,6 +131,52 @@ public final class RuleSetHash {
       }
       case FieldTest.Bound(_, var comparison, var field) ->
           hash.putString(comparison.symbol() + field.name());
+      case FieldTest.General(var condition) -> condition(condition);
+    }
+  }
+
+  private void condition(Condition condition) {
+    switch (condition) {
+      case Condition.Compare(var left, var comparison, var right) ->
+          values(comparison.symbol(), List.of(left, right));
+      case Condition.In(var value, boolean negated, var options) -> {
+        values(negated ? "not in" : "in", options);
+        value(value);
+      }
+      case Condition.Like(var field, var pattern) ->
+          values("like " + pattern.ignoringCase() + pattern.pattern(), List.of(field));
+      case Condition.Has(var field) -> values("has", List.of(field));
+      case Condition.Before(var event) -> hash.putString("before" + event.depth());
+      case Condition.After(var event) -> hash.putString("after" + event.depth());
+      case Condition.Negation(var operand) -> conditions("not", List.of(operand));
+      case Condition.All(var operands) -> conditions("and", operands);
+      case Condition.Any(var operands) -> conditions("or", operands);
+    }
+  }
+
+  private void conditions(String name, List<Condition> operands) {
+    hash.putString(name).putInt(operands.size());
+    operands.forEach(this::condition);
+  }
+
+  private void values(String name, List<Value> operands) {
+    hash.putString(name).putInt(operands.size());
+    operands.forEach(this::value);
+  }
+
+  private void value(Value value) {
+    switch (value) {
+      case Value.Numeral(var number) -> hash.putString(number.toPlainString());
+      case Value.Constant(_, var literal) -> literal(literal);
+      case Value.OwnField(var field) -> hash.putString(field.name());
+      case Value.BoundField(var event, var field) ->
+          hash.putString(event.depth() + "." + field.name());
+      case Value.Arithmetic(var left, var operator, var right) ->
+          values(operator.symbol(), List.of(left, right));
+      case Value.NodeCount(var atom) -> operator("nodes", List.of(atom));
+      case Value.EventCount(var window, var atom) -> temporal("count", window, atom);
+      case Value.FieldSummary(var summary, var window, var field, var atom) ->
+          temporal(summary + " " + field.name(), window, atom);
     }
   }
 

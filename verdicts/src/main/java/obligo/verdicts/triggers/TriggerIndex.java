@@ -17,10 +17,12 @@ import obligo.language.Trigger;
  * each place.
  */
 final class TriggerIndex {
-  /** The tests that share a dimension. */
-  private record Key(String field, boolean ordered) {
+  /** The tests that share a dimension: those of one field, or equal general ones. */
+  private record Key(Object subject, boolean ordered) {
     static Key of(FieldTest test) {
-      return new Key(test.field().name(), PredicateClasses.ordered(test));
+      return new Key(
+          test instanceof FieldTest.Simple simple ? simple.field().name() : test,
+          PredicateClasses.ordered(test));
     }
   }
 
@@ -38,7 +40,7 @@ final class TriggerIndex {
             .sorted(
                 Comparator.comparingInt(
                         (PredicateClasses dimension) ->
-                            dimension instanceof PredicateClasses.Bands ? 1 : 0)
+                            dimension instanceof PredicateClasses.Names ? 0 : 1)
                     .thenComparingInt(dimension -> -dimension.classIds()))
             .toList();
     Map<String, List<Integer>> members = new HashMap<>();
