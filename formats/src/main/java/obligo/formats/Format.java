@@ -1,18 +1,22 @@
 package obligo.formats;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Every encoding that outlives a process or passes between two, with the version that this build
- * reads and writes. Golden files pin each one, so a change of encoding fails the build until its
- * version is raised here. docs/formats.md says how.
+ * Every encoding that outlives a process or passes between two. This build writes one version of
+ * each, and reads all from the oldest that a release has stored. Golden files pin each one, so a
+ * change of encoding fails the build until its version is raised here. docs/formats.md says how.
  *
  * <pre>
  * header   = tag (1 byte) version (varint)       begins a file, an entry or a body
- * manifest = id (" " id)*                        in a data folder's label, and in a link's greeting
+ * manifest = "level." level (" " id)*            in a data folder's label, and in a link's greeting
  * </pre>
  */
 public enum Format {
@@ -72,11 +76,27 @@ public enum Format {
     EXTERNAL
   }
 
+  /**
+   * Numbers the sets of formats that releases have written. A release opens a folder of its own
+   * level or any earlier one, and refuses a later one.
+   */
+  public static final int LEVEL = 2;
+
+  /** The manifests of level 1 name no level. */
+  private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");
+
   private final Scope scope;
   private final char tag;
+  private final int oldest;
   private final int version;
 
+  /** A format of which this build reads only the version that it writes. */
   Format(Scope scope, char tag, int version) {
+    this(scope, tag, version, version);
+  }
+
+  Format(Scope scope, char tag, int oldest, int version) {
+    this.oldest = oldest;
     this.scope = scope;
     this.tag = tag;
     this.version = version;
@@ -91,17 +111,25 @@ public enum Format {
     return word() + "." + version;
   }
 
+  /** The ids of all the versions that this build reads, oldest first. */
+  public List<String> readableIds() {
+    return IntStream.rangeClosed(oldest, version).mapToObj(each -> word() + "." + each).toList();
+  }
+
   public void writeHeader(ByteWriter out) {
     out.writeByte(tag);
     out.writeVarint(version);
   }
 
-  /** Throws {@link UnreadableData} unless this build's header comes next. */
-  public void readHeader(ByteReader in) {
+  /**
+   * Returns the version in the header that comes next. Throws {@link UnreadableData} unless it is
+   * one of this format that this build reads.
+   */
+  public int readHeader(ByteReader in) {
     if (in.remaining() < 2 || in.readByte() != tag) {
       throw unversioned();
     }
-    require(in.readVarint());
+    return require(in.readVarint());
   }
 
   /** A reader of what follows the header of these bytes. Throws as {@link #readHeader} does. */
@@ -111,32 +139,61 @@ public enum Format {
     return in;
   }
 
-  /** Throws {@link UnreadableData} unless this build reads that version. */
-  public void require(long found) {
-    if (found != version) {
+  /** Returns that version, or throws {@link UnreadableData} if this build does not read it. */
+  public int require(long found) {
+    if (found < oldest || found > version) {
+      String readable =
+          oldest == version ? "version " + version : "versions " + oldest + " to " + version;
       throw new UnreadableData(
-          "it is in version %d of the %s format, and this build of Obligo reads only version %d"
-              .formatted(found, word(), version));
+          "it is in version %d of the %s format, and this build of Obligo reads only %s"
+              .formatted(found, word(), readable));
     }
+    return (int) found;
   }
 
-  /** The versions of all formats of these scopes. */
+  /** This build's level, and the versions in which it writes all formats of these scopes. */
   public static String manifest(Scope... scopes) {
     return Arrays.stream(values())
         .filter(format -> Set.of(scopes).contains(format.scope))
         .map(Format::id)
-        .collect(Collectors.joining(" "));
+        .collect(Collectors.joining(" ", "level." + LEVEL + " ", ""));
+  }
+
+  /** Throws {@link UnreadableData} unless this build reads a data folder with that manifest. */
+  public static void requireReadable(String manifest) {
+    requireVersions(manifest);
+    Matcher level = NAMED_LEVEL.matcher(manifest);
+    boolean namesLevel = level.lookingAt();
+    if (namesLevel && Integer.parseInt(level.group(1)) > LEVEL) {
+      throw new UnreadableData(
+          "a later release has raised it to format level %s, and this build of Obligo reads levels 1 to %d"
+              .formatted(level.group(1), LEVEL));
+    }
+    String readable =
+        Arrays.stream(values())
+            .flatMap(format -> format.readableIds().stream())
+            .collect(Collectors.joining(" "));
+    String unknown = without(manifest.substring(namesLevel ? level.end() : 0), readable);
+    if (!unknown.isEmpty()) {
+      throw new UnreadableData(
+          "it has the formats [%s], which this build of Obligo does not read".formatted(unknown));
+    }
   }
 
   /** Throws {@link UnreadableData} unless that is this build's manifest for these scopes. */
   public static void requireManifest(String found, Scope... scopes) {
     String ours = manifest(scopes);
-    if (found.isEmpty()) {
-      throw new UnreadableData("it is from a build of Obligo whose formats had no versions");
-    } else if (!found.equals(ours)) {
+    requireVersions(found);
+    if (!found.equals(ours)) {
       throw new UnreadableData(
           "it has the formats [%s], where this build of Obligo has [%s]"
               .formatted(without(found, ours), without(ours, found)));
+    }
+  }
+
+  private static void requireVersions(String manifest) {
+    if (manifest.isEmpty()) {
+      throw new UnreadableData("it is from a build of Obligo whose formats had no versions");
     }
   }
 

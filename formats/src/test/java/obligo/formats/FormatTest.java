@@ -6,19 +6,46 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class FormatTest {
+  private static final List<String> KEPT_AT_LEVEL_1 =
+      List.of(
+          "snapshot.2",
+          "raft-log.1",
+          "journal.2",
+          "verdict-records.7",
+          "verdict-log.3",
+          "checkpoint.11",
+          "batch-request.1",
+          "verdict-stream.2",
+          "cursor.2",
+          "alert-file.1",
+          "deployment-file.3",
+          "token-file.1");
+  private static final List<String> SENT_AT_LEVEL_1 =
+      List.of("link.4", "replication.3", "monitor-packets.15");
+
   @Test
-  void theGoldenFoldersAreThoseOfThePresentVersions() throws IOException {
+  void allThatUsersKeptAtLevelOneIsStillRead() {
+    assertThat(readableIds()).containsAll(KEPT_AT_LEVEL_1);
+  }
+
+  @Test
+  void theGoldenFoldersAreThoseOfLevelOneAndOfEveryVersionThatIsRead() throws IOException {
     Assumptions.assumeTrue(System.getProperty("golden.record") == null, "they are being recorded");
     try (Stream<Path> folders = Files.list(Golden.DATA)) {
       assertThat(folders.map(folder -> folder.getFileName().toString()))
-          .as("record a new version's files, and delete the old version's")
-          .containsExactlyInAnyOrderElementsOf(Stream.of(Format.values()).map(Format::id).toList());
+          .as("record a new version's files, and keep those of every release")
+          .containsExactlyInAnyOrderElementsOf(
+              Stream.of(KEPT_AT_LEVEL_1, SENT_AT_LEVEL_1, readableIds(), List.of("clusters"))
+                  .flatMap(List::stream)
+                  .distinct()
+                  .toList());
     }
   }
 
@@ -48,5 +75,9 @@ class FormatTest {
 
     assertThatThrownBy(() -> Format.requireManifest(theirs, Format.Scope.STORED))
         .hasMessageContainingAll("[journal.0]", "[" + Format.JOURNAL.id() + "]");
+  }
+
+  private static List<String> readableIds() {
+    return Stream.of(Format.values()).flatMap(format -> format.readableIds().stream()).toList();
   }
 }

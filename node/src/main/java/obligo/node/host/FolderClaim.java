@@ -18,8 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a process from reading a folder that was written in other formats, or under other rules,
- * seats or names. It looks at the folder's label before anything else in the folder is touched.
+ * Keeps a process from reading a folder that was written in formats that it does not know, or under
+ * other rules, seats or names. It looks at the folder's label before anything else in the folder is
+ * touched. A folder of an earlier format level gets this build's label first, so the earlier
+ * release refuses it before it can meet a file that it would not understand.
  *
  * <pre>
  * label = "obligo" digest process newline manifest newline checksum newline
@@ -63,18 +65,22 @@ final class FolderClaim {
   static void claim(Path folder, String process, byte[] clusterDigest) {
     Path file = folder.resolve("owner");
     String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process;
+    var label = new Label(owner, Format.manifest(Format.Scope.STORED));
     try {
       if (DurableFiles.exists(file)) {
         Optional<Label> found = Label.parse(Files.readString(file, ISO_8859_1));
         if (found.isPresent()) {
           check(folder, found.get(), owner);
-          return;
+          if (found.get().equals(label)) {
+            return;
+          }
+          LOG.info("Raising {} to format level {}", folder, Format.LEVEL);
+        } else {
+          // That is no reason to stay down: peers check the digest, and each file has its version.
+          LOG.warn("{} is damaged, and is written anew", file);
         }
-        // That is no reason to stay down: peers check the digest, and each file has its version.
-        LOG.warn("{} is damaged, and is written anew", file);
       }
-      DurableFiles.replaceSecret(
-          file, new Label(owner, Format.manifest(Format.Scope.STORED)).text());
+      DurableFiles.replaceSecret(file, label.text());
     } catch (IOException e) {
       throw new BadInput("cannot use the data folder " + folder + ": " + e, e);
     }
@@ -82,7 +88,7 @@ final class FolderClaim {
 
   private static void check(Path folder, Label found, String owner) {
     try {
-      Format.requireManifest(found.manifest(), Format.Scope.STORED);
+      Format.requireReadable(found.manifest());
     } catch (UnreadableData e) {
       throw new UnreadableData(folder + " cannot be read: " + e.getMessage() + ADVICE);
     }

@@ -17,7 +17,39 @@ class FolderClaimTest {
   private static final byte[] DIGEST = new byte[8];
   private static final String OWNER = "obligo 0000000000000000 a\n";
 
+  private static final String LEVEL_1 =
+      "snapshot.2 raft-log.1 journal.2 verdict-records.7 verdict-log.3 checkpoint.11";
+
   @TempDir Path folder;
+
+  @Test
+  void aFolderOfLevelOneIsOpenedAndRaised() throws IOException {
+    Files.writeString(folder.resolve("owner"), label(LEVEL_1));
+    FolderClaim.claim(folder, "a", DIGEST);
+    assertThat(folder.resolve("owner"))
+        .hasContent(label(Format.manifest(Format.Scope.STORED)))
+        .content()
+        .contains("level." + Format.LEVEL);
+  }
+
+  @Test
+  void anotherProcessesFolderOfLevelOneIsNotRaised() throws IOException {
+    Files.writeString(folder.resolve("owner"), label(LEVEL_1));
+    assertThatThrownBy(() -> FolderClaim.claim(folder, "b", DIGEST))
+        .hasMessageContaining("another process");
+    assertThat(folder.resolve("owner")).hasContent(label(LEVEL_1));
+  }
+
+  @Test
+  void aFolderOfALaterLevelIsRefusedAndLeftAlone() throws IOException {
+    int later = Format.LEVEL + 1;
+    assertRefused(label("level." + later + " " + LEVEL_1), "format level " + later);
+  }
+
+  @Test
+  void aFolderWithAnUnknownFormatIsRefusedAndLeftAlone() throws IOException {
+    assertRefused(label(Format.manifest(Format.Scope.STORED) + " novelty.1"), "[novelty.1]");
+  }
 
   @Test
   void aFolderFromBeforeFormatsHadVersionsIsRefusedAndLeftAlone() throws IOException {
