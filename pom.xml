@@ -253,5 +253,41 @@
         </plugins>
       </build>
     </profile>
+    <!-- With -Donly=MODULE nothing is compiled, and only that module's tests run. So ./verify can test
+         modules side by side, where Maven would wait for the tests of all that a module depends on. -->
+    <profile>
+      <id>built-already</id>
+      <activation>
+        <property>
+          <name>only</name>
+        </property>
+      </activation>
+      <properties>
+        <maven.resources.skip>true</maven.resources.skip>
+        <skipTests>true</skipTests>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>the-tested-module</id>
+      <activation>
+        <file>
+          <exists>src/main/java/obligo/${only}</exists>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>false</skipTests>
+      </properties>
+    </profile>
   </profiles>
 </project>
