@@ -19,7 +19,7 @@ public final class BasicForms {
       if (form.isPresent()) {
         throw new BadInput(
             ("the rule '%s' uses %s, which the default core does not monitor; see \"What runs"
-                    + " where\" in docs/language.md")
+                    + " where\" in docs/rules.md")
                 .formatted(rule.name(), form.get()));
       }
     }
