@@ -42,3 +42,14 @@ versions are patches of it. So the check runs on what users hand in, and not on 
 a group with a leading zero, or another comma with a space after it. `[100,200,300]` and a lone `[1,200]` pass.
 
 `1200.0` is an int. From 2^53 on a point or an exponent is refused, since the writer's float has probably changed an id, and a changed key gives a false verdict.
+
+## What it cost
+
+A generated `orders` folder with 5,000 rules and 400,000 events, on two cores of a busy machine, alternately with `647c8a0b`, six runs each:
+
+| | `647c8a0b` | now |
+| --- | --- | --- |
+| compiling, in a cold JVM | 0.72 to 0.95 s | 1.09 to 1.42 s |
+| reading an event's JSON, warm | 0.77 to 1.23 µs | 0.67 to 0.95 µs |
+
+The profile of compiling is flat: a test is now a dozen nodes of the parse tree, and it was four. Making error texts lazily gained nothing that could be measured.

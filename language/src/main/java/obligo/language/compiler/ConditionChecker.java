@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** Checks conditions, and the tests that join them. */
 record ConditionChecker(Scope scope) {
   Condition test(TestContext test) {
-    List<Condition> options = test.both().stream().map(this::both).toList();
-    return options.size() == 1 ? options.getFirst() : new Condition.Any(options);
+    List<BothContext> options = test.both();
+    return options.size() == 1
+        ? both(options.getFirst())
+        : new Condition.Any(options.stream().map(this::both).toList());
   }
 
   Condition condition(ConditionContext condition) {
@@ -50,8 +52,10 @@ record ConditionChecker(Scope scope) {
   }
 
   private Condition both(BothContext both) {
-    List<Condition> parts = both.check().stream().map(this::check).toList();
-    return parts.size() == 1 ? parts.getFirst() : new Condition.All(parts);
+    List<CheckContext> parts = both.check();
+    return parts.size() == 1
+        ? check(parts.getFirst())
+        : new Condition.All(parts.stream().map(this::check).toList());
   }
 
   private Condition check(CheckContext check) {

@@ -2,6 +2,7 @@ package obligo.language.compiler;
 
 import java.math.BigDecimal;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import obligo.language.Literal;
 import obligo.language.syntax.OblParser;
@@ -14,7 +15,7 @@ import org.antlr.v4.runtime.Token;
  *
  * @param subject says what that value is, as in "'amount' is of type int"
  */
-record LiteralChecker(Topology topology, String subject) {
+record LiteralChecker(Topology topology, Supplier<String> subject) {
   private static final Pattern UUID_FORM =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -62,7 +63,8 @@ record LiteralChecker(Topology topology, String subject) {
 
   private void require(boolean fits, Token token, String form) {
     if (!fits) {
-      throw new Mistake(token, subject + ", and " + token.getText() + " is not; write " + form);
+      throw new Mistake(
+          token, subject.get() + ", and " + token.getText() + " is not; write " + form);
     }
   }
 }

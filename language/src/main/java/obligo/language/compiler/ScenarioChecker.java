@@ -122,7 +122,7 @@ public final class ScenarioChecker {
       return new Literal.Uuid(0, Tokens.integer(token));
     }
     String subject = "'" + field.name() + "' is of type " + field.declared();
-    var literals = new LiteralChecker(rules.topology(), subject);
+    var literals = new LiteralChecker(rules.topology(), () -> subject);
     if (field.type() != FieldType.INT) {
       return literals.literal(field.type(), token);
     }

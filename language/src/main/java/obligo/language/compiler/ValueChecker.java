@@ -55,7 +55,7 @@ record ValueChecker(Scope scope, @Nullable Token firstWord) {
 
   /** A literal that is compared with another value. */
   Value literalFor(Typed other, Token token) {
-    var literals = new LiteralChecker(scope.declared().topology(), other.describe());
+    var literals = new LiteralChecker(scope.declared().topology(), other::describe);
     return other.type == FieldType.INT
         ? new Value.Numeral(literals.number(token))
         : new Value.Constant(other.type, literals.literal(other.type, token));
@@ -128,7 +128,7 @@ record ValueChecker(Scope scope, @Nullable Token firstWord) {
       throw new Mistake(literal, "a duration stands only in a window; write a number here");
     }
     FieldType type = Tokens.isBool(literal) ? FieldType.BOOL : FieldType.TEXT;
-    var literals = new LiteralChecker(scope.declared().topology(), "this is a literal");
+    var literals = new LiteralChecker(scope.declared().topology(), () -> "this is a literal");
     return new Typed(
         new Value.Constant(type, literals.literal(type, literal)), type, false, factor);
   }
