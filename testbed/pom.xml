@@ -20,6 +20,10 @@
       <artifactId>obligo-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-planner</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>

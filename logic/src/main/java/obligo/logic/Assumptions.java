@@ -40,8 +40,23 @@ record Assumptions(long gap, long[] barriers) {
     return trueAt(epoch >= barrierAfter(heard) ? HORIZON : epoch);
   }
 
-  /** The same for the epoch that lies {@code offset} after each from first to last. */
-  Signal answered(long heard, long offset, long first, long last) {
+  /** The same for all of a window that matters, at each epoch from first to last. */
+  Signal answered(SlotFacts facts, long heard, long from, long to, long first, long last) {
+    Signal whole = answered(heard, to, first, last);
+    if (facts.relevant().equals(SlotFacts.ALL_EPOCHS)) {
+      return whole;
+    }
+    Signal result = Signal.constant(first, last, TRUE);
+    for (Stretch stretch : facts.relevant()) {
+      Signal part = Signal.constant(first, last, TRUE);
+      part.set(stretch.from() - to, answered(heard, stretch.to()), 0);
+      part.set(stretch.to() - from + 1, TRUE, 0);
+      result = result.and(part);
+    }
+    return result.or(whole);
+  }
+
+  private Signal answered(long heard, long offset, long first, long last) {
     if (offset == FOREVER || heard >= FOREVER) {
       return Signal.constant(first, last, answered(heard, FOREVER));
     }

@@ -15,7 +15,7 @@ final class Certainty {
    */
   static final long HORIZON = 1L << 52;
 
-  private static final long TRUE_AT_EPOCH_ZERO = 1L << 56;
+  private static final long TRUE_AT_EPOCH_ZERO = 1L << 58;
 
   static final long TRUE = trueAt(Forecast.PROVED);
   static final long UNKNOWN = 0;

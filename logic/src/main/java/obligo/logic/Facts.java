@@ -1,8 +1,13 @@
 package obligo.logic;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import obligo.model.Epochs;
+import obligo.model.Event;
 import obligo.model.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been answered for the slots of one instance. Facts may be added in any order, but each
@@ -17,6 +22,8 @@ public final class Facts {
   private final long earliest;
   private SlotFacts[] slots = new SlotFacts[0];
   private int size;
+  private @Nullable Glossary glossary;
+  private @Nullable Occurrence trigger;
 
   /** For a system that has no epochs before 0. */
   public Facts() {
@@ -30,6 +37,18 @@ public final class Facts {
 
   /** Forgets everything: no node has answered for any of these slots. */
   public void reset(int slotCount) {
+    size = 0;
+    glossary = null;
+    growTo(slotCount);
+  }
+
+  /** Adds the slots of further steps, for which no node has answered yet. */
+  public void extend(Glossary withSteps, int slotCount) {
+    glossary = withSteps;
+    growTo(slotCount);
+  }
+
+  private void growTo(int slotCount) {
     if (slotCount > slots.length) {
       int had = slots.length;
       slots = Arrays.copyOf(slots, slotCount);
@@ -37,10 +56,15 @@ public final class Facts {
         slots[slot] = new SlotFacts(earliest);
       }
     }
-    size = slotCount;
-    for (int slot = 0; slot < size; slot++) {
-      slots[slot].clear();
+    while (size < slotCount) {
+      slots[size++].clear();
     }
+  }
+
+  /** After a reset, says what the formula's numbers stand for, and what started the instance. */
+  public void define(Glossary meanings, Occurrence start) {
+    glossary = meanings;
+    trigger = start;
   }
 
   /**
@@ -79,6 +103,21 @@ public final class Facts {
     slot(slot).change(node, epoch, deltaOn, deltaUnknown);
   }
 
+  /** One more event matches, of a slot that needs its events. Only some fields may be filled in. */
+  public void event(int slot, int node, long epoch, int position, Event event) {
+    slot(slot).event(new Occurrence(event, node, epoch, position));
+  }
+
+  /** The events that have been reported for a slot of the formula, in all its steps. */
+  public Stream<Occurrence> events(int slot) {
+    return answering(slot).stream().flatMap(each -> slot(each).events(0, Epochs.FOREVER).stream());
+  }
+
+  /** The trigger that was given to {@link #define}. */
+  public Bindings bindings() {
+    return Bindings.of(Objects.requireNonNull(trigger));
+  }
+
   /** The final answer for a {@link Formula.Given}. */
   public void given(int slot, Verdict verdict) {
     slot(slot).give(verdict);
@@ -105,5 +144,21 @@ public final class Facts {
 
   SlotFacts slot(int slot) {
     return slots[Objects.checkIndex(slot, size)];
+  }
+
+  @Nullable Scope scope() {
+    return glossary == null ? null : new Scope(this, glossary, bindings());
+  }
+
+  /** The slots that are answered for a slot of the formula: itself, or else its steps. */
+  List<Integer> answering(int slot) {
+    if (glossary == null || glossary.atoms().get(slot).follows().isEmpty()) {
+      return List.of(slot);
+    }
+    return glossary.steps().entrySet().stream()
+        .filter(step -> step.getKey().slot() == slot)
+        .map(step -> step.getValue())
+        .sorted()
+        .toList();
   }
 }

@@ -12,11 +12,14 @@ import obligo.logic.Formula.And;
 import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
+import obligo.logic.Formula.From;
 import obligo.logic.Formula.Given;
+import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
 import obligo.logic.Formula.Or;
 import obligo.logic.Formula.Since;
+import obligo.logic.Formula.Some;
 import obligo.logic.Formula.Sometime;
 import obligo.logic.Formula.Unless;
 import obligo.logic.Formula.Until;
@@ -50,15 +53,22 @@ final class Folding {
     }
   }
 
+  /** What {@link #settled} gives for a formula that is settled at no epoch. */
+  private static final long NEVER = -Certainty.HORIZON / 2;
+
   private final Facts facts;
+  private final Valuation valuation;
+  private final long instanceEpoch;
   private final NormalForm normal = new NormalForm();
 
-  private Folding(Facts facts) {
+  private Folding(Facts facts, long instanceEpoch) {
     this.facts = facts;
+    this.instanceEpoch = instanceEpoch;
+    valuation = new Valuation(facts);
   }
 
   static Formula fold(Formula formula, long epoch, Facts facts) {
-    Folding folding = new Folding(facts);
+    Folding folding = new Folding(facts, epoch);
     Formula residual = folding.normal.reduce(folding.residual(formula, epoch));
     return folding.normal.overflowed() ? Formulas.at(epoch, formula) : residual;
   }
@@ -69,10 +79,11 @@ final class Folding {
       case And(var operands) -> Formulas.and(residuals(operands, epoch));
       case Or(var operands) -> Formulas.or(residuals(operands, epoch));
       case At(long fixed, var operand) -> residual(operand, fixed);
+      case From(_, var operand) -> residual(operand, instanceEpoch);
       case Count count -> restOf(count, epoch);
       case Sometime _, Until _, Unless _ -> restOf(Search.of(formula), epoch);
       case Since _ when epoch <= settled(formula) -> timeline(formula, epoch, epoch).at(epoch);
-      case Since _, Nodes _, Given _, Constant _ -> term(formula, epoch);
+      case Since _, Nodes _, Holds _, Some _, Given _, Constant _ -> term(formula, epoch);
     };
   }
 
@@ -94,7 +105,7 @@ final class Folding {
   }
 
   private Formula restOf(Count count, long epoch) {
-    SlotFacts slot = facts.slot(count.slot());
+    SlotFacts slot = valuation.slot(count.slot());
     long from = epoch + count.from();
     long to = plus(epoch, count.to());
     long cut = heard(count.slot()) + 1;
@@ -118,7 +129,9 @@ final class Folding {
   }
 
   private long heard(int slot) {
-    return Math.min(Epochs.MAX, facts.slot(slot).heardFromAll());
+    return facts.answering(slot).stream()
+        .mapToLong(each -> facts.slot(each).heardFromAll())
+        .reduce(Epochs.MAX, Math::min);
   }
 
   private long cut(Search search) {
@@ -129,15 +142,27 @@ final class Folding {
   private long settled(Formula formula) {
     return switch (formula) {
       case Count count when count.to() < FOREVER -> heard(count.slot()) - count.to();
-      case Nodes nodes -> heard(nodes.slot());
+      case Nodes _, Holds _, Some _ ->
+          SlotUse.of(formula, 0, 0).stream()
+              .mapToLong(
+                  use ->
+                      use.last() == FOREVER || goesBackToTrigger(formula)
+                          ? NEVER
+                          : heard(use.slot()) - use.last())
+              .reduce(Epochs.MAX, Math::min);
       case Count _, Sometime _, Until _, Unless _ -> {
         Search search = Search.of(formula);
         yield cut(search) - (search.to() == FOREVER ? search.from() : search.to() + 1);
       }
       case Not _, And _, Or _, Since _ ->
           formula.operands().stream().mapToLong(this::settled).min().orElseThrow();
-      case At _, Given _, Constant _ -> Epochs.MAX;
+      case At _, From _, Given _, Constant _ -> Epochs.MAX;
     };
+  }
+
+  private static boolean goesBackToTrigger(Formula formula) {
+    return (formula instanceof From from && from.depth() == 0)
+        || formula.operands().stream().anyMatch(Folding::goesBackToTrigger);
   }
 
   /** The residuals at settled epochs from first to last. At other epochs it means nothing. */
@@ -149,7 +174,7 @@ final class Folding {
   private Timeline ofExisting(Formula formula, long first, long last) {
     return switch (formula) {
       case Count count when count.to() < FOREVER -> ofProved(formula, first, last);
-      case Nodes _ -> ofProved(formula, first, last);
+      case Nodes _, Holds _, Some _ -> ofProved(formula, first, last);
       case Count _, Sometime _, Until _, Unless _ -> ofSearch(Search.of(formula), first, last);
       case Not(var operand) -> not(timeline(operand, first, last));
       case And _, Or _ ->
@@ -163,12 +188,12 @@ final class Folding {
         Timeline reached = holds.since(goals, normal).shifted(-from);
         yield and(and(reached, goals.sometime(-to, -from, normal)), throughout(1 - from, 0, holds));
       }
-      case At _, Given _, Constant _ -> new Timeline(residual(formula, first));
+      case At _, From _, Given _, Constant _ -> new Timeline(residual(formula, first));
     };
   }
 
   private Timeline ofProved(Formula formula, long first, long last) {
-    Signal signal = new Valuation(facts).over(formula, first, last, Assumptions.NONE);
+    Signal signal = valuation.over(formula, first, last, Assumptions.NONE);
     Timeline timeline = new Timeline(FALSE);
     for (int i = 0; i < signal.size(); i++) {
       long value = signal.value(i, signal.start(i));

@@ -8,12 +8,16 @@ import obligo.logic.Formula.And;
 import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
+import obligo.logic.Formula.From;
 import obligo.logic.Formula.Given;
+import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
 import obligo.logic.Formula.Or;
 import obligo.logic.Formula.Since;
+import obligo.logic.Formula.Some;
 import obligo.logic.Formula.Sometime;
+import obligo.logic.Formula.Span;
 import obligo.logic.Formula.Unless;
 import obligo.logic.Formula.Until;
 
@@ -39,6 +43,13 @@ public final class FormulaCodec {
       case Nodes(int slot, boolean ofState, int among, int atLeast) ->
           head(out, ofState ? 's' : 'n', slot, among, atLeast);
       case Given(int slot) -> head(out, 'g', slot);
+      case Holds(int condition, var spans) -> {
+        head(out, 'h', condition, spans.size());
+        spans.forEach(span -> numbers(out, span.slot(), span.from(), span.to()));
+      }
+      case Some(int slot, long from, long to, int depth, boolean positioned, _) ->
+          head(out, positioned ? 'B' : 'b', slot, from, to, depth);
+      case From(int depth, _) -> head(out, 'f', depth);
       case Not _ -> head(out, '!');
       case And(var operands) -> head(out, '&', operands.size());
       case Or(var operands) -> head(out, '|', operands.size());
@@ -53,6 +64,10 @@ public final class FormulaCodec {
 
   private static void head(ByteWriter out, char letter, long... numbers) {
     out.writeByte(letter);
+    numbers(out, numbers);
+  }
+
+  private static void numbers(ByteWriter out, long... numbers) {
     for (long number : numbers) {
       out.writeZigzag(number);
     }
@@ -76,6 +91,23 @@ public final class FormulaCodec {
       case 'c' -> new Count(below(in, slots), in.readZigzag(), in.readZigzag(), in.readZigzag());
       case 's', 'n' -> new Nodes(below(in, slots), letter == 's', count(in), count(in));
       case 'g' -> new Given(below(in, slots));
+      case 'h' -> {
+        int condition = count(in);
+        List<Span> spans = new ArrayList<>();
+        for (int left = count(in); left > 0; left--) {
+          spans.add(new Span(below(in, slots), in.readZigzag(), in.readZigzag()));
+        }
+        yield new Holds(condition, List.copyOf(spans));
+      }
+      case 'b', 'B' ->
+          new Some(
+              below(in, slots),
+              in.readZigzag(),
+              in.readZigzag(),
+              count(in),
+              letter == 'B',
+              read(in, slots, below));
+      case 'f' -> new From(count(in), read(in, slots, below));
       case '!' -> new Not(read(in, slots, below));
       case '&', '|' -> {
         List<Formula> operands = new ArrayList<>();

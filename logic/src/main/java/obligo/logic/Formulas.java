@@ -14,12 +14,16 @@ import obligo.logic.Formula.And;
 import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
+import obligo.logic.Formula.From;
 import obligo.logic.Formula.Given;
+import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
 import obligo.logic.Formula.Or;
 import obligo.logic.Formula.Since;
+import obligo.logic.Formula.Some;
 import obligo.logic.Formula.Sometime;
+import obligo.logic.Formula.Span;
 import obligo.logic.Formula.Unless;
 import obligo.logic.Formula.Until;
 
@@ -136,6 +140,15 @@ public final class Formulas {
       case Nodes(int slot, boolean ofState, int among, int atLeast) ->
           new Nodes(slots.applyAsInt(slot), ofState, among, atLeast);
       case Given(int slot) -> new Given(slots.applyAsInt(slot));
+      case Holds(int condition, var spans) ->
+          new Holds(
+              condition,
+              spans.stream()
+                  .map(span -> new Span(slots.applyAsInt(span.slot()), span.from(), span.to()))
+                  .toList());
+      case Some(int slot, long from, long to, int depth, boolean positioned, _) ->
+          new Some(slots.applyAsInt(slot), from, to, depth, positioned, parts.getFirst());
+      case From(int depth, _) -> new From(depth, parts.getFirst());
       case Not _ -> new Not(parts.getFirst());
       case And _ -> new And(parts);
       case Or _ -> new Or(parts);

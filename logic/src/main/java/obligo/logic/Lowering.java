@@ -7,30 +7,38 @@ import static obligo.logic.Formulas.sometime;
 import static obligo.logic.Formulas.throughout;
 
 import java.util.function.LongFunction;
-import obligo.language.BasicForms;
 import obligo.language.Comparison;
+import obligo.language.Condition;
 import obligo.language.Formula.Always;
 import obligo.language.Formula.And;
 import obligo.language.Formula.Atom;
+import obligo.language.Formula.Constant;
 import obligo.language.Formula.Count;
 import obligo.language.Formula.Eventually;
+import obligo.language.Formula.From;
 import obligo.language.Formula.Historically;
+import obligo.language.Formula.Holds;
 import obligo.language.Formula.Implies;
 import obligo.language.Formula.Nodes;
 import obligo.language.Formula.Not;
 import obligo.language.Formula.Once;
 import obligo.language.Formula.Or;
 import obligo.language.Formula.Since;
+import obligo.language.Formula.Some;
 import obligo.language.Formula.StateAtom;
 import obligo.language.Formula.Unless;
 import obligo.language.Formula.Until;
 import obligo.language.Place;
+import obligo.language.Value;
+import obligo.language.Window;
 
 /** Turns a rule's checked formula into a {@link Formula}, which has fewer operators. */
-public record Lowering(Slots slots) {
-  /** Gives out the slots of one rule. */
-  public interface Slots {
+public record Lowering(Numbering slots) {
+  /** Numbers the atoms and the conditions of one rule. */
+  public interface Numbering {
     int slotOf(Atom atom);
+
+    int numberOf(Condition condition);
   }
 
   public Formula lower(obligo.language.Formula source) {
@@ -43,6 +51,12 @@ public record Lowering(Slots slots) {
               atLeast -> Formulas.count(slots.slotOf(atom), window.from(), window.to(), atLeast),
               comparison,
               bound);
+      case Constant(boolean value) -> value ? Formula.Constant.TRUE : Formula.Constant.FALSE;
+      case Holds holds ->
+          new Formula.Holds(
+              slots.numberOf(holds.condition()), holds.aggregates().map(this::span).toList());
+      case Some some -> some(some);
+      case From(var event, var operand) -> new Formula.From(event.depth(), lower(operand));
       case Not(var operand) -> not(lower(operand));
       case And(var operands) -> and(operands.stream().map(this::lower).toList());
       case Or(var operands) -> or(operands.stream().map(this::lower).toList());
@@ -56,8 +70,32 @@ public record Lowering(Slots slots) {
       case Unless(var hold, var goal) -> Formulas.unless(lower(hold), lower(goal));
       case Since(var hold, var window, var goal) ->
           Formulas.since(lower(hold), window.from(), window.to(), lower(goal));
-      default -> throw BasicForms.unexpected(source);
     };
+  }
+
+  private Formula.Span span(Value.Aggregate aggregate) {
+    Window window =
+        switch (aggregate) {
+          case Value.NodeCount _ -> new Window(0, 0);
+          case Value.EventCount count -> count.window();
+          case Value.FieldSummary summary -> summary.window();
+        };
+    return new Formula.Span(slots.slotOf(aggregate.atom()), window.from(), window.to());
+  }
+
+  private Formula some(Some some) {
+    Window window = some.window();
+    if (!Mentions.isNamedInBody(some)) {
+      return sometime(window.from(), window.to(), and(lower(some.atom()), lower(some.body())));
+    }
+    int slot = slots.slotOf(some.atom());
+    Formula body = lower(some.body());
+    boolean positioned = Mentions.positions(some.body()).anyMatch(some.variable()::equals);
+    if (positioned) {
+      var _ = Distances.within(body); // It refuses now what could not be judged later.
+    }
+    return new Formula.Some(
+        slot, window.from(), window.to(), some.variable().depth(), positioned, body);
   }
 
   private Formula nodes(Atom atom, long atLeast) {

@@ -5,7 +5,6 @@ import static obligo.logic.Certainty.TRUE;
 
 import java.util.Comparator;
 import obligo.logic.Formula.Count;
-import obligo.logic.SlotFacts.Gap;
 import obligo.model.Epochs;
 
 /**
@@ -21,24 +20,30 @@ final class MatchCounts {
     if (facts.rows().total(from, to) >= count.atLeast()) {
       return TRUE;
     }
-    long silent = -assumed.answered(facts.heardFromAll(), to);
+    long silent = -assumed.answered(facts.heardFromAll(), facts.lastRelevant(from, to));
     return facts.hasGap(from, to) ? Math.max(silent, assumed.gap()) : silent;
   }
 
   static Signal over(Count count, long first, long last, SlotFacts facts, Assumptions assumed) {
-    Signal silent = assumed.answered(facts.heardFromAll(), count.to(), first, last).not();
+    Signal silent =
+        assumed.answered(facts, facts.heardFromAll(), count.from(), count.to(), first, last).not();
     Signal result = silent.or(enough(count, first, last, facts.rows()));
-    if (facts.gaps().isEmpty()) {
-      return result;
-    }
-    Signal gaps = Signal.constant(first, last, FALSE);
-    facts.gaps().sort(Comparator.comparingLong(Gap::from));
+    return facts.hasGap(first + count.from(), last + count.to())
+        ? result.or(gaps(facts, count.from(), count.to(), first, last, assumed))
+        : result;
+  }
+
+  /** What is assumed of gaps, at the epochs whose window has one; false at the others. */
+  static Signal gaps(
+      SlotFacts facts, long from, long to, long first, long last, Assumptions assumed) {
+    Signal signal = Signal.constant(first, last, FALSE);
+    facts.gaps().sort(Comparator.comparingLong(Stretch::from));
     long end = Long.MIN_VALUE;
-    for (Gap gap : facts.gaps()) {
+    for (Stretch gap : facts.gaps()) {
       end = Math.max(end, gap.to());
-      gaps.mark(gap.from() - count.to(), end - count.from(), assumed.gap());
+      signal.mark(gap.from() - to, end - from, assumed.gap());
     }
-    return result.or(gaps);
+    return signal;
   }
 
   /** Marks the windows that hold each shortest run of rows with enough matches. */

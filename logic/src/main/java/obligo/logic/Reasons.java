@@ -8,8 +8,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import obligo.language.Place;
+import obligo.language.Value;
 import obligo.model.Epochs;
 import obligo.model.Verdict;
 
@@ -40,29 +46,84 @@ public final class Reasons {
 
   /** If the formula is a residual, the line speaks only of the epochs that it still reads. */
   public String describe(Formula formula, List<Subject> subjects, Facts facts) {
-    List<SlotUse> uses = SlotUse.of(formula, epoch, epoch);
-    for (int slot = 0; slot < subjects.size(); slot++) {
-      long first = Epochs.FOREVER;
-      long last = -Epochs.FOREVER;
-      Formula leaf = null;
-      for (SlotUse use : uses) {
-        if (use.slot() == slot) {
-          first = Math.min(first, use.first());
-          last = Math.max(last, use.last());
-          leaf = use.leaf();
-        }
-      }
-      if (leaf instanceof Formula.Given) {
-        describeGiven(subjects.get(slot), facts.slot(slot));
-      } else if (leaf != null) {
-        boolean ofState = leaf instanceof Formula.Nodes counted && counted.ofState();
-        describeAtom(subjects.get(slot), ofState, Math.max(0, first), last, facts.slot(slot));
-        if (undecided && first < 0 && facts.slot(slot).hasGap(first, Math.min(-1, last))) {
-          parts.add("the epochs before the first are unknown");
-        }
-      }
-    }
+    describeConditions(formula, subjects, facts);
+    SlotUse.of(formula, epoch, epoch).stream()
+        .collect(Collectors.groupingBy(SlotUse::slot, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (slot, uses) -> {
+              for (int answering : facts.answering(slot)) {
+                describeSlot(subjects.get(answering), uses, seen(facts, slot, answering));
+              }
+            });
     return parts.isEmpty() ? "nothing more had to be read" : listed(parts, "; ");
+  }
+
+  /** What is answered for a slot counts only as far as the trigger lets it. */
+  private static SlotFacts seen(Facts facts, int slot, int answering) {
+    Scope scope = facts.scope();
+    if (scope == null) {
+      return facts.slot(slot);
+    }
+    Glossary.Entry atom = scope.glossary().atoms().get(slot);
+    boolean nowhere = atom.place() instanceof Place.Addressed && scope.members(slot).isEmpty();
+    return nowhere || (atom.named().isEmpty() && atom.ownersTests().isEmpty())
+        ? scope.slot(slot)
+        : facts.slot(answering);
+  }
+
+  /** Gives the totals of the conditions that are judged at the instance's own epoch. */
+  private void describeConditions(Formula formula, List<Subject> subjects, Facts facts) {
+    switch (formula) {
+      case Formula.Holds holds ->
+          describeTotals(holds, subjects, Objects.requireNonNull(facts.scope()));
+      case Formula.Not _, Formula.And _, Formula.Or _ ->
+          formula.operands().forEach(operand -> describeConditions(operand, subjects, facts));
+      case Formula.At(long at, var operand) when at == epoch ->
+          describeConditions(operand, subjects, facts);
+      default -> {}
+    }
+  }
+
+  private void describeTotals(Formula.Holds holds, List<Subject> subjects, Scope scope) {
+    if (holds.spans().isEmpty()) {
+      parts.add(
+          "a condition on the trigger is "
+              + (new ConditionJudge(holds, scope, Assumptions.NONE).at(epoch) > 0));
+    }
+    var aggregates =
+        ConditionJudge.aggregatesOf(scope.glossary().conditions().get(holds.condition()));
+    for (int i = 0; i < aggregates.size(); i++) {
+      if (aggregates.get(i) instanceof Value.NodeCount) {
+        continue;
+      }
+      Formula.Span span = holds.spans().get(i);
+      SlotFacts facts = scope.slot(span.slot());
+      long from = epoch + span.from();
+      long to = epoch + span.to();
+      String name = subjects.get(span.slot()).name();
+      parts.add(
+          (aggregates.get(i) instanceof Value.FieldSummary(var summary, _, var field, _)
+                  ? summary.name().toLowerCase(Locale.ROOT) + " of " + name + "." + field.name()
+                  : "count of " + name)
+              + " is "
+              + Aggregates.soFar(aggregates.get(i), facts, from, to).toPlainString()
+              + (facts.hasGap(from, to) || facts.lastRelevant(from, to) > facts.heardFromAll()
+                  ? " so far"
+                  : ""));
+    }
+  }
+
+  private void describeSlot(Subject subject, List<SlotUse> uses, SlotFacts facts) {
+    if (uses.getFirst().reader() instanceof Formula.Given) {
+      describeGiven(subject, facts);
+      return;
+    }
+    long first = uses.stream().mapToLong(SlotUse::first).min().orElseThrow();
+    long last = uses.stream().mapToLong(SlotUse::last).max().orElseThrow();
+    describeAtom(subject, facts.isOfState(), Math.max(0, first), last, facts);
+    if (undecided && first < 0 && facts.hasGap(first, Math.min(-1, last))) {
+      parts.add("the epochs before the first are unknown");
+    }
   }
 
   private void describeGiven(Subject subject, SlotFacts facts) {
@@ -78,14 +139,14 @@ public final class Reasons {
       Subject subject, boolean ofState, long first, long last, SlotFacts facts) {
     facts.gaps().stream()
         .filter(gap -> undecided && gap.from() <= last && gap.to() >= first)
-        .mapToInt(SlotFacts.Gap::node)
+        .mapToInt(Stretch::node)
         .sorted()
         .distinct()
         .limit(MOST_ITEMS + 1)
         .forEach(node -> parts.add(nameOf(node) + " has a gap or is closed"));
     Rows rows = facts.rows();
     var found = ofState ? onsets(rows, rows::amount, first, last) : matches(rows, first, last);
-    List<Sighting> unknown = ofState ? onsets(rows, rows::unknown, first, last) : List.of();
+    List<Sighting> unknown = ofState ? onsets(rows, rows::detail, first, last) : List.of();
     if (ofState) {
       // A state lasts, but is known to only as far as its node has answered.
       found.removeIf(seen -> seen.epoch() > facts.heardFrom(seen.node()));
@@ -166,7 +227,7 @@ public final class Reasons {
     return node == Facts.ANY_NODE ? "a member" : nodes.get(node);
   }
 
-  private String offset(long other) {
+  public String offset(long other) {
     return (other < epoch ? "" : "+") + (other - epoch);
   }
 }

@@ -1,5 +1,6 @@
 package obligo.logic;
 
+import java.util.Arrays;
 import obligo.model.Epochs;
 
 /**
@@ -7,29 +8,33 @@ import obligo.model.Epochs;
  * have answered for. It gives the same forecasts from fewer facts, so an instance with no deadline
  * need not keep all its matches. Folding is never needed for a right verdict, and costs more than a
  * forecast: do it when an instance's facts have doubled.
+ *
+ * @param epoch the instance's
  */
-public record Residual(Formula formula) {
-  /** Folds a rule's formula at an instance's epoch, or the formula of an earlier residual. */
+public record Residual(Formula formula, long epoch) {
+  /** Folds a rule's formula, or the formula of an earlier residual. */
   public static Residual of(Formula formula, long epoch, Facts facts) {
-    return new Residual(Folding.fold(formula, epoch, facts));
+    return new Residual(Folding.fold(formula, epoch, facts), epoch);
   }
 
   /**
-   * The first epoch of a slot that is still read; {@code FOREVER} if none is. Earlier matches and
-   * gaps can go. Of a state's earlier changes, the sum at each node must stay.
+   * For each slot of these facts, the first epoch that is still read; {@code FOREVER} if none is.
+   * Earlier matches and gaps can go. Of a state's earlier changes, the sum at each node must stay.
    */
-  public long keepFrom(int slot) {
-    return SlotUse.of(formula, 0, 0).stream()
-        .filter(use -> use.slot() == slot)
-        .mapToLong(SlotUse::first)
-        .min()
-        .orElse(Epochs.FOREVER);
+  public long[] keepFrom(Facts facts) {
+    long[] first = new long[facts.slotCount()];
+    Arrays.fill(first, Epochs.FOREVER);
+    for (SlotUse use : SlotUse.of(formula, epoch, epoch)) {
+      facts.answering(use.slot()).forEach(slot -> first[slot] = Math.min(first[slot], use.first()));
+    }
+    return first;
   }
 
   /** Drops the facts that this no longer reads. */
   public void trim(Facts facts) {
-    for (int slot = 0; slot < facts.slotCount(); slot++) {
-      facts.dropBefore(slot, keepFrom(slot));
+    long[] first = keepFrom(facts);
+    for (int slot = 0; slot < first.length; slot++) {
+      facts.dropBefore(slot, first[slot]);
     }
   }
 }

@@ -10,7 +10,7 @@ final class Rows {
   private static final int EPOCH = 0;
   private static final int NODE = 1;
   private static final int AMOUNT = 2;
-  private static final int UNKNOWN = 3;
+  private static final int DETAIL = 3;
   private static final int RUNNING_TOTAL = 4;
   private static final int WIDTH = 5;
 
@@ -23,7 +23,7 @@ final class Rows {
     sorted = true;
   }
 
-  void add(long epoch, int node, long amount, long unknown) {
+  void add(long epoch, int node, long amount, long detail) {
     int at = size * WIDTH;
     if (at == cells.length) {
       cells = Arrays.copyOf(cells, 2 * at);
@@ -32,7 +32,7 @@ final class Rows {
     cells[at + EPOCH] = epoch;
     cells[at + NODE] = node;
     cells[at + AMOUNT] = amount;
-    cells[at + UNKNOWN] = unknown;
+    cells[at + DETAIL] = detail;
     cells[at + RUNNING_TOTAL] = totalBefore(size) + amount;
     size++;
   }
@@ -57,9 +57,9 @@ final class Rows {
     return cells[row * WIDTH + AMOUNT];
   }
 
-  /** At how many more nodes the state is unknown. */
-  long unknown(int row) {
-    return cells[row * WIDTH + UNKNOWN];
+  /** At how many more nodes the state is unknown, or which event matches. */
+  long detail(int row) {
+    return cells[row * WIDTH + DETAIL];
   }
 
   /** The sum of the amounts of all earlier rows. */

@@ -96,6 +96,14 @@ final class Signal {
     }
   }
 
+  long highest() {
+    long highest = Certainty.FALSE;
+    for (int i = 0; i < size; i++) {
+      highest = Math.max(highest, Math.max(value(i, start(i)), value(i, end(i))));
+    }
+    return highest;
+  }
+
   Signal not() {
     Signal result = new Signal(first, last);
     for (int i = 0; i < size; i++) {

@@ -1,25 +1,32 @@
 package obligo.logic;
 
+import static obligo.logic.Stretch.EVERY_NODE;
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function; import obligo.language.Truth;
+import java.util.stream.IntStream;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** What has been answered for one slot. */
 final class SlotFacts {
-  record Gap(int node, long from, long to) {}
-
   record Late(int node, long through) {}
 
-  /** The node of the gap that covers the epochs before the cluster's first. */
-  static final int EVERY_NODE = -2;
+  static final List<Stretch> ALL_EPOCHS = List.of(new Stretch(EVERY_NODE, -FOREVER, FOREVER));
 
   private final long earliest;
-  private Rows rows = new Rows();
-  private final List<Gap> gaps = new ArrayList<>();
+  private final List<Stretch> gaps = new ArrayList<>();
   private final List<Late> late = new ArrayList<>();
+  private Rows rows = new Rows();
+
+  /** The matches that came one by one. The detail of a row is the place of its event here. */
+  private List<Occurrence> events = new ArrayList<>();
+
+  private @Nullable List<Stretch> relevant;
   private boolean ofState;
   private long heard;
   private long heardFromAll;
@@ -29,8 +36,47 @@ final class SlotFacts {
     this.earliest = earliest;
   }
 
+  /** What an atom sees that names a hidden field: nothing saved, and no epoch complete. */
+  static SlotFacts blind(long earliest) {
+    SlotFacts facts = new SlotFacts(earliest);
+    facts.heard(FOREVER);
+    facts.gap(EVERY_NODE, earliest, FOREVER);
+    return facts;
+  }
+
+  /** These facts as an atom sees them that can match only in some epochs, and only some events. */
+  SlotFacts narrowed(List<Stretch> epochs, @Nullable Function<Occurrence, Truth> filter) {
+    SlotFacts view = new SlotFacts(earliest);
+    view.relevant = epochs;
+    view.ofState = ofState;
+    view.heard(heard);
+    late.forEach(each -> view.late(each.node(), each.through()));
+    for (Stretch kept : epochs) {
+      for (Stretch gap : gaps) {
+        if (kept.node() == EVERY_NODE || gap.holds(kept.node(), kept.from())) {
+          int node = kept.node() == EVERY_NODE ? gap.node() : kept.node();
+          view.gap(node, Math.max(gap.from(), kept.from()), Math.min(gap.to(), kept.to()));
+        }
+      }
+    }
+    if (filter != null) {
+      for (Occurrence event : events) {
+ switch (filter.apply(event)) {
+  case TRUE -> view.event(event);
+  // It cannot be ordered against a stand-in of its own epoch, which is as good as a gap.
+  case UNKNOWN -> view.gap(event.node(), event.epoch(), event.epoch());
+  case FALSE -> {}
+ } }
+    } else if (!epochs.isEmpty()) {
+      view.rows = rows;
+      view.events = events;
+    }
+    return view;
+  }
+
   void clear() {
     rows.clear();
+    events.clear();
     ofState = false;
     gaps.clear();
     gap(EVERY_NODE, earliest, -1);
@@ -53,6 +99,15 @@ final class SlotFacts {
     return heardFromAll;
   }
 
+  long heardFrom(int node) {
+    for (Late each : late) {
+      if (each.node() == node) {
+        return each.through();
+      }
+    }
+    return node == Facts.ANY_NODE ? heardFromAll : heard;
+  }
+
   void late(int node, long through) {
     late.add(new Late(node, Math.max(-1, through)));
     heardFromAll = Math.clamp(through, -1, heardFromAll);
@@ -62,19 +117,36 @@ final class SlotFacts {
     return late;
   }
 
+  /** Where an event could match, in ascending order. No other epoch is waited for. */
+  List<Stretch> relevant() {
+    return relevant == null ? ALL_EPOCHS : relevant;
+  }
+
+  /** The last epoch of a window that must be waited for, or -1. */
+  long lastRelevant(long from, long to) {
+    if (relevant == null) {
+      return to;
+    }
+    long last = -1;
+    for (Stretch each : relevant) {
+      last = each.meets(from, to) ? Math.min(to, each.to()) : last;
+    }
+    return last;
+  }
+
   void gap(int node, long from, long to) {
     if (Math.max(from, earliest) <= to) {
-      gaps.add(new Gap(node, Math.max(from, earliest), to));
+      gaps.add(new Stretch(node, Math.max(from, earliest), to));
     }
   }
 
-  List<Gap> gaps() {
+  List<Stretch> gaps() {
     return gaps;
   }
 
   boolean hasGap(long from, long to) {
     for (int i = 0; i < gaps.size(); i++) {
-      if (gaps.get(i).from() <= to && gaps.get(i).to() >= from) {
+      if (gaps.get(i).meets(from, to)) {
         return true;
       }
     }
@@ -85,6 +157,30 @@ final class SlotFacts {
     return rows;
   }
 
+  void event(Occurrence event) {
+    rows.add(event.epoch(), event.node(), 1, events.size());
+    events.add(event);
+  }
+
+  /** The events of these epochs, in the order of their epochs. */
+  List<Occurrence> events(long from, long to) {
+    if (events.size() != rows.size()) {
+      throw new IllegalStateException("a slot whose events are read was given only counts");
+    }
+    return IntStream.range(rows.firstFrom(from), rows.firstFrom(to + 1))
+        .mapToObj(row -> events.get((int) rows.detail(row)))
+        .toList();
+  }
+
+  void change(int node, long epoch, long deltaOn, long deltaUnknown) {
+    ofState = true;
+    rows.add(epoch, node, deltaOn, deltaUnknown);
+  }
+
+  boolean isOfState() {
+    return ofState;
+  }
+
   void give(Verdict verdict) {
     given = verdict;
   }
@@ -93,44 +189,34 @@ final class SlotFacts {
     return given;
   }
 
-  long heardFrom(int node) {
-    if (node == Facts.ANY_NODE) {
-      return heardFromAll;
-    }
-    return late.stream()
-        .filter(each -> each.node() == node)
-        .mapToLong(Late::through)
-        .min()
-        .orElse(heard);
-  }
-
-  void change(int node, long epoch, int deltaOn, int deltaUnknown) {
-    ofState = true;
-    rows.add(epoch, node, deltaOn, deltaUnknown);
-  }
-
   int size() {
     return rows.size() + gaps.size();
   }
 
   void dropBefore(long epoch) {
     gaps.removeIf(gap -> gap.to() < epoch);
-    int dropped = rows.firstFrom(epoch);
+    Rows old = rows;
+    int dropped = old.firstFrom(epoch);
     if (dropped == 0) {
       return;
     }
-    Rows kept = new Rows();
+    rows = new Rows();
+    if (!events.isEmpty()) {
+      List<Occurrence> all = events;
+      events = new ArrayList<>();
+      all.stream().filter(event -> event.epoch() >= epoch).forEach(this::event);
+      return;
+    }
     Map<Integer, long[]> sums = new TreeMap<>();
     for (int row = 0; row < dropped && ofState; row++) {
-      long[] sum = sums.computeIfAbsent(rows.node(row), _ -> new long[2]);
-      sum[0] += rows.amount(row);
-      sum[1] += rows.unknown(row);
+      long[] sum = sums.computeIfAbsent(old.node(row), _ -> new long[2]);
+      sum[0] += old.amount(row);
+      sum[1] += old.detail(row);
     }
     sums.values().removeIf(sum -> sum[0] == 0 && sum[1] == 0);
-    sums.forEach((node, sum) -> kept.add(epoch - 1, node, sum[0], sum[1]));
-    for (int row = dropped; row < rows.size(); row++) {
-      kept.add(rows.epoch(row), rows.node(row), rows.amount(row), rows.unknown(row));
+    sums.forEach((node, sum) -> change(node, epoch - 1, sum[0], sum[1]));
+    for (int row = dropped; row < old.size(); row++) {
+      rows.add(old.epoch(row), old.node(row), old.amount(row), old.detail(row));
     }
-    rows = kept;
   }
 }

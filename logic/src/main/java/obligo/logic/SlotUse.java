@@ -1,50 +1,75 @@
 package obligo.logic;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One place where a formula reads a slot.
  *
- * @param leaf the part of the formula that does
+ * @param reader the part of the formula that does
  * @param first the first epoch that it reads, which may not exist
  * @param last the last one, or {@code FOREVER}
- * @param repeated whether the leaf is judged at more than one epoch
+ * @param repeated whether the reader is judged at more than one epoch
  */
-public record SlotUse(Formula leaf, int slot, long first, long last, boolean repeated) {
-  /** All that a formula reads when it is judged at each epoch from first to last. */
+public record SlotUse(Formula reader, int slot, long first, long last, boolean repeated) {
+  /** All that a formula reads for the instances of the epochs from first to last. */
   public static List<SlotUse> of(Formula formula, long first, long last) {
-    List<SlotUse> uses = new ArrayList<>();
-    collect(formula, first, last, uses);
-    return uses;
+    Survey survey = new Survey();
+    survey.boundEpochs.put(0, new long[] {first, last});
+    survey.visit(formula, first, last);
+    return survey.uses;
   }
 
-  private static void collect(Formula formula, long first, long last, List<SlotUse> into) {
-    switch (formula) {
-      case Formula.Count(int slot, long from, long to, _) ->
-          into.add(new SlotUse(formula, slot, first + from, plus(last, to), first < last));
-      case Formula.Nodes nodes ->
-          into.add(new SlotUse(formula, nodes.slot(), first, last, first < last));
-      case Formula.Given(int slot) ->
-          into.add(new SlotUse(formula, slot, first, last, first < last));
-      case Formula.Constant _, Formula.Not _, Formula.And _, Formula.Or _ ->
-          formula.operands().forEach(operand -> collect(operand, first, last, into));
-      case Formula.Sometime(long from, long to, var operand) ->
-          collect(operand, first + from, plus(last, to), into);
-      case Formula.Until(var hold, long from, long to, var goal) -> {
-        collect(hold, first, plus(plus(last, to), -1), into);
-        collect(goal, first + from, plus(last, to), into);
+  private static final class Survey {
+    private final List<SlotUse> uses = new ArrayList<>();
+
+    /** By depth, the first and the last epoch that the bound event can have. */
+    private final Map<Integer, long[]> boundEpochs = new HashMap<>();
+
+    private void visit(Formula formula, long first, long last) {
+      switch (formula) {
+        case Formula.Count count -> add(formula, count.slot(), count, first, last);
+        case Formula.Holds(_, var spans) ->
+            spans.forEach(span -> add(formula, span.slot(), span, first, last));
+        case Formula.Nodes nodes ->
+            uses.add(new SlotUse(formula, nodes.slot(), first, last, first < last));
+        case Formula.Given(int slot) -> uses.add(new SlotUse(formula, slot, first, last, false));
+        case Formula.Constant _, Formula.Not _, Formula.And _, Formula.Or _ ->
+            formula.operands().forEach(operand -> visit(operand, first, last));
+        case Formula.Sometime(long from, long to, var operand) ->
+            visit(operand, first + from, plus(last, to));
+        case Formula.Until(var hold, long from, long to, var goal) -> {
+          visit(hold, first, plus(plus(last, to), -1));
+          visit(goal, first + from, plus(last, to));
+        }
+        case Formula.Unless _ -> formula.operands().forEach(each -> visit(each, first, FOREVER));
+        case Formula.Since(var hold, long from, long to, var goal) -> {
+          visit(hold, first - to + 1, last);
+          visit(goal, first - to, plus(last, -from));
+        }
+        case Formula.Some some -> {
+          add(formula, some.slot(), some, first, last);
+          long[] epochs = {uses.getLast().first(), uses.getLast().last()};
+          boundEpochs.put(some.depth(), epochs);
+          visit(some.body(), epochs[0], epochs[1]);
+        }
+        case Formula.From(int depth, var operand) -> {
+          long[] epochs = requireNonNull(boundEpochs.get(depth));
+          visit(operand, epochs[0], epochs[1]);
+        }
+        case Formula.At(long epoch, var operand) -> visit(operand, epoch, epoch);
       }
-      case Formula.Unless _ ->
-          formula.operands().forEach(operand -> collect(operand, first, FOREVER, into));
-      case Formula.Since(var hold, long from, long to, var goal) -> {
-        collect(hold, first - to + 1, last, into);
-        collect(goal, first - to, plus(last, -from), into);
-      }
-      case Formula.At(long epoch, var operand) -> collect(operand, epoch, epoch, into);
+    }
+
+    private void add(Formula reader, int slot, Formula.Windowed window, long first, long last) {
+      uses.add(
+          new SlotUse(reader, slot, first + window.from(), plus(last, window.to()), first < last));
     }
   }
 }

@@ -5,27 +5,68 @@ import static obligo.logic.Certainty.HORIZON;
 import static obligo.logic.Certainty.TRUE;
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.Objects;
 import obligo.logic.Formula.And;
 import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
+import obligo.logic.Formula.From;
 import obligo.logic.Formula.Given;
+import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
 import obligo.logic.Formula.Or;
 import obligo.logic.Formula.Since;
+import obligo.logic.Formula.Some;
 import obligo.logic.Formula.Sometime;
 import obligo.logic.Formula.Unless;
 import obligo.logic.Formula.Until;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Certainty} of formulas, given some facts. Each part of a formula is visited once, for
  * all the epochs at which it is read, so nesting does not multiply the work.
  */
-record Valuation(Facts facts) {
+final class Valuation {
+  /** More than all the windows of a rule add up to. */
+  private static final long BEYOND_REACH = 1L << 48;
+
+  private final Facts facts;
+  private final @Nullable Scope scope;
+
+  /** From this epoch on all are alike: it is out of reach of every fact and bound event. */
+  private final long horizon;
+
+  Valuation(Facts facts) {
+    this(facts, facts.scope(), HORIZON);
+  }
+
+  private Valuation(Facts facts, @Nullable Scope scope, long horizon) {
+    this.facts = facts;
+    this.scope = scope;
+    this.horizon = horizon;
+  }
+
+  Valuation with(int depth, Occurrence event) {
+    return new Valuation(
+        facts, scope().with(depth, event), Math.max(horizon, event.epoch() + BEYOND_REACH));
+  }
+
+  Facts facts() {
+    return facts;
+  }
+
+  Scope scope() {
+    return Objects.requireNonNull(scope, "this formula needs a glossary");
+  }
+
+  SlotFacts slot(int slot) {
+    return scope == null ? facts.slot(slot) : scope.slot(slot);
+  }
+
   long at(Formula formula, long epoch, Assumptions assumed) {
     return switch (formula) {
-      case Count count -> MatchCounts.at(count, epoch, facts.slot(count.slot()), assumed);
+      case Count count -> MatchCounts.at(count, epoch, slot(count.slot()), assumed);
       case Not(var operand) -> -at(operand, epoch, assumed.negated());
       case Or(var operands) -> {
         long value = FALSE;
@@ -42,6 +83,12 @@ record Valuation(Facts facts) {
         yield value;
       }
       case At(long fixed, var operand) -> at(operand, fixed, assumed);
+      case From(int depth, var operand) ->
+          at(operand, scope().bindings().get(depth).epoch(), assumed);
+      case Holds holds -> new ConditionJudge(holds, scope(), assumed).at(epoch);
+      case Some some ->
+          new Binder(some, this, assumed)
+              .best(epoch + some.from(), end(epoch, some.from(), some.to()));
       case Constant constant ->
           constant == Constant.UNKNOWN ? assumed.gap() : constant == Constant.TRUE ? TRUE : FALSE;
       case Given(int slot) ->
@@ -70,8 +117,16 @@ record Valuation(Facts facts) {
 
   private Signal overExisting(Formula formula, long first, long last, Assumptions assumed) {
     return switch (formula) {
-      case Count count -> MatchCounts.over(count, first, last, facts.slot(count.slot()), assumed);
-      case Nodes nodes -> NodeCounts.over(nodes, first, last, facts.slot(nodes.slot()), assumed);
+      case Count count -> MatchCounts.over(count, first, last, slot(count.slot()), assumed);
+      case Nodes(int slot, boolean ofState, int among, int atLeast) ->
+          new NodeCounts(slot(slot), ofState, among, first, last).atLeast(atLeast, assumed);
+      case Holds holds -> new ConditionJudge(holds, scope(), assumed).over(first, last);
+      case Some some -> {
+        Signal best =
+            new Binder(some, this, assumed)
+                .byEpoch(first + some.from(), end(last, some.from(), some.to()));
+        yield TemporalOperators.sometime(some.from(), some.to(), best, first, last);
+      }
       case Not(var operand) -> over(operand, first, last, assumed.negated()).not();
       case Or _, And _ -> {
         Signal result = over(formula.operands().getFirst(), first, last, assumed);
@@ -100,12 +155,13 @@ record Valuation(Facts facts) {
         Signal goals = over(goal, first - to, last, assumed);
         yield TemporalOperators.since(holds, from, to, goals, first, last);
       }
-      case At _, Constant _, Given _ -> Signal.constant(first, last, at(formula, first, assumed));
+      case At _, From _, Constant _, Given _ ->
+          Signal.constant(first, last, at(formula, first, assumed));
     };
   }
 
-  /** The last epoch to read for a window. From the horizon on all are alike, so one will do. */
-  private static long end(long epoch, long from, long to) {
-    return to == FOREVER ? Math.max(epoch + from, HORIZON) : epoch + to;
+  /** The last epoch to read for a window. One epoch at the horizon does for all the rest. */
+  private long end(long epoch, long from, long to) {
+    return to == FOREVER ? Math.max(epoch + from, horizon) : epoch + to;
   }
 }

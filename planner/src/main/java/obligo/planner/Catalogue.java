@@ -1,28 +1,27 @@
 package obligo.planner;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
-import obligo.language.Comparison;
-import obligo.language.FieldTest;
+import java.util.stream.Stream;
 import obligo.language.Formula.Atom;
 import obligo.language.Formula.EventAtom;
 import obligo.language.Formula.StateAtom;
+import obligo.language.Place;
 import obligo.language.State;
 import obligo.model.EventType;
 import obligo.model.Field;
+import org.jspecify.annotations.Nullable;
 
-/** Splits atoms into a query, a key and arguments, and keeps each distinct query and index once. */
+/** Turns atoms into requests, and keeps each distinct query and index once. */
 final class Catalogue {
+  private record Wanted(Atom atom, EventType trigger, @Nullable Projection reported) {}
+
   private final Map<QueryName, Query> queries = new LinkedHashMap<>();
   private final Map<QueryName, Index> indexes = new LinkedHashMap<>();
-  private final Map<Atom, Request> requests = new HashMap<>();
+  private final Map<Wanted, Request> requests = new HashMap<>();
 
   List<Query> queries() {
     return List.copyOf(queries.values());
@@ -32,13 +31,13 @@ final class Catalogue {
     return List.copyOf(indexes.values());
   }
 
-  Request request(Atom atom) {
+  Request request(Atom atom, EventType trigger, @Nullable Projection reported) {
     return requests.computeIfAbsent(
-        atom,
+        new Wanted(atom, trigger, reported),
         _ ->
             switch (atom) {
-              case EventAtom events -> ofEvents(events);
-              case StateAtom state -> ofState(state);
+              case EventAtom events -> ofEvents(events, trigger, reported);
+              case StateAtom state -> ofState(state, trigger);
             });
   }
 
@@ -47,53 +46,30 @@ final class Catalogue {
     return queries.computeIfAbsent(name, _ -> maker.apply(queries.size()));
   }
 
-  private Request ofState(StateAtom atom) {
+  private Request ofState(StateAtom atom, EventType trigger) {
     State state = atom.state();
+    AtomTests tests = new AtomTests(atom);
     QueryName name = new Naming("state").with(state.name()).fields(state.fromKey()).name();
     Query query = query(name, id -> new Query.States(id, name, state));
-    List<KeyPart> key = atom.tests().stream().map(Catalogue::keyPart).toList();
-    return new Request(nameOf(state.name(), atom), query, key, List.of(), atom.place());
+    var none = new Parameters(Projection.of(trigger, Stream.empty()), false);
+    return new Request(nameOf(state.name(), atom), query, tests.keyParts(), none, tests.entry());
   }
 
-  private Request ofEvents(EventAtom atom) {
-    SortedMap<Field, FieldTest> keyTests = keyTests(atom.tests());
-    Index index = index(atom.type(), List.copyOf(keyTests.keySet()));
-    Parameters parameters = new Parameters();
-    List<FieldTest> filter = new ArrayList<>(atom.tests());
-    filter.removeAll(keyTests.values());
-    filter.replaceAll(
-        test ->
-            test instanceof FieldTest.Bound(var field, var comparison, var triggerField)
-                ? new FieldTest.Bound(field, comparison, parameters.of(triggerField))
-                : test);
-    QueryName name = new Naming("events").with(index.name()).tests(filter).name();
-    Query query = query(name, id -> new Query.Events(id, name, index, List.copyOf(filter)));
-    List<KeyPart> key = keyTests.values().stream().map(Catalogue::keyPart).toList();
+  private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Projection reported) {
+    AtomTests tests = new AtomTests(atom);
+    Index index = index(atom.type(), tests.keyFields());
+    var parameters =
+        Parameters.of(trigger, new EventAtom(atom.type(), tests.filter(), new Place.Here()));
+    Naming naming = new Naming("events").with(index.name()).tests(tests.filter());
+    QueryName name = (reported == null ? naming : naming.fields(reported.fields())).name();
+    Query query =
+        query(
+            name,
+            id ->
+                new Query.Events(
+                    id, name, index, new Filter(tests.filter(), parameters), reported));
     return new Request(
-        nameOf(atom.type().name(), atom), query, key, parameters.triggerFields(), atom.place());
-  }
-
-  /**
-   * The equalities with the trigger's fields. Only if there are none do those with constants serve:
-   * each further set of key fields is an index, which every event of the type pays for.
-   */
-  private static SortedMap<Field, FieldTest> keyTests(List<FieldTest> tests) {
-    SortedMap<Field, FieldTest> bound = new TreeMap<>(Comparator.comparing(Field::name));
-    SortedMap<Field, FieldTest> fixed = new TreeMap<>(bound);
-    for (FieldTest test : tests) {
-      if (test instanceof FieldTest.Bound each && each.comparison() == Comparison.EQUAL) {
-        bound.putIfAbsent(each.field(), test);
-      } else if (test instanceof FieldTest.Constant each && each.comparison() == Comparison.EQUAL) {
-        fixed.putIfAbsent(each.field(), test);
-      }
-    }
-    return bound.isEmpty() ? fixed : bound;
-  }
-
-  private static KeyPart keyPart(FieldTest equality) {
-    return equality instanceof FieldTest.Bound bound
-        ? new KeyPart.OfTrigger(bound.triggerField())
-        : new KeyPart.Fixed(((FieldTest.Constant) equality).value());
+        nameOf(atom.type().name(), atom), query, tests.keyParts(), parameters, tests.entry());
   }
 
   private Index index(EventType type, List<Field> key) {

@@ -24,7 +24,7 @@ final class FieldCodes {
   long codeIn(Event event) {
     return switch (field.type()) {
       case INT, BOOL, NODE -> event.words()[field.slot()];
-      case TEXT, UUID -> named.getInt(Filters.valueOf(event, field));
+      case TEXT, UUID -> named.getInt(Literal.of(event, field));
     };
   }
 

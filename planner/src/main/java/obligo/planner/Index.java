@@ -15,6 +15,11 @@ public record Index(int id, QueryName name, EventType type, List<Field> key) {
   /** Gives the sink an event's key. If a field of it is absent, it gives nothing and is false. */
   public boolean key(Event event, ValueSink sink) {
     for (int i = 0; i < key.size(); i++) {
+      if (key.get(i).isAbsentIn(event)) {
+        return false;
+      }
+    }
+    for (int i = 0; i < key.size(); i++) {
       sink.field(event, key.get(i));
     }
     return true;

@@ -1,12 +1,10 @@
 package obligo.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import obligo.language.Place;
+import obligo.logic.Mentions;
 import obligo.logic.Reasons;
 import obligo.model.Event;
-import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,34 +20,43 @@ public record Lookup(
     QueryName name,
     Query query,
     List<KeyPart> keyParts,
-    List<Field> argumentFields,
+    Parameters parameters,
     Place place,
     long first,
     long last,
     Need need) {
 
+  /**
+   * False if the trigger leaves the place or a part of the key absent. Nothing can match then, and
+   * the answer is neither awaited nor read, so there is no need to ask.
+   */
+  public boolean isWorthAsking(@Nullable Event trigger) {
+    if (trigger == null) {
+      return true;
+    }
+    for (int i = 0; i < keyParts.size(); i++) {
+      if (keyParts.get(i) instanceof KeyPart.Computed(var value, _)
+          && Mentions.fields(value.leaves()).anyMatch(each -> each.field().isAbsentIn(trigger))) {
+        return false;
+      }
+    }
+    return !(place instanceof Place.Addressed(var field) && field.isAbsentIn(trigger));
+  }
+
   /** Gives the sink the key, just as {@link Index#key} does for an event that has it. */
   public void key(@Nullable Event trigger, ValueSink sink) {
     for (int i = 0; i < keyParts.size(); i++) {
-      switch (keyParts.get(i)) {
-        case KeyPart.Fixed(var value) -> sink.literal(value);
-        case KeyPart.OfTrigger(var field) -> sink.field(requireNonNull(trigger), field);
-      }
+      keyParts.get(i).write(trigger, sink);
     }
   }
 
   /** What the query needs to know of a trigger, which has this position, besides the key. */
   public Values arguments(@Nullable Event trigger, int node, long epoch, int position) {
-    if (argumentFields.isEmpty()) {
-      return Values.NONE;
-    }
-    var values = new Values.Builder();
-    argumentFields.forEach(field -> values.field(requireNonNull(trigger), field));
-    return values.build();
+    return parameters.arguments(trigger, node, epoch, position);
   }
 
-  Reasons.Subject subject() {
+  Reasons.Subject subject(String remark) {
     boolean atGroup = place instanceof Place.Named named && named.members().size() > 1;
-    return new Reasons.Subject(query.subject(), atGroup, first, last);
+    return new Reasons.Subject(query.subject() + remark, atGroup, first, last);
   }
 }

@@ -12,5 +12,8 @@ public enum Need {
   COUNTS,
 
   /** How many match at each node in each epoch. States always need this. */
-  NODES
+  NODES,
+
+  /** Each match by itself, with its index and the fields that the query reports. */
+  EVENTS
 }

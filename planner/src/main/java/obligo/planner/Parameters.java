@@ -1,37 +1,67 @@
 package obligo.planner;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import obligo.language.FieldTest;
+import obligo.language.Formula;
+import obligo.language.Place;
+import obligo.language.Value;
+import obligo.language.Variable;
+import obligo.logic.Mentions;
+import obligo.logic.Occurrence;
+import obligo.model.Event;
+import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.model.FieldType;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a trigger that a query reads, laid out anew as its arguments. So the query says
- * nothing of the trigger's type, and rules with different triggers can share it.
+ * What a query must be told of an instance's trigger. The values of these are its arguments.
+ *
+ * @param positioned whether the trigger's node, epoch and index follow its fields, as three words
  */
-final class Parameters {
-  private final Map<Field, Field> byTriggerField = new LinkedHashMap<>();
-  private int words;
-  private int texts;
-
-  /** The field of {@link Values#asEvent} that will hold this field of the trigger. */
-  Field of(Field triggerField) {
-    return byTriggerField.computeIfAbsent(triggerField, field -> next(field.type()));
+public record Parameters(Projection fields, boolean positioned) {
+  /** All that a checked formula reads of its trigger. */
+  static Parameters of(EventType trigger, Formula formula) {
+    Stream<Field> general =
+        Mentions.fields(formula)
+            .filter(each -> each.event().isTrigger())
+            .map(Value.BoundField::field);
+    Stream<Field> fields =
+        Stream.concat(general, formula.atoms().flatMap(Parameters::simpleFields));
+    return new Parameters(
+        Projection.of(trigger, fields), Mentions.positions(formula).anyMatch(Variable::isTrigger));
   }
 
-  private Field next(FieldType type) {
-    var field =
-        new Field("$" + byTriggerField.size(), type, type == FieldType.TEXT ? texts : words);
-    switch (type) {
-      case TEXT -> texts++;
-      case UUID -> words += 2;
-      case INT, BOOL, NODE -> words++;
+  private static Stream<Field> simpleFields(Formula.Atom atom) {
+    return Stream.concat(
+        atom.tests().stream()
+            .filter(FieldTest.Bound.class::isInstance)
+            .map(test -> ((FieldTest.Bound) test).triggerField()),
+        atom.place() instanceof Place.Addressed(var field) ? Stream.of(field) : Stream.empty());
+  }
+
+  Values arguments(@Nullable Event trigger, int node, long epoch, int position) {
+    Values values = fields.fields().isEmpty() ? Values.NONE : fields.pack(requireNonNull(trigger));
+    if (!positioned) {
+      return values;
     }
-    return field;
+    int at = values.words().length;
+    long[] words = Arrays.copyOf(values.words(), at + 3);
+    words[at] = node;
+    words[at + 1] = epoch;
+    words[at + 2] = position;
+    return new Values(words, values.texts());
   }
 
-  List<Field> triggerFields() {
-    return List.copyOf(byTriggerField.keySet());
+  /** As much of the trigger as the arguments tell. */
+  Occurrence trigger(Values arguments) {
+    Event event = fields.unpack(arguments);
+    long[] words = arguments.words();
+    int at = fields.packed().wordCount();
+    return positioned
+        ? new Occurrence(event, (int) words[at], words[at + 1], (int) words[at + 2])
+        : new Occurrence(event, 0, 0, 0);
   }
 }

@@ -7,16 +7,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.Trigger;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
+import obligo.logic.Occurrence;
 import obligo.logic.Reasons;
+import obligo.model.BadInput;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** A rule set, compiled. Any number of monitors and threads may share one. */
 public final class Plan {
+  private record Shape(obligo.language.Formula formula, boolean withParts) {}
+
   private final RuleSet ruleSet;
   private final List<RulePlan> rules;
   private final List<Query> queries;
@@ -40,16 +47,48 @@ public final class Plan {
   }
 
   public static Plan of(RuleSet ruleSet) {
+    return of(ruleSet, Set.of());
+  }
+
+  /** Throws {@link BadInput} if a rule cannot be monitored with these abilities. */
+  public static Plan of(RuleSet ruleSet, Set<Ability> abilities) {
     Catalogue catalogue = new Catalogue();
-    Map<obligo.language.Formula, RulePlan> compiled = new HashMap<>();
+    Map<Shape, RulePlan> compiled = new HashMap<>();
     List<RulePlan> rules = new ArrayList<>();
     for (Rule rule : ruleSet.rules()) {
-      RulePlan alike =
-          compiled.computeIfAbsent(
-              rule.formula(), _ -> new RuleCompiler(catalogue).compile(rules.size(), rule));
-      rules.add(new RulePlan(rules.size(), rule, alike.formula(), alike.lookups()));
+      // A part would be sent anew for every epoch, where an atom is asked once for all of them.
+      boolean withParts =
+          abilities.contains(Ability.PARTS) && !(rule.trigger() instanceof Trigger.OnEpoch);
+      try {
+        RulePlan alike =
+            compiled.computeIfAbsent(
+                new Shape(rule.formula(), withParts),
+                _ ->
+                    new RuleCompiler(catalogue, ruleSet.topology().nodes(), rule)
+                        .compile(rules.size(), withParts));
+        require(alike, abilities);
+        rules.add(alike.of(rules.size(), rule));
+      } catch (BadInput refusal) {
+        throw new BadInput(
+            "the rule '" + rule.name() + "' cannot be monitored: " + refusal.getMessage(), refusal);
+      }
     }
     return new Plan(ruleSet, rules, catalogue);
+  }
+
+  private static void require(RulePlan rule, Set<Ability> abilities) {
+    if (!rule.steps().isEmpty() && !abilities.contains(Ability.STEPS)) {
+      throw new BadInput(
+          "this core cannot take a key or a place from the event of a 'some' or an 'every'");
+    }
+    for (Lookup lookup : rule.lookups()) {
+      if (lookup.query() instanceof Query.Part part) {
+        require(part.rule(), abilities);
+      } else if (lookup.need() == Need.EVENTS && !abilities.contains(Ability.EVENTS)) {
+        throw new BadInput(
+            "this core has no 'sum', 'min', 'max' or 'distinct', and cannot name the event of a 'some' or an 'every'");
+      }
+    }
   }
 
   public RuleSet ruleSet() {
@@ -93,7 +132,18 @@ public final class Plan {
    * @param formula the rule's own, or the residual that the facts were kept for
    */
   public String reason(RulePlan rule, Formula formula, long epoch, Facts facts, Verdict verdict) {
-    return new Reasons(ruleSet.topology().nodes(), epoch, verdict)
-        .describe(formula, rule.lookups().stream().map(Lookup::subject).toList(), facts);
+    Reasons reasons = new Reasons(ruleSet.topology().nodes(), epoch, verdict);
+    List<Occurrence> causes = rule.steps().causes();
+    List<Reasons.Subject> subjects = new ArrayList<>();
+    for (Lookup lookup : rule.lookups()) {
+      int step = lookup.slot() - (rule.lookups().size() - causes.size());
+      subjects.add(lookup.subject(step < 0 ? "" : cause(causes.get(step), reasons)));
+    }
+    return reasons.describe(formula, subjects, facts);
+  }
+
+  private String cause(Occurrence match, Reasons reasons) {
+    String type = ruleSet.schema().type(Objects.requireNonNull(match.event()).type()).name();
+    return " (for the " + type + " at " + reasons.offset(match.epoch()) + ")";
   }
 }

@@ -1,11 +1,15 @@
 package obligo.planner;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
-import java.util.stream.Collectors;
-import obligo.language.FieldTest;
 import obligo.language.State;
+import obligo.logic.Facts;
 import obligo.logic.Formula;
+import obligo.logic.Occurrence;
 import obligo.model.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed half of an obligation, which rules share. An obligation adds a key, arguments and a
@@ -26,15 +30,35 @@ public sealed interface Query {
           part.lookups().stream()
               .map(lookup -> lookup.query().subject())
               .distinct()
-              .collect(Collectors.joining(", ", "the part about ", ""));
+              .collect(joining(", ", "the part about ", ""));
     };
   }
 
-  /** Asks for the events that are filed under a key and pass the filter. */
-  record Events(int id, QueryName name, Index index, List<FieldTest> filter) implements Query {
+  /**
+   * Asks for the events that are filed under a key and pass the filter.
+   *
+   * @param reported the fields that the answer gives of each match, for {@link Need#EVENTS}. It is
+   *     null if counts will do
+   */
+  record Events(int id, QueryName name, Index index, Filter filter, @Nullable Projection reported)
+      implements Query {
     /** Whether an event that has the obligation's key, and this position, passes the filter. */
     public boolean matches(Event event, int node, long epoch, int position, Values arguments) {
-      return filter.isEmpty() || Filters.passes(filter, event, arguments.asEvent());
+      return filter.passes(event, node, epoch, position, arguments);
+    }
+
+    public boolean reportsEvents() {
+      return reported != null;
+    }
+
+    /** What a settler sends of a match. */
+    public Values report(Event match) {
+      return requireNonNull(reported).pack(match);
+    }
+
+    /** What an owner makes of that, for {@link Facts#event}. */
+    public Event eventOf(Values report) {
+      return requireNonNull(reported).unpack(report);
     }
   }
 
@@ -43,7 +67,20 @@ public sealed interface Query {
 
   /**
    * Asks one node for the verdict of a whole part of a rule, at the instance's epoch. It has no
-   * key. The settler makes the lookups at itself, with {@link Values#asEvent} as their trigger.
+   * key. The settler judges it as an owner would an instance, and every lookup is for itself.
    */
-  record Part(int id, QueryName name, Formula formula, List<Lookup> lookups) implements Query {}
+  record Part(int id, QueryName name, RulePlan rule, Parameters parameters) implements Query {
+    public Formula formula() {
+      return rule.formula();
+    }
+
+    public List<Lookup> lookups() {
+      return rule.lookups();
+    }
+
+    /** The trigger for {@link RulePlan#begin} and the lookups. Its epoch is set only if read. */
+    public Occurrence trigger(Values arguments) {
+      return parameters.trigger(arguments);
+    }
+  }
 }

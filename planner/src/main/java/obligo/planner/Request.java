@@ -1,14 +1,17 @@
 package obligo.planner;
 
 import java.util.List;
-import obligo.language.Place;
 import obligo.logic.Formula;
+import obligo.logic.Glossary;
 import obligo.logic.SlotUse;
 import obligo.model.Epochs;
-import obligo.model.Field;
 
 /** A {@link Lookup} before it is known how the formula uses it. */
-record Request(QueryName name, Query query, List<KeyPart> key, List<Field> arguments, Place place) {
+record Request(
+    QueryName name, Query query, List<KeyPart> key, Parameters parameters, Glossary.Entry entry) {
+  boolean isLaterStep() {
+    return !entry.follows().isEmpty();
+  }
 
   /** Takes the uses of the slot by a formula that is judged at epoch 0. */
   Lookup lookup(int slot, List<SlotUse> uses) {
@@ -20,11 +23,14 @@ record Request(QueryName name, Query query, List<KeyPart> key, List<Field> argum
       last = Math.max(last, use.last());
       need = need(use).compareTo(need) > 0 ? need(use) : need;
     }
-    return new Lookup(slot, name, query, key, arguments, place, first, last, need);
+    return new Lookup(slot, name, query, key, parameters, entry.place(), first, last, need);
   }
 
-  private static Need need(SlotUse use) {
-    return switch (use.leaf()) {
+  private Need need(SlotUse use) {
+    if (query instanceof Query.Events events && events.reportsEvents()) {
+      return Need.EVENTS;
+    }
+    return switch (use.reader()) {
       case Formula.Count count when count.atLeast() > 1 -> Need.COUNTS;
       case Formula.Count _ -> use.repeated() ? Need.EPOCHS : Need.ANY;
       case Formula.Given _ -> Need.ANY;

@@ -12,7 +12,9 @@ import obligo.logic.SlotUse;
  * The stored form of a residual. It names its slots by their content, so any plan of the same rule
  * can read it, however that numbers them.
  *
- * <pre>| version 1 | count | so many names of slots, 16 bytes each | the formula over those |</pre>
+ * <pre>
+ * | version 1 | epoch | count | so many names of slots, 16 bytes each | the formula over those |
+ * </pre>
  */
 public final class ResidualCodec {
   private static final int VERSION = 1;
@@ -24,6 +26,7 @@ public final class ResidualCodec {
         SlotUse.of(residual.formula(), 0, 0).stream().map(SlotUse::slot).distinct().toList();
     List<QueryName> names = rule.slotNames();
     out.writeByte(VERSION);
+    out.writeVarint(residual.epoch());
     out.writeVarint(slots.size());
     slots.forEach(slot -> names.get(slot).write(out));
     FormulaCodec.write(Formulas.withSlots(residual.formula(), slots::indexOf), out);
@@ -36,6 +39,7 @@ public final class ResidualCodec {
       throw in.bad("a residual has version " + version + ", and this release reads " + VERSION);
     }
     List<QueryName> names = rule.slotNames();
+    long epoch = in.readVarint();
     int[] slots = new int[in.readCount()];
     for (int stored = 0; stored < slots.length; stored++) {
       slots[stored] = names.indexOf(QueryName.read(in));
@@ -44,6 +48,6 @@ public final class ResidualCodec {
       }
     }
     return new Residual(
-        Formulas.withSlots(FormulaCodec.read(in, slots.length), stored -> slots[stored]));
+        Formulas.withSlots(FormulaCodec.read(in, slots.length), stored -> slots[stored]), epoch);
   }
 }

@@ -1,9 +1,12 @@
 package obligo.planner;
 
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.language.Rule;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
+import obligo.logic.Glossary;
+import obligo.logic.Occurrence;
 import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +16,42 @@ import org.jspecify.annotations.Nullable;
  * @param number its place in the rule set
  * @param lookups each at the place of its slot. There are none if the formula reads nothing
  */
-public record RulePlan(int number, Rule source, Formula formula, List<Lookup> lookups) {
+public record RulePlan(
+    int number,
+    Rule source,
+    Formula formula,
+    List<Lookup> lookups,
+    @Nullable Glossary glossary,
+    Steps steps) {
   /** Whether {@link #begin} needs the triggering event. */
   public boolean readsTrigger() {
-    return false;
+    return glossary != null;
   }
 
   /** Resets the facts for an instance, and puts in what its trigger alone says. */
   public void begin(Facts facts, @Nullable Event trigger, int node, long epoch, int position) {
     facts.reset(lookups.size());
+    if (glossary != null) {
+      facts.define(glossary, new Occurrence(trigger, node, epoch, position));
+    }
   }
 
+  /**
+   * This plan for one instance, with a lookup appended for each new key or place that the events in
+   * its facts give; or this very plan if there is none. The facts gain the new slots. It is an
+   * error to judge an instance that has had new events without calling this first.
+   */
+  public RulePlan following(Facts facts) {
+    return steps.isEmpty() ? this : steps.extend(this, facts);
+  }
+
+  RulePlan of(int otherNumber, Rule other) {
+    return new RulePlan(otherNumber, other, formula, lookups, glossary, steps);
+  }
+
+  /** The names of the formula's slots. */
   List<QueryName> slotNames() {
-    return lookups.stream().map(Lookup::name).toList();
+    Stream<Lookup> first = lookups.stream().limit(lookups.size() - steps.causes().size());
+    return Stream.concat(first, steps.templates().stream()).map(Lookup::name).toList();
   }
 }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.language.Conditions;
 import obligo.language.FieldTest;
 import obligo.language.RuleSet;
 import obligo.language.Trigger;
@@ -28,7 +29,9 @@ final class TriggerTree {
    */
   private record Child(int id, List<long[]> edges) {}
 
-  private record Branch(boolean holdsRules, int[] children, TriggerColumn[] columns) {}
+  /** {@code general} has a bit for each rule with a test that no column can do. */
+  private record Branch(
+      boolean holdsRules, int[] children, TriggerColumn[] columns, long general) {}
 
   private final RuleSet ruleSet;
   private final List<Field> fields;
@@ -53,7 +56,8 @@ final class TriggerTree {
     fields =
         rules.stream()
             .flatMap(rule -> trigger(rule).tests().stream())
-            .map(test -> test.simple().field())
+            .filter(FieldTest.Simple.class::isInstance)
+            .map(test -> ((FieldTest.Simple) test).field())
             .distinct()
             .toList();
     codes = fields.stream().map(FieldCodes::new).toArray(FieldCodes[]::new);
@@ -76,7 +80,8 @@ final class TriggerTree {
     List<long[]> edges = new ArrayList<>();
     for (Field field : fields) {
       List<FieldTest> tests = new ArrayList<>(trigger(rule).tests());
-      tests.removeIf(test -> !test.simple().field().equals(field));
+      tests.removeIf(
+          test -> !(test instanceof FieldTest.Simple simple && simple.field().equals(field)));
       edges.add(tests.isEmpty() ? EVERY_CODE : codes[edges.size()].passing(tests));
     }
     return new Child(rule, edges);
@@ -104,7 +109,14 @@ final class TriggerTree {
     var branch = new Child(branches.size(), columns.stream().map(TriggerColumn::union).toList());
     columns.removeIf(column -> !column.excludesAnyOf(children.size()));
     int[] ids = children.stream().mapToInt(Child::id).toArray();
-    branches.add(new Branch(holdsRules, ids, columns.toArray(TriggerColumn[]::new)));
+    long general = 0;
+    for (int bit = 0; bit < ids.length && holdsRules; bit++) {
+      general |=
+          trigger(ids[bit]).tests().stream().anyMatch(FieldTest.General.class::isInstance)
+              ? 1L << bit
+              : 0;
+    }
+    branches.add(new Branch(holdsRules, ids, columns.toArray(TriggerColumn[]::new), general));
     return branch;
   }
 
@@ -136,10 +148,11 @@ final class TriggerTree {
     for (int field = 0; field < codes.length; field++) {
       scratch[field] = codes[field].codeIn(event);
     }
-    return search(root, allowed, scratch, rules, 0);
+    return search(root, allowed, scratch, event, rules, 0);
   }
 
-  private int search(int id, long[] allowed, long[] eventCodes, int[] rules, int found) {
+  private int search(
+      int id, long[] allowed, long[] eventCodes, Event event, int[] rules, int found) {
     Branch branch = branches.get(id);
     long passing = allowed[id];
     for (TriggerColumn column : branch.columns()) {
@@ -147,12 +160,23 @@ final class TriggerTree {
     }
     for (; passing != 0; passing &= passing - 1) {
       int child = branch.children()[Long.numberOfTrailingZeros(passing)];
-      if (branch.holdsRules()) {
+      if (!branch.holdsRules()) {
+        found = search(child, allowed, eventCodes, event, rules, found);
+      } else if ((Long.lowestOneBit(passing) & branch.general()) == 0
+          || passesGeneralTests(child, event)) {
         rules[found++] = child;
-      } else {
-        found = search(child, allowed, eventCodes, rules, found);
       }
     }
     return found;
+  }
+
+  private boolean passesGeneralTests(int rule, Event event) {
+    for (FieldTest test : trigger(rule).tests()) {
+      if (test instanceof FieldTest.General(var condition)
+          && !Conditions.passes(condition, event)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -35,8 +35,7 @@ public record Values(long[] words, String[] texts) {
     }
   }
 
-  /** Arguments as an event, whose fields are the query's parameters. */
-  public Event asEvent() {
+  Event asEvent() {
     return new Event(Event.UNDECLARED.type(), words, texts);
   }
 

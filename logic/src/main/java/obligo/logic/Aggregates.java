@@ -1,0 +1,76 @@
+package obligo.logic;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.logic.Certainty.TRUE;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import obligo.language.Formula.StateAtom;
+import obligo.language.Literal;
+import obligo.language.NumberRange;
+import obligo.language.Value;
+import obligo.language.Value.FieldSummary;
+import obligo.logic.Formula.Span;
+import obligo.model.Event;
+import obligo.model.Field;
+
+/** Works out the ranges of aggregates. */
+final class Aggregates {
+  private Aggregates() {}
+
+  /** What is known now, and then each narrower range that silence would bring. */
+  static List<Estimate> estimates(
+      Value.Aggregate aggregate, Span span, long epoch, Scope scope, Assumptions assumed) {
+    SlotFacts facts = scope.slot(span.slot());
+    if (aggregate instanceof Value.NodeCount(var atom)) {
+      int among = scope.members(span.slot()).size();
+      return new NodeCounts(facts, atom instanceof StateAtom, among, epoch, epoch)
+          .estimates(assumed);
+    }
+    long from = epoch + span.from();
+    long to = epoch + span.to();
+    BigDecimal value = soFar(aggregate, facts, from, to);
+    Estimate now = new Estimate(TRUE, whileOpen(aggregate, value));
+    long complete = assumed.answered(facts.heardFromAll(), facts.lastRelevant(from, to));
+    return facts.hasGap(from, to)
+        ? List.of(now)
+        : List.of(now, new Estimate(complete, NumberRange.exactly(value)));
+  }
+
+  /** The value over the matches that have been saved. */
+  static BigDecimal soFar(Value.Aggregate aggregate, SlotFacts facts, long from, long to) {
+    if (!(aggregate instanceof FieldSummary(var summary, _, Field field, _))) {
+      return BigDecimal.valueOf(facts.rows().total(from, to));
+    }
+    Stream<Event> events =
+        facts.events(from, to).stream()
+            .map(match -> requireNonNull(match.event()))
+            .filter(event -> !field.isAbsentIn(event));
+    long least = field.declared().nonNegative() ? 0 : Long.MIN_VALUE;
+    return switch (summary) {
+      case SUM ->
+          words(events, field).mapToObj(field::number).reduce(field.number(0), BigDecimal::add);
+      case MIN -> field.number(words(events, field).min().orElse(Long.MAX_VALUE));
+      case MAX -> field.number(words(events, field).max().orElse(least));
+      case DISTINCT ->
+          BigDecimal.valueOf(events.map(event -> Literal.of(event, field)).distinct().count());
+    };
+  }
+
+  private static LongStream words(Stream<Event> events, Field field) {
+    return events.mapToLong(event -> event.words()[field.slot()]);
+  }
+
+  private static NumberRange whileOpen(Value.Aggregate aggregate, BigDecimal value) {
+    if (!(aggregate instanceof FieldSummary(var summary, _, Field field, _))) {
+      return NumberRange.atLeast(value);
+    }
+    return switch (summary) {
+      case SUM -> field.declared().nonNegative() ? NumberRange.atLeast(value) : NumberRange.ANY;
+      case MIN -> NumberRange.atMost(value);
+      case MAX, DISTINCT -> NumberRange.atLeast(value);
+    };
+  }
+}

@@ -1,0 +1,132 @@
+package obligo.logic;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.logic.Stretch.EVERY_NODE;
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.language.Place;
+import obligo.language.Truth;
+import obligo.logic.Glossary.Entry;
+import obligo.model.Event;
+import obligo.model.Field;
+import org.jspecify.annotations.Nullable;
+
+/** An instance's facts as its atoms see them while certain events are bound. */
+final class Scope {
+  private final Facts facts;
+  private final Glossary glossary;
+  private final Bindings bindings;
+  private final @Nullable SlotFacts[] views;
+
+  Scope(Facts facts, Glossary glossary, Bindings bindings) {
+    this.facts = facts;
+    this.glossary = glossary;
+    this.bindings = bindings;
+    views = new SlotFacts[glossary.atoms().size()];
+  }
+
+  Glossary glossary() {
+    return glossary;
+  }
+
+  Bindings bindings() {
+    return bindings;
+  }
+
+  Scope with(int depth, Occurrence event) {
+    return new Scope(facts, glossary, bindings.with(depth, event));
+  }
+
+  SlotFacts slot(int slot) {
+    if (views[slot] == null) {
+      views[slot] = view(slot, glossary.atoms().get(slot));
+    }
+    return requireNonNull(views[slot]);
+  }
+
+  private SlotFacts view(int slot, Entry atom) {
+    List<Stretch> relevant = relevant(atom, members(slot));
+    if (relevant.isEmpty()
+        || atom.named().stream().anyMatch(each -> bindings.get(each.depth()).event() == null)) {
+      return SlotFacts.blind(facts.earliest()).narrowed(relevant, null);
+    }
+    SlotFacts answered = facts.slot(atom.follows().isEmpty() ? slot : slotOfStep(slot));
+    if (atom.ownersTests().isEmpty()) {
+      return relevant.equals(SlotFacts.ALL_EPOCHS) ? answered : answered.narrowed(relevant, null);
+    }
+    return answered.narrowed(
+        relevant, event -> bindings.test(atom.ownersTests(), event));
+  }
+
+  private int slotOfStep(int slot) {
+    return requireNonNull(
+        glossary.steps().get(glossary.step(slot, bindings)),
+        "an instance was judged before the steps that follow from its events were added");
+  }
+
+  /** The nodes of a slot's place. */
+  List<Integer> members(int slot) {
+    return switch (glossary.atoms().get(slot).place()) {
+      case Place.Named named -> named.members();
+      case Place.Here _ -> List.of(bindings.get(0).node());
+      case Place.Addressed(var field) -> namedBy(bindings.get(0).event(), field);
+      case Place.OfBound(var event, var field) ->
+          namedBy(bindings.get(event.depth()).event(), field);
+    };
+  }
+
+  private List<Integer> namedBy(@Nullable Event event, Field field) {
+    if (event == null) {
+      return IntStream.range(0, glossary.nodes()).boxed().toList();
+    }
+    return field.isAbsentIn(event) ? List.of() : List.of((int) event.words()[field.slot()]);
+  }
+
+  /** Where a stand-in is not ruled out. That can change only at the epochs of bound events. */
+  private List<Stretch> relevant(Entry atom, List<Integer> members) {
+    if (members.isEmpty() || atom.tests().isEmpty()) {
+      return members.isEmpty() ? List.of() : SlotFacts.ALL_EPOCHS;
+    }
+    List<Occurrence> bound = bindings.all();
+    List<Stretch> found = new ArrayList<>();
+    long from = -FOREVER;
+    for (long epoch : bound.stream().mapToLong(Occurrence::epoch).sorted().distinct().toArray()) {
+      if (from < epoch && mayMatch(atom, EVERY_NODE, from)) {
+        extend(found, from, epoch - 1);
+      }
+      boolean elsewhere = mayMatch(atom, EVERY_NODE, epoch);
+      List<Integer> exceptions =
+          bound.stream()
+              .map(Occurrence::node)
+              .filter(node -> mayMatch(atom, node, epoch) != elsewhere)
+              .toList();
+      List<Integer> nodes =
+          members.stream().filter(node -> exceptions.contains(node) != elsewhere).toList();
+      if (nodes.size() == members.size()) {
+        extend(found, epoch, epoch);
+      } else {
+        nodes.forEach(node -> found.add(new Stretch(node, epoch, epoch)));
+      }
+      from = epoch + 1;
+    }
+    if (mayMatch(atom, EVERY_NODE, from)) {
+      extend(found, from, FOREVER);
+    }
+    return found;
+  }
+
+  private boolean mayMatch(Entry atom, int node, long epoch) {
+    return bindings.test(atom.tests(), Occurrence.standIn(node, epoch)) != Truth.FALSE;
+  }
+
+  private static void extend(List<Stretch> stretches, long from, long to) {
+    boolean joins =
+        !stretches.isEmpty()
+            && stretches.getLast().node() == EVERY_NODE
+            && stretches.getLast().to() == from - 1;
+    stretches.add(new Stretch(EVERY_NODE, joins ? stretches.removeLast().from() : from, to));
+  }
+}

@@ -1,0 +1,108 @@
+package obligo.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import obligo.language.Conditions;
+import obligo.language.Literal;
+import obligo.language.Place;
+import obligo.language.Value;
+import obligo.language.Variable;
+import obligo.logic.Bindings;
+import obligo.logic.Facts;
+import obligo.logic.Glossary;
+import obligo.logic.Mentions;
+import obligo.logic.Occurrence;
+
+/**
+ * The atoms of a rule that cannot be asked until the event of a {@code some} or an {@code every}
+ * gives their key or place.
+ *
+ * @param templates their lookups, with those parts still open
+ * @param binders the slots whose matches each inner variable is bound to
+ * @param nodes the names of all nodes
+ * @param causes for each lookup that one instance has added, an event that called for it
+ */
+public record Steps(
+    List<Lookup> templates,
+    Map<Variable, Set<Integer>> binders,
+    List<String> nodes,
+    List<Occurrence> causes) {
+  static final Steps NONE = new Steps(List.of(), Map.of(), List.of(), List.of());
+
+  public boolean isEmpty() {
+    return templates.isEmpty();
+  }
+
+  RulePlan extend(RulePlan rule, Facts facts) {
+    Glossary old = requireNonNull(rule.glossary());
+    Map<Glossary.Step, Integer> slots = new HashMap<>(old.steps());
+    List<Lookup> lookups = new ArrayList<>(rule.lookups());
+    List<Occurrence> allCauses = new ArrayList<>(causes);
+    for (Lookup template : templates) {
+      for (Bindings bindings : choices(old.atoms().get(template.slot()).follows(), facts)) {
+        Glossary.Step step = old.step(template.slot(), bindings);
+        if (!step.values().contains(Conditions.Missing.ABSENT) && !slots.containsKey(step)) {
+          slots.put(step, lookups.size());
+          lookups.add(filledIn(template, lookups.size(), bindings));
+          allCauses.add(bindings.event());
+        }
+      }
+    }
+    if (lookups.size() == rule.lookups().size()) {
+      return rule;
+    }
+    var glossary = new Glossary(old.conditions(), old.atoms(), old.nodes(), slots);
+    facts.extend(glossary, lookups.size());
+    var steps = new Steps(templates, binders, nodes, List.copyOf(allCauses));
+    return new RulePlan(
+        rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, steps);
+  }
+
+  /** Every way to bind the inner variables of these values to events that have been reported. */
+  private List<Bindings> choices(List<Value> values, Facts facts) {
+    List<Variable> variables =
+        Mentions.fields(values.stream().flatMap(Value::leaves))
+            .map(Value.BoundField::event)
+            .filter(variable -> !variable.isTrigger())
+            .distinct()
+            .toList();
+    Stream<Bindings> choices = Stream.of(facts.bindings());
+    for (Variable variable : variables) {
+      List<Occurrence> events =
+          binders.getOrDefault(variable, Set.of()).stream().flatMap(facts::events).toList();
+      choices =
+          choices.flatMap(outer -> events.stream().map(each -> outer.with(variable.depth(), each)));
+    }
+    return choices.toList();
+  }
+
+  private Lookup filledIn(Lookup template, int slot, Bindings bindings) {
+    List<KeyPart> key =
+        template.keyParts().stream()
+            .map(
+                part -> part instanceof KeyPart.Computed computed ? computed.given(bindings) : part)
+            .toList();
+    Place place = template.place();
+    if (place instanceof Place.OfBound(var event, var field)
+        && bindings.read(new Value.BoundField(event, field))
+            instanceof Conditions.Exact(Literal.Word(long node))) {
+      place = new Place.Named(nodes.get((int) node), List.of((int) node));
+    }
+    return new Lookup(
+        slot,
+        template.name(),
+        template.query(),
+        key,
+        template.parameters(),
+        place,
+        template.first(),
+        template.last(),
+        template.need());
+  }
+}

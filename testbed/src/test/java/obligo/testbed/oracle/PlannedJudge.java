@@ -1,0 +1,203 @@
+package obligo.testbed.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import obligo.language.Place;
+import obligo.language.State;
+import obligo.language.Truth;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.logic.Forecast;
+import obligo.logic.Formula;
+import obligo.logic.Occurrence;
+import obligo.logic.Residual;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.ResidualCodec;
+import obligo.planner.RulePlan;
+import obligo.planner.Values;
+
+/**
+ * Judges one instance with the planner and the logic, but with no monitors: it answers the lookups
+ * straight from the trace, an epoch at a time. All nodes close after the trace's last epoch.
+ */
+final class PlannedJudge {
+  private final Trace trace;
+  private final Occurrence trigger;
+  private final Facts facts = new Facts();
+  private final PlannedJudge[] parts;
+  private RulePlan rule;
+  private Formula formula;
+
+  private PlannedJudge(Trace trace, RulePlan rule, Occurrence trigger) {
+    this.trace = trace;
+    this.rule = rule;
+    this.trigger = trigger;
+    formula = rule.formula();
+    parts = new PlannedJudge[rule.lookups().size()];
+    rule.begin(facts, trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
+  }
+
+  /** The verdict, and the first epoch that proves it. It folds after every so many epochs. */
+  static Oracle.Ruling rule(Plan plan, Trace trace, Instance instance, int foldEvery) {
+    Event event =
+        instance.triggered() ? trace.at(instance.node(), instance.epoch()).events().get(instance.index()) : null;
+    var trigger = new Occurrence(event, instance.node(), instance.epoch(), instance.index());
+    var judge = new PlannedJudge(trace, plan.rule(instance.rule()), trigger);
+    Forecast last = null;
+    for (long epoch = 0; epoch <= trace.length(); epoch++) {
+      int known = judge.facts.size();
+      judge.hear(epoch);
+      if (epoch < instance.epoch()) {
+        continue;
+      }
+      Forecast forecast = judge.forecast();
+      if (last != null && judge.facts.size() == known && epoch < trace.length() && !judge.hasParts()) {
+        requireKept(last, forecast, epoch);
+      }
+      if (forecast.isProved()) {
+        var _ = plan.reason(judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
+        return new Oracle.Ruling(forecast.verdict(), epoch);
+      }
+      if (epoch % foldEvery == foldEvery - 1) {
+        judge.fold();
+      }
+      last = forecast;
+    }
+    throw new AssertionError("it has no verdict, though all nodes have closed");
+  }
+
+  private static void requireKept(Forecast before, Forecast after, long epoch) {
+    if (!after.equals(before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
+      throw new AssertionError("silence in epoch " + epoch + " turned " + before + " into " + after);
+    }
+  }
+
+  private boolean hasParts() {
+    return rule.lookups().stream().anyMatch(lookup -> lookup.query() instanceof Query.Part);
+  }
+
+  private Forecast forecast() {
+    return new Evaluator().forecast(formula, trigger.epoch(), facts);
+  }
+
+  private void fold() {
+    ByteWriter stored = new ByteWriter();
+    ResidualCodec.write(Residual.of(formula, trigger.epoch(), facts), rule, stored);
+    Residual residual = ResidualCodec.read(new ByteReader(stored.toByteArray()), rule);
+    residual.trim(facts);
+    formula = residual.formula();
+  }
+
+  private void hear(long epoch) {
+    rule.lookups().forEach(lookup -> answer(lookup, epoch));
+    for (int slot = rule.lookups().size(); ; slot++) {
+      rule = rule.following(facts);
+      if (slot == rule.lookups().size()) {
+        return;
+      }
+      for (long past = 0; past <= epoch; past++) {
+        answer(rule.lookups().get(slot), past);
+      }
+    }
+  }
+
+  private void answer(Lookup lookup, long epoch) {
+    long through = epoch == trace.length() ? Epochs.FOREVER : epoch;
+    facts.heard(lookup.slot(), through);
+    boolean read = through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
+    if ((!read && lookup.query() instanceof Query.Events) || !lookup.isWorthAsking(trigger.event())) {
+      return;
+    }
+    var builder = new Values.Builder();
+    lookup.key(trigger.event(), builder);
+    Values key = builder.build();
+    Values arguments = lookup.arguments(trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
+    for (int node : members(lookup.place())) {
+      switch (lookup.query()) {
+        case Query.Events query -> {
+          answerEvents(lookup.slot(), query, key, arguments, node, epoch);
+          if (!trace.at(node, epoch).complete()) {
+            facts.gap(lookup.slot(), node, epoch, through);
+          }
+        }
+        case Query.States query -> {
+          Truth was = stateAt(query.state(), key, node, epoch - 1);
+          Truth is = stateAt(query.state(), key, node, epoch);
+          if (was != is) {
+            facts.state(lookup.slot(), node, epoch, Boolean.compare(is == Truth.TRUE, was == Truth.TRUE), Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
+          }
+        }
+        case Query.Part part -> answerPart(lookup.slot(), part, arguments, epoch);
+      }
+    }
+  }
+
+  private List<Integer> members(Place place) {
+    return switch (place) {
+      case Place.Named named -> named.members();
+      case Place.Here _ -> List.of(trigger.node());
+      case Place.Addressed(var field) -> List.of((int) requireNonNull(trigger.event()).words()[field.slot()]);
+      case Place.OfBound _ -> throw new AssertionError("a lookup's place is still open");
+    };
+  }
+
+  private void answerEvents(int slot, Query.Events query, Values key, Values arguments, int node, long epoch) {
+    List<Event> events = trace.at(node, epoch).events();
+    var builder = new Values.Builder();
+    for (int index = 0; index < events.size(); index++) {
+      Event event = events.get(index);
+      if (event.type() == query.index().type().id()
+          && query.index().key(event, builder)
+          && builder.build().equals(key)
+          && query.matches(event, node, epoch, index, arguments)) {
+        if (query.reportsEvents()) {
+          facts.event(slot, node, epoch, index, query.eventOf(query.report(event)));
+        } else {
+          facts.match(slot, node, epoch, 1);
+        }
+      }
+    }
+  }
+
+  private Truth stateAt(State state, Values key, int node, long epoch) {
+    var builder = new Values.Builder();
+    for (long at = epoch; at >= 0; at--) {
+      Trace.Epoch saved = trace.at(node, at);
+      if (!saved.complete()) {
+        return Truth.UNKNOWN;
+      }
+      for (Event event : saved.events().reversed()) {
+        boolean on = event.type() == state.from().id();
+        if (on || event.type() == state.to().id()) {
+          (on ? state.fromKey() : state.toKey()).forEach(field -> builder.field(event, field));
+          if (builder.build().equals(key)) {
+            return Truth.of(on);
+          }
+        }
+      }
+      if (saved.restate()) {
+        break;
+      }
+    }
+    return Truth.FALSE;
+  }
+
+  private void answerPart(int slot, Query.Part part, Values arguments, long epoch) {
+    if (parts[slot] == null) {
+      Occurrence told = part.trigger(arguments);
+      parts[slot] =
+          new PlannedJudge(trace, part.rule(), new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
+    }
+    parts[slot].hear(epoch);
+    if (epoch >= trigger.epoch() && parts[slot].forecast() instanceof Forecast forecast && forecast.isProved()) {
+      facts.given(slot, forecast.verdict());
+    }
+  }
+}
