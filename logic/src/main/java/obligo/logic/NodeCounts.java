@@ -1,6 +1,5 @@
 package obligo.logic;
 
-import java.util.Arrays;
 import static obligo.logic.Certainty.FALSE;
 import static obligo.logic.Certainty.TRUE;
 import static obligo.logic.Stretch.EVERY_NODE;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import obligo.language.NumberRange;
@@ -34,14 +34,14 @@ final class NodeCounts {
   private final List<Late> ranking = new ArrayList<>();
 
   private final int punctualRank;
-  
 
   /** By rank, at the current epoch: the nodes that could match, that do, and that are unknown. */
   private final long[] candidates;
 
   private final long[] holding;
   private final long[] unknown;
-  private int ruledOut; private int applied;
+  private int ruledOut;
+  private int applied;
 
   NodeCounts(SlotFacts facts, boolean ofState, int among, long first, long last) {
     this.facts = facts;
@@ -59,7 +59,7 @@ final class NodeCounts {
     }
     punctualRank = apart ? ranking.indexOf(punctual) : 0;
     candidates = new long[ranking.size()];
-holding = new long[ranking.size()];
+    holding = new long[ranking.size()];
     unknown = new long[ranking.size()];
   }
 
@@ -116,7 +116,9 @@ holding = new long[ranking.size()];
     return Math.min(end, countCandidates(epoch));
   }
 
-  /** "Before" and "after" can rule out some nodes in one epoch. Returns how long the count holds. */
+  /**
+   * "Before" and "after" can rule out some nodes in one epoch. Returns how long the count holds.
+   */
   private long countCandidates(long epoch) {
     Arrays.fill(candidates, 0);
     long end = last;

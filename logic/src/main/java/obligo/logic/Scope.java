@@ -57,8 +57,7 @@ final class Scope {
     if (atom.ownersTests().isEmpty()) {
       return relevant.equals(SlotFacts.ALL_EPOCHS) ? answered : answered.narrowed(relevant, null);
     }
-    return answered.narrowed(
-        relevant, event -> bindings.test(atom.ownersTests(), event));
+    return answered.narrowed(relevant, event -> bindings.test(atom.ownersTests(), event));
   }
 
   private int slotOfStep(int slot) {

@@ -7,8 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function; import obligo.language.Truth;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import obligo.language.Truth;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +62,13 @@ final class SlotFacts {
     }
     if (filter != null) {
       for (Occurrence event : events) {
- switch (filter.apply(event)) {
-  case TRUE -> view.event(event);
-  // It cannot be ordered against a stand-in of its own epoch, which is as good as a gap.
-  case UNKNOWN -> view.gap(event.node(), event.epoch(), event.epoch());
-  case FALSE -> {}
- } }
+        switch (filter.apply(event)) {
+          case TRUE -> view.event(event);
+          // It cannot be ordered against a stand-in of its own epoch, which is as good as a gap.
+          case UNKNOWN -> view.gap(event.node(), event.epoch(), event.epoch());
+          case FALSE -> {}
+        }
+      }
     } else if (!epochs.isEmpty()) {
       view.rows = rows;
       view.events = events;

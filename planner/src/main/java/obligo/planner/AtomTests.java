@@ -39,7 +39,8 @@ final class AtomTests {
     this.atom = atom;
     List<Equality> equalities = new ArrayList<>();
     for (FieldTest test : atom.tests()) {
-      Equality found = equality(test); if (found != null) {
+      Equality found = equality(test);
+      if (found != null) {
         equalities.add(found);
       }
     }

@@ -29,7 +29,12 @@ class PlanAgainstOracleTest {
     RuleSet rules = drawn.compile();
     Trace trace = new Trace(drawn.batches());
     Oracle oracle = new Oracle(rules, trace, Knowledge.BY_EPOCH);
-    Plan plan = Plan.of(rules, seed % 2 == 0 ? EnumSet.allOf(Ability.class) : EnumSet.of(Ability.EVENTS, Ability.STEPS));
+    Plan plan =
+        Plan.of(
+            rules,
+            seed % 2 == 0
+                ? EnumSet.allOf(Ability.class)
+                : EnumSet.of(Ability.EVENTS, Ability.STEPS));
     List<Instance> instances = oracle.instances();
     assertThat(new HashSet<>(triggered(plan, trace)))
         .isEqualTo(new HashSet<>(instances.stream().filter(Instance::triggered).toList()));
@@ -38,7 +43,9 @@ class PlanAgainstOracleTest {
       Oracle.Ruling found = PlannedJudge.rule(plan, trace, instance, seed % 3 == 0 ? 4 : 1_000);
       long earliest = right.verdict() == Verdict.UNDECIDED ? instance.epoch() : right.knownAt();
       assertThat(found.verdict()).as(() -> instance.describe(rules)).isEqualTo(right.verdict());
-      assertThat(found.knownAt()).as(() -> instance.describe(rules)).isBetween(earliest, right.knownAt());
+      assertThat(found.knownAt())
+          .as(() -> instance.describe(rules))
+          .isBetween(earliest, right.knownAt());
     }
   }
 

@@ -28,7 +28,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The property {@code logic.folders} names another folder of cases, for a campaign. */
 class PlanConformanceTest {
   static List<Path> folders() throws IOException {
-    try (Stream<Path> all = Files.list(Path.of(System.getProperty("logic.folders", "src/test/resources/conformance")))) {
+    try (Stream<Path> all =
+        Files.list(
+            Path.of(System.getProperty("logic.folders", "src/test/resources/more-language")))) {
       return all.filter(folder -> Files.exists(folder.resolve("expected.jsonl"))).sorted().toList();
     }
   }
@@ -48,7 +50,9 @@ class PlanConformanceTest {
       var instance =
           new Instance(
               names.indexOf(line.get("rule").text()),
-              line.find("node").map(node -> rules.topology().nodes().indexOf(node.text())).orElse(NONE),
+              line.find("node")
+                  .map(node -> rules.topology().nodes().indexOf(node.text()))
+                  .orElse(NONE),
               line.get("epoch").integer(),
               line.find("index").map(index -> (int) index.integer()).orElse(NONE));
       try {
@@ -64,7 +68,9 @@ class PlanConformanceTest {
 
   private static void check(Oracle.Ruling found, Json expected) {
     assertThat(found.verdict().name()).isEqualToIgnoringCase(expected.get("verdict").text());
-    expected.find("decidable").ifPresent(epoch -> assertThat(found.knownAt()).isEqualTo(epoch.integer()));
+    expected
+        .find("decidable")
+        .ifPresent(epoch -> assertThat(found.knownAt()).isEqualTo(epoch.integer()));
   }
 
   private static Trace traceOf(WorkloadFolder folder) throws IOException {

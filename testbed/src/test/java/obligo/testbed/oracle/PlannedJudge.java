@@ -3,6 +3,8 @@ package obligo.testbed.oracle;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.language.Place;
 import obligo.language.State;
 import obligo.language.Truth;
@@ -12,8 +14,6 @@ import obligo.logic.Forecast;
 import obligo.logic.Formula;
 import obligo.logic.Occurrence;
 import obligo.logic.Residual;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.planner.Lookup;
@@ -47,7 +47,9 @@ final class PlannedJudge {
   /** The verdict, and the first epoch that proves it. It folds after every so many epochs. */
   static Oracle.Ruling rule(Plan plan, Trace trace, Instance instance, int foldEvery) {
     Event event =
-        instance.triggered() ? trace.at(instance.node(), instance.epoch()).events().get(instance.index()) : null;
+        instance.triggered()
+            ? trace.at(instance.node(), instance.epoch()).events().get(instance.index())
+            : null;
     var trigger = new Occurrence(event, instance.node(), instance.epoch(), instance.index());
     var judge = new PlannedJudge(trace, plan.rule(instance.rule()), trigger);
     Forecast last = null;
@@ -58,11 +60,16 @@ final class PlannedJudge {
         continue;
       }
       Forecast forecast = judge.forecast();
-      if (last != null && judge.facts.size() == known && epoch < trace.length() && !judge.hasParts()) {
+      if (last != null
+          && judge.facts.size() == known
+          && epoch < trace.length()
+          && !judge.hasParts()) {
         requireKept(last, forecast, epoch);
       }
       if (forecast.isProved()) {
-        var _ = plan.reason(judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
+        var _ =
+            plan.reason(
+                judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
         return new Oracle.Ruling(forecast.verdict(), epoch);
       }
       if (epoch % foldEvery == foldEvery - 1) {
@@ -74,8 +81,10 @@ final class PlannedJudge {
   }
 
   private static void requireKept(Forecast before, Forecast after, long epoch) {
-    if (!after.equals(before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
-      throw new AssertionError("silence in epoch " + epoch + " turned " + before + " into " + after);
+    if (!after.equals(
+        before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
+      throw new AssertionError(
+          "silence in epoch " + epoch + " turned " + before + " into " + after);
     }
   }
 
@@ -111,14 +120,17 @@ final class PlannedJudge {
   private void answer(Lookup lookup, long epoch) {
     long through = epoch == trace.length() ? Epochs.FOREVER : epoch;
     facts.heard(lookup.slot(), through);
-    boolean read = through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
-    if ((!read && lookup.query() instanceof Query.Events) || !lookup.isWorthAsking(trigger.event())) {
+    boolean read =
+        through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
+    if ((!read && lookup.query() instanceof Query.Events)
+        || !lookup.isWorthAsking(trigger.event())) {
       return;
     }
     var builder = new Values.Builder();
     lookup.key(trigger.event(), builder);
     Values key = builder.build();
-    Values arguments = lookup.arguments(trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
+    Values arguments =
+        lookup.arguments(trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
     for (int node : members(lookup.place())) {
       switch (lookup.query()) {
         case Query.Events query -> {
@@ -131,7 +143,12 @@ final class PlannedJudge {
           Truth was = stateAt(query.state(), key, node, epoch - 1);
           Truth is = stateAt(query.state(), key, node, epoch);
           if (was != is) {
-            facts.state(lookup.slot(), node, epoch, Boolean.compare(is == Truth.TRUE, was == Truth.TRUE), Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
+            facts.state(
+                lookup.slot(),
+                node,
+                epoch,
+                Boolean.compare(is == Truth.TRUE, was == Truth.TRUE),
+                Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
           }
         }
         case Query.Part part -> answerPart(lookup.slot(), part, arguments, epoch);
@@ -143,12 +160,14 @@ final class PlannedJudge {
     return switch (place) {
       case Place.Named named -> named.members();
       case Place.Here _ -> List.of(trigger.node());
-      case Place.Addressed(var field) -> List.of((int) requireNonNull(trigger.event()).words()[field.slot()]);
+      case Place.Addressed(var field) ->
+          List.of((int) requireNonNull(trigger.event()).words()[field.slot()]);
       case Place.OfBound _ -> throw new AssertionError("a lookup's place is still open");
     };
   }
 
-  private void answerEvents(int slot, Query.Events query, Values key, Values arguments, int node, long epoch) {
+  private void answerEvents(
+      int slot, Query.Events query, Values key, Values arguments, int node, long epoch) {
     List<Event> events = trace.at(node, epoch).events();
     var builder = new Values.Builder();
     for (int index = 0; index < events.size(); index++) {
@@ -193,10 +212,14 @@ final class PlannedJudge {
     if (parts[slot] == null) {
       Occurrence told = part.trigger(arguments);
       parts[slot] =
-          new PlannedJudge(trace, part.rule(), new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
+          new PlannedJudge(
+              trace,
+              part.rule(),
+              new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
     }
     parts[slot].hear(epoch);
-    if (epoch >= trigger.epoch() && parts[slot].forecast() instanceof Forecast forecast && forecast.isProved()) {
+    Forecast forecast = parts[slot].forecast();
+    if (epoch >= trigger.epoch() && forecast.isProved()) {
       facts.given(slot, forecast.verdict());
     }
   }

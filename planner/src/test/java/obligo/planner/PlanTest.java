@@ -1,0 +1,79 @@
+package obligo.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Collectors;
+import obligo.model.BadInput;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlanTest {
+  @Test
+  void rulesThatDifferInWindowsPlacesAndConstantKeysShareAQuery() {
+    Plan plan =
+        Plans.of(
+            """
+            rule one on h: hold at all expect eventually[0,5] capture(id == h.id) at h.settle
+            rule two on r: release at a expect once[0,90] capture(id == r.id) at pair
+            rule three on epoch expect not capture(id == 7) at c
+            rule four on h: hold at a expect not capture(id == h.id, amount > h.amount) at b
+            """);
+    assertThat(plan.queries()).hasSize(2);
+    assertThat(plan.indexes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      eventually[2,5] release at b                      | 2  | 5 | ANY
+      always[0,3] once[0,4] release at b                | -4 | 3 | EPOCHS
+      count[-2,2](release at b) <= 3                    | -2 | 2 | COUNTS
+      next nodes(release at all) >= 2                   | 1  | 1 | NODES
+      sum[0,9](amount of capture at b) <= h.amount      | 0  | 9 | EVENTS
+      """)
+  void aLookupSaysWhatIsRead(String formula, long first, long last, Need need) {
+    assertThat(Plans.expecting(formula, Ability.EVENTS).rule(0).lookups())
+        .singleElement()
+        .extracting(Lookup::first, Lookup::last, Lookup::need)
+        .containsExactly(first, last, need);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      eventually[0,9] (capture at b or release at b)            | capture; release
+      count[0,9](capture at h.settle) <= 1                      | the part about capture
+      sum[0,9](amount of capture at b) <= h.amount              | the part about capture
+      eventually[0,9] (capture at b and next release at b)      | the part about capture, release
+      eventually[0,1h] capture at b                             | the part about capture
+      count[0,9](capture at b) <= 1 and release at c            | the part about capture; release
+      count[0,9](capture at pair) <= 1                          | capture
+      count[0,9](capture at here) <= 1                          | capture
+      eventually[0,9] (capture at b and next release at c)      | capture; release
+      """)
+  void aPartTravelsWholeIfOneNodeDecidesItAndItIsCostly(String formula, String travelling) {
+    RulePlan rule = Plans.expecting(formula, Ability.values()).rule(0);
+    assertThat(
+            rule.lookups().stream()
+                .map(each -> each.query().subject())
+                .collect(Collectors.joining("; ")))
+        .isEqualTo(travelling);
+  }
+
+  @Test
+  void aRuleIsRefusedIfTheMonitorsLackWhatItNeeds() {
+    assertThatThrownBy(() -> Plans.expecting("sum[0,9](amount of capture at b) < 5", Ability.PARTS))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContainingAll("the rule 'r'", "'sum'");
+    String saga = "some[0,9] c: capture at b then release at c.payee";
+    assertThatThrownBy(() -> Plans.expecting(saga, Ability.EVENTS))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContainingAll("the rule 'r'", "a key or a place");
+  }
+}
