@@ -135,7 +135,7 @@ public final class VirtualCluster {
    * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
    */
   public void sharePlans() {
-    sharedPlans = new PlanCache(plan.seed());
+    sharedPlans = new PlanCache(plan.seed(), offset.pastEpochs());
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -304,7 +304,7 @@ public final class VirtualCluster {
             replica.term(),
             nonces.nextLong(),
             known,
-            sharedPlans == null ? new PlanCache(plan.seed()) : sharedPlans,
+            sharedPlans == null ? new PlanCache(plan.seed(), offset.pastEpochs()) : sharedPlans,
             plan.tuning(),
             conditions.budgetOf(self),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),

@@ -73,9 +73,9 @@ public final class ClusterOptions {
     var folder = new DataFolder(data);
     Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
     Settings settings = settings(base);
-    if (folder.holdsCluster() && firstEpoch.isNow()) {
-      // The command that started a cluster also resumes it.
-      settings = settings.withTimetable(base.timetable());
+    if (folder.holdsCluster()) {
+      Timetable born = base.timetable();
+      settings = settings.withTimetable(born.with(firstEpoch.resuming(born.offset())));
     }
     return LocalCluster.start(workload, data, settings, busyNodes(workload.topology()));
   }
@@ -85,9 +85,9 @@ public final class ClusterOptions {
     for (var limit : limits.entrySet()) {
       changed = changed.with(IngestLimits.Limit.named(limit.getKey()), limit.getValue());
     }
-    long first = firstEpoch.orElse(base.timetable().offset()).firstEpoch();
+
     return base.withLimits(changed.check())
-        .withTimetable(new Timetable(first, base.timetable().originMs()))
+        .withTimetable(base.timetable().with(firstEpoch.offset()))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
         .withDatagrams(!noDatagrams && base.datagrams());

@@ -94,6 +94,8 @@ class CommandsTest {
         """);
 
     assertThat(run("backtest", folder, "--first-epoch", "17990000000").out())
+        .contains("\"verdict\":\"undecided\"", "before the first epoch is unknown");
+    assertThat(run("backtest", folder, "--first-epoch", "17990000000", "--no-past").out())
         .contains("\"epoch\":17990000000,", "\"verdict\":\"met\"");
     assertThat(run("backtest", folder).status()).isEqualTo(2);
   }

@@ -6,16 +6,23 @@ import java.util.function.Predicate;
 /**
  * Translates between two numberings of epochs. Ledgers, journals, logged verdicts and operators use
  * the <b>external</b> one, which begins at the deployment's first epoch. Monitors, their records
- * and the versions of the rules use the <b>internal</b> one, which always begins at 0, so they need
- * not know of a first epoch at all.
+ * and the versions of the rules use the <b>internal</b> one, which always begins at 0.
+ *
+ * @param hasPast whether the watched system ran before the first epoch. The epochs from 0 up to it
+ *     are then a gap at every node, which starts no instances. Otherwise they count as negative
  */
-public record EpochOffset(long firstEpoch) {
-  public static final EpochOffset NONE = new EpochOffset(0);
+public record EpochOffset(long firstEpoch, boolean hasPast) {
+  public static final EpochOffset NONE = new EpochOffset(0, false);
 
   public EpochOffset {
     if (firstEpoch < 0 || firstEpoch > Epochs.MAX) {
       throw new BadInput("the first epoch must be from 0 to " + Epochs.MAX);
     }
+  }
+
+  /** How many epochs just before the internal epoch 0 are a gap at every node. */
+  public long pastEpochs() {
+    return hasPast ? firstEpoch : 0;
   }
 
   /** Negative for an epoch before the first. */

@@ -105,7 +105,7 @@ class EpochsTest {
   void start(@TempDir Path folder) throws IOException {
     Settings settings =
         Settings.DEFAULT.withTimetable(
-            new Timetable(FIRST, 0).beginningAt(System.currentTimeMillis(), 100));
+            new Timetable(FIRST, 0, false).beginningAt(System.currentTimeMillis(), 100));
     cluster = new LocalServers(folder, settings, RULES).startAll();
   }
 

@@ -43,11 +43,7 @@ public final class BacktestCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    print(
-        WorkloadFolder.load(folder),
-        firstEpoch.orElse(EpochOffset.NONE),
-        allowUndeclared,
-        System.out);
+    print(WorkloadFolder.load(folder), firstEpoch.offset(), allowUndeclared, System.out);
     return 0;
   }
 

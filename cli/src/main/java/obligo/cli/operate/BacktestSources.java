@@ -119,8 +119,7 @@ final class BacktestSources implements Sources {
   }
 
   private JournalAnswer answer(int node, Inquiry.Matches asked) {
-    return new JournalQuery(
-            rules, asked.lookups(), offset.internal(backtest.wholeJournal(node)), () -> true)
+    return new JournalQuery(rules, asked.lookups(), backtest.wholeJournal(node), offset, () -> true)
         .ask(new JournalAnswer.Span(asked.from(), asked.to()));
   }
 

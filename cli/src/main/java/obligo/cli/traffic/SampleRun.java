@@ -83,7 +83,7 @@ final class SampleRun {
                 settings.tuning().withRouterThreads(floorplan.routerThreads()),
                 0,
                 /* parallel= */ true),
-            new EpochOffset(epoch),
+            new EpochOffset(epoch, /* hasPast= */ false),
             time,
             network,
             (_, _, _, _, _, _) -> {});

@@ -86,6 +86,6 @@ class BacktestSourcesTest {
   private String explain(String rule, int node, int index) throws IOException {
     var wanted = new Investigation.Wanted(rule, node, Optional.of(1000L), index);
     return InquiryText.of(
-        BacktestSources.explain(WorkloadFolder.load(folder), new EpochOffset(1000), wanted));
+        BacktestSources.explain(WorkloadFolder.load(folder), new EpochOffset(1000, false), wanted));
   }
 }

@@ -10,6 +10,7 @@ import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.model.VerdictSink;
+import obligo.monitor.logic.UnknownPast;
 import obligo.monitor.plan.AtomQuery;
 
 /**
@@ -79,5 +80,10 @@ public record ExplainedInstance(
 
   String nameOf(int number) {
     return topology().nodes().get(number);
+  }
+
+  /** The epochs before the first, if it can read them. */
+  UnknownPast past() {
+    return rule.plan.unknownPast(offset.pastEpochs()).asSeenBy(rule.compiled.reach(), epoch);
   }
 }

@@ -88,6 +88,12 @@ public final class InstanceExplainer {
       return replay.story("unknown", false, notes);
     }
     if (replay.residual() == Truth.UNKNOWN) {
+      if (!subject.past().isEmpty()) {
+        notes.add(
+            "It reads the time before the first epoch, "
+                + subject.shown(0)
+                + ", which is unknown.");
+      }
       return replay.story("undecided", true, notes);
     }
     if (replay.epoch() >= lastChance

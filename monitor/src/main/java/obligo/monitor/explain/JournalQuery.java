@@ -15,6 +15,7 @@ import obligo.language.Literal;
 import obligo.language.RuleSet;
 import obligo.language.State;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.monitor.explain.JournalAnswer.Match;
@@ -49,6 +50,7 @@ public final class JournalQuery {
   }
 
   private final SavedEpochs journal;
+  private final boolean hasPast;
   private final BooleanSupplier mayGoOn;
   private final List<Compiled> lookups;
   private final EventJson json;
@@ -60,8 +62,13 @@ public final class JournalQuery {
    * Any version will do as {@code declared}. {@code mayGoOn} is asked before each epoch is read.
    */
   public JournalQuery(
-      RuleSet declared, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {
-    this.journal = journal;
+      RuleSet declared,
+      List<Lookup> lookups,
+      SavedEpochs journal,
+      EpochOffset offset,
+      BooleanSupplier mayGoOn) {
+    this.hasPast = offset.pastEpochs() > 0;
+    this.journal = offset.internal(journal);
     this.mayGoOn = mayGoOn;
     this.states = declared.states();
     this.json = new EventJson(new Vocabulary(declared.schema(), declared.topology()));
@@ -155,7 +162,7 @@ public final class JournalQuery {
           .fitTo(journal)
           .oldest();
     }
-    var none = new States(states, new Digests(0));
+    var none = new States(states, new Digests(0), hasPast);
     return new SettlerCheckpoint(0, -1, none.onlyKeys(chosen.apply(none.digests())), null);
   }
 

@@ -110,7 +110,7 @@ final class Replay {
     Set<String> heard = new LinkedHashSet<>();
     recorded.forEach(each -> each.reveal(epoch, heard::add));
     progression.begin(query -> byQuery[query], subject.epoch());
-    residual = progression.progress(residual);
+    residual = progression.progress(residual, subject.past());
     List<String> news = new ArrayList<>(heard.stream().limit(NEWS_A_STEP).toList());
     if (heard.size() > NEWS_A_STEP) {
       news.add("and " + (heard.size() - NEWS_A_STEP) + " more");

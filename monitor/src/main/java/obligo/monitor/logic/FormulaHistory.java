@@ -10,6 +10,9 @@ import static obligo.model.Epochs.plus;
  */
 public final class FormulaHistory {
   private final CoreFormula formula;
+  private final UnknownPast past;
+
+  // Its fields count epochs from the start of the past, and its methods as monitors do.
   private final long first;
   private final FormulaPart whole;
   private final KeptTruths settled = new KeptTruths();
@@ -19,16 +22,22 @@ public final class FormulaHistory {
 
   /** It judges the epochs from {@code first} up to, but not including, {@code end}. */
   public FormulaHistory(CoreFormula formula, long first, long end) {
+    this(formula, first, end, UnknownPast.NONE);
+  }
+
+  /** The same where the epochs before 0 are an unknown past. */
+  public FormulaHistory(CoreFormula formula, long first, long end, UnknownPast past) {
     this.formula = formula;
-    this.first = first;
-    whole = FormulaPart.of(formula, first, end);
-    next = Math.clamp(first + Reach.of(formula).first(), 0, FOREVER);
+    this.past = past;
+    this.first = plus(first, past.epochs());
+    whole = FormulaPart.of(formula, this.first, plus(end, past.epochs()));
+    next = Math.clamp(this.first + Reach.of(formula).first(), 0, FOREVER);
     latest = whole.read(new FormulaPart.Slice(_ -> new NodeAnswer[0], next, next));
   }
 
   /** One that has read the same, and goes on by itself. */
   public FormulaHistory copy() {
-    var copy = new FormulaHistory(formula, first, whole.end);
+    var copy = new FormulaHistory(formula, movedBack(first), movedBack(whole.end), past);
     copy.whole.copyFrom(whole);
     copy.settled.copyFrom(settled);
     copy.latest = latest;
@@ -39,7 +48,7 @@ public final class FormulaHistory {
 
   /** The first epoch that it has not read, or {@code FOREVER}. */
   public long next() {
-    return next;
+    return movedBack(next);
   }
 
   /**
@@ -48,10 +57,10 @@ public final class FormulaHistory {
    * Progression#work}.
    */
   public long read(Knowledge answers, long through) {
-    if (through < next || next == FOREVER) {
+    if (through < next() || next == FOREVER) {
       return 0;
     }
-    var slice = new FormulaPart.Slice(answers, next, plus(through, 1));
+    var slice = new FormulaPart.Slice(past.before(answers), next, plus(through, past.epochs() + 1));
     settled.keep(latest);
     latest = whole.read(slice);
     next = slice.end;
@@ -61,21 +70,25 @@ public final class FormulaHistory {
 
   /** What is known so far of the epochs that it judges. */
   public Truths truths() {
-    return settled.with(latest);
+    return settled.with(latest).later(past.epochs());
   }
 
   /** What is left to prove, if it judges only one epoch. A truth is final. */
   public CoreFormula residual() {
-    return whole.first < whole.end ? whole.residual(next) : truths().at(first);
+    return whole.first < whole.end ? whole.residual(next) : settled.with(latest).at(first);
   }
 
   /** Nobody will ask about an epoch before this one. */
   public void forgetBefore(long epoch) {
-    settled.forgetBefore(epoch);
+    settled.forgetBefore(plus(epoch, past.epochs()));
   }
 
   /** What it takes of the heap, with the largest set that reading unpacks. */
   public long bytes() {
     return whole.bytes() + settled.bytes() + PackedEpochs.BYTES_A_RUN * mostRuns;
+  }
+
+  private long movedBack(long epoch) {
+    return Math.max(0, plus(epoch, -past.epochs()));
   }
 }

@@ -55,6 +55,9 @@ public final class Progression {
   private boolean mayUnfold = true;
   private boolean overgrown;
 
+  /** Progresses what reads an {@link UnknownPast}, in the epochs of that. */
+  private @Nullable Progression moved;
+
   /**
    * Knowledge stands still between two calls of {@link #begin}, and so does what follows from it.
    */
@@ -115,6 +118,25 @@ public final class Progression {
       left = step(formula);
       mayUnfold = true;
     }
+    return left;
+  }
+
+  /** The same where the epochs before 0 are an unknown past. */
+  public CoreFormula progress(CoreFormula formula, UnknownPast past) {
+    if (past.isEmpty()) {
+      return progress(formula);
+    }
+    if (moved == null) {
+      moved = new Progression(stride);
+    }
+    long workBefore = moved.work();
+    moved.begin(past.before(knowledge), anchor + past.epochs());
+    CoreFormula left = moved.progress(formula);
+    for (int i = 0; i < moved.awaited.size(); i++) {
+      long epoch = moved.awaited.epoch(i);
+      awaited.add(moved.awaited.query(i), epoch >= FOREVER ? epoch : epoch - past.epochs());
+    }
+    work += moved.work() - workBefore;
     return left;
   }
 

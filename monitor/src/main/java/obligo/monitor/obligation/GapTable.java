@@ -22,11 +22,22 @@ public final class GapTable {
 
   private int[] nodes = {};
   private long firstReadable;
+  private boolean hasPast;
   private IntConsumer onRestate = _ -> {};
 
   /** Says whom to tell when a node's states have become known again after a gap. */
   public void onRestate(IntConsumer listener) {
     onRestate = listener;
+  }
+
+  /** Says that every node has a gap before epoch 0, of which none will tell. */
+  public void addPast() {
+    hasPast = true;
+  }
+
+  /** Whether even a node that is not among {@link #nodes} can have unknown states. */
+  public boolean hasPast() {
+    return hasPast;
   }
 
   public Gaps of(int node) {

@@ -32,6 +32,8 @@ public final class Gaps {
     EpochSet complete = restates.without(declared);
     var ending = new EpochSet.Builder();
     var unknown = new EpochSet.Builder();
+    long firstRestate = complete.ceiling(0);
+    ending.add(firstRestate, plus(firstRestate, 1));
     long unknownUntil = -1;
     for (int run = 0; run < this.declared.runs(); run++) {
       if (this.declared.start(run) > unknownUntil) {
@@ -50,7 +52,7 @@ public final class Gaps {
     return declared;
   }
 
-  /** Only those that are the first after a gap. */
+  /** Only those that are the first after a gap, which may be the time before the first epoch. */
   public EpochSet restates() {
     return restates;
   }
@@ -64,9 +66,13 @@ public final class Gaps {
     return unknownEvents;
   }
 
-  /** The epochs in which a key of a state is unknown by default. Elsewhere it is off by default. */
-  public EpochSet unknownStates() {
-    return unknownStates;
+  /**
+   * The epochs in which a key of a state is unknown by default. Elsewhere it is off by default.
+   *
+   * @param hasPast whether a gap comes before epoch 0
+   */
+  public EpochSet unknownStates(boolean hasPast) {
+    return hasPast ? unknownStates.union(EpochSet.of(0, restates.ceiling(0))) : unknownStates;
   }
 
   public Gaps union(Gaps other) {

@@ -222,6 +222,8 @@ final class Answers implements Knowledge {
     int first = gathered.size();
     if (nodes.size() == 1) {
       viewOf(asked, nodes.get(0));
+    } else if (gaps.hasPast() && query.index().ofState()) {
+      nodes.stream().forEach(node -> viewOf(asked, node));
     } else {
       for (int node : gaps.nodes()) {
         if (nodes.contains(node)) {
@@ -306,7 +308,10 @@ final class Answers implements Knowledge {
 
   private void fillInDefaults(AtomQuery query, OwnedObligation asked, AnswerView answer) {
     StateValues.fillInDefaults(
-        answer.series, query.id(), gaps.of(answer.node).unknownStates(), asked.keptFrom);
+        answer.series,
+        query.id(),
+        gaps.of(answer.node).unknownStates(gaps.hasPast()),
+        asked.keptFrom);
   }
 
   private static int nodeOf(OwnedObligation asked, int match) {

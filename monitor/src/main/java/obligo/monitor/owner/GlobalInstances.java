@@ -13,6 +13,7 @@ import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Timeline;
 import obligo.monitor.logic.Truths;
+import obligo.monitor.logic.UnknownPast;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.verdicts.pending.EpochInstances;
@@ -227,12 +228,14 @@ abstract sealed class GlobalInstances extends InstanceGroup {
         keep(slices.read(slot, progression));
         decide(foundMet, foundBroken, slices.through(slot), slot, progression);
       } else if (!undecided.isEmpty()) {
-        Timeline timeline = Timeline.forgetful(progression.knowledge());
-        EpochSet met = timeline.where(rule.formula(), Timeline.Mode.SURELY);
+        UnknownPast past = progression.pastOf(this, slot);
+        Timeline timeline = Timeline.forgetful(past.before(progression.knowledge()));
+        EpochSet met = past.movedBack(timeline.where(rule.formula(), Timeline.Mode.SURELY));
         if (undecided.without(met).isEmpty()) {
           give(met, EpochSet.NONE, 0, null, progression);
         } else {
-          EpochSet broken = timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement();
+          EpochSet broken =
+              past.movedBack(timeline.where(rule.formula(), Timeline.Mode.POSSIBLY)).complement();
           decide(met, broken, progression.answeredThrough(rule.queries()), slot, progression);
         }
         progression.countWork(timeline.work());

@@ -14,6 +14,7 @@ import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
+import obligo.monitor.logic.UnknownPast;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.Join;
@@ -159,7 +160,15 @@ final class GroupProgression {
 
   /** What is left of an instance after all that is known. */
   CoreFormula progressed(InstanceGroup group, int slot) {
-    return progression.progress(group.residual(slot));
+    return progression.progress(group.residual(slot), pastOf(group, slot));
+  }
+
+  /** The epochs before the first, if the instances of a slot can read them. */
+  UnknownPast pastOf(InstanceGroup group, int slot) {
+    return group
+        .plan
+        .unknownPast(plans.pastEpochs())
+        .asSeenBy(requireNonNull(group.rules[slot]).reach(), group.anchor);
   }
 
   void decide(InstanceGroup group, int slot, CoreFormula.Truth truth, @Nullable String reason) {
@@ -247,7 +256,8 @@ final class GroupProgression {
         requireNonNull(group.rules[slot]),
         answers,
         epoch,
-        truth == CoreFormula.Truth.UNKNOWN);
+        truth == CoreFormula.Truth.UNKNOWN,
+        plans.pastEpochs() > 0);
   }
 
   /** A running count, in the units of {@link Progression#work}. */
@@ -263,7 +273,8 @@ final class GroupProgression {
   /** Null if the instance stays open. */
   private CoreFormula.@Nullable Truth verdictOf(InstanceGroup group, int slot) {
     int[] flat = group.isRewritten(slot) ? null : requireNonNull(group.rules[slot]).flat();
-    CoreFormula.Truth judged = flat == null ? null : progression.judge(flat);
+    CoreFormula.Truth judged =
+        flat == null || !pastOf(group, slot).isEmpty() ? null : progression.judge(flat);
     if (judged != null) {
       return judged == CoreFormula.Truth.UNKNOWN ? null : judged;
     }

@@ -143,7 +143,7 @@ final class HeavyGroups {
     for (GlobalInstances group : all) {
       if (group.slices() == null && group.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
         evaluator.close(group);
-        group.readInSlices(() -> roomBytes / SLICES_IN_THE_ROOM);
+        group.readInSlices(() -> roomBytes / SLICES_IN_THE_ROOM, plans.pastEpochs());
         sliced.add(group);
         evaluator.open(group);
       }

@@ -131,6 +131,9 @@ public final class InstanceEvaluator {
     scouts = new Scouts(laggingNodes, policy);
     bytesLentToSubformulas = budget.subformulaBytes();
     gaps.onRestate(obligations::restated);
+    if (plans.pastEpochs() > 0) {
+      gaps.addPast();
+    }
   }
 
   /** Judges a subformula for another monitor, and answers with its truth. */
@@ -499,7 +502,7 @@ public final class InstanceEvaluator {
     InstanceGroup group = tooLarge.group;
     if (tooLarge.obligation.isTooLong) {
       sliced.add(group);
-      group.readInSlices(() -> obligations.bytesForSlices() / sliced.size());
+      group.readInSlices(() -> obligations.bytesForSlices() / sliced.size(), plans.pastEpochs());
       scouts.watch(group);
       askForASlice(group);
     } else {

@@ -142,8 +142,8 @@ abstract class InstanceGroup {
   }
 
   /** Has it read its window in slices, from the start. It must ask afresh. */
-  void readInSlices(LongSupplier bytesASlice) {
-    slices = new SlicedWindow(this, bytesASlice);
+  void readInSlices(LongSupplier bytesASlice, long pastEpochs) {
+    slices = new SlicedWindow(this, bytesASlice, pastEpochs);
   }
 
   /** Has it read on from where another's slices have come. */

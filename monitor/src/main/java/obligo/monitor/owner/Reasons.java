@@ -43,11 +43,15 @@ final class Reasons {
     };
   }
 
-  static String of(Plan plan, RulePlan rule, Answers answers, long anchor, boolean undecided) {
+  static String of(
+      Plan plan, RulePlan rule, Answers answers, long anchor, boolean undecided, boolean hasPast) {
     long first = anchor + rule.reach().first();
     long last = plus(anchor, rule.reach().last());
     List<String> nodes = plan.version().ruleSet().topology().nodes();
     Set<String> parts = new LinkedHashSet<>();
+    if (undecided && hasPast && first < 0) {
+      parts.add("the time before the first epoch is unknown");
+    }
     for (int i = 0; i < rule.queries().length; i++) {
       int id = rule.queries()[i];
       if (!(plan.query(id) instanceof AtomQuery query)) {
@@ -80,7 +84,7 @@ final class Reasons {
       if (!found.isEmpty()) {
         parts.add(query.name() + " at " + listed(found, ", "));
       } else if (unknown.isEmpty()) {
-        absence(query, window, answers, anchor).ifPresent(parts::add);
+        absence(query, window, answers, anchor, hasPast).ifPresent(parts::add);
       }
       if (!unknown.isEmpty() && (undecided || found.isEmpty())) {
         parts.add(query.name() + " unknown at " + listed(unknown, ", "));
@@ -97,15 +101,16 @@ final class Reasons {
 
   /** Says that an atom was absent, but only of the epochs in its window that were answered for. */
   private static Optional<String> absence(
-      AtomQuery query, RulePlan.Window read, Answers answers, long anchor) {
+      AtomQuery query, RulePlan.Window read, Answers answers, long anchor, boolean hasPast) {
+    boolean readsThePast = hasPast && anchor + read.first() < 0;
     EpochSet window =
         EpochSet.of(Math.max(0, anchor + read.first()), plus(plus(anchor, read.last()), 1));
     EpochSet answered = window.intersection(answers.answeredEpochs(query));
-    if (answered.isEmpty() && !window.isEmpty()) {
+    if (answered.isEmpty() && (readsThePast || !window.isEmpty())) {
       return Optional.empty();
     }
     String text = "no " + query.name();
-    if (!window.isEmpty() && answered.start(0) > window.start(0)) {
+    if (!window.isEmpty() && (readsThePast || answered.start(0) > window.start(0))) {
       text += " from " + offset(answered.start(0), anchor);
     }
     if (!window.isEmpty() && answered.end(0) < window.end(0)) {

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.FormulaHistory;
 import obligo.monitor.logic.Truths;
+import obligo.monitor.logic.UnknownPast;
 import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
@@ -43,6 +44,7 @@ final class SlicedWindow {
   private final InstanceGroup group;
   private final LongSupplier bytesASlice;
   private final long bytesAnEpoch;
+  private final UnknownPast past;
 
   /** By slot. */
   private final Map<Integer, FormulaHistory> histories = new HashMap<>();
@@ -54,7 +56,8 @@ final class SlicedWindow {
   private Set<Join> closedJoins = Set.of();
 
   /** A slice's matches take about so many bytes, if each node has one in every epoch. */
-  SlicedWindow(InstanceGroup group, LongSupplier bytesASlice) {
+  SlicedWindow(InstanceGroup group, LongSupplier bytesASlice, long pastEpochs) {
+    past = group.plan.unknownPast(pastEpochs);
     this.group = group;
     this.bytesASlice = bytesASlice;
     long matches =
@@ -70,7 +73,7 @@ final class SlicedWindow {
 
   /** One for a scout, which goes on from where this has come. */
   SlicedWindow copyFor(InstanceGroup scout) {
-    var copy = new SlicedWindow(scout, bytesASlice);
+    var copy = new SlicedWindow(scout, bytesASlice, past.epochs());
     copy.histories.replaceAll((slot, _) -> historyOf(slot).copy());
     copy.turnTo(next());
     return copy;
@@ -83,7 +86,8 @@ final class SlicedWindow {
     for (int slot = 0; slot < group.rules.length; slot++) {
       if (group.rules[slot] != null) {
         long end = group.anchor + group.span() + 1;
-        histories.put(slot, new FormulaHistory(group.residual(slot), group.firstOpen(), end));
+        UnknownPast seen = past.asSeenBy(requireNonNull(group.rules[slot]).reach(), group.anchor);
+        histories.put(slot, new FormulaHistory(group.residual(slot), group.firstOpen(), end, seen));
       }
     }
   }

@@ -120,13 +120,13 @@ final class TriggerInstances extends InstanceGroup {
 
   /** A slice has only the matches of atoms, so the parts that have travelled come back. */
   @Override
-  void readInSlices(LongSupplier bytesASlice) {
+  void readInSlices(LongSupplier bytesASlice, long pastEpochs) {
     for (int slot = 0; slot < rules.length; slot++) {
       if (hasTravellingParts(slot)) {
         restart(slot, wholeRule(slot));
       }
     }
-    super.readInSlices(bytesASlice);
+    super.readInSlices(bytesASlice, pastEpochs);
   }
 
   /** Whether none of its open instances has a deadline. */

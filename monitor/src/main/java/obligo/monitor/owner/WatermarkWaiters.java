@@ -214,7 +214,8 @@ final class WatermarkWaiters implements Runnable {
     OwnedObligation asked = dependency.obligation;
     Watermarks seen = dependency.seen;
     dependency.seen = advanced;
-    long most = dependency.join.mostNodes() + asked.matchCount() + gaps.nodes().length;
+    int withGaps = gaps.hasPast() ? asked.nodes().size() : gaps.nodes().length;
+    long most = dependency.join.mostNodes() + asked.matchCount() + withGaps;
     asked.listSlowest(most, seen, slowestBefore);
     asked.listSlowest(most, advanced, slowest);
     for (int i = 0; i < slowest.size(); i++) {

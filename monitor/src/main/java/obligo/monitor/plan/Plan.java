@@ -25,6 +25,7 @@ import obligo.model.FieldType;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Formulas;
 import obligo.monitor.logic.Operands;
+import obligo.monitor.logic.UnknownPast;
 
 /** One version of the rules, compiled. Any thread may use it. */
 public final class Plan {
@@ -245,5 +246,13 @@ public final class Plan {
     if (words.length == 2) {
       constants.add(new WideValue(words[0], words[1]));
     }
+  }
+
+  /** So many epochs before the first, as its formulas read them. */
+  public UnknownPast unknownPast(long epochs) {
+    return epochs == 0
+        ? UnknownPast.NONE
+        : new UnknownPast(
+            epochs, id -> query(id) instanceof AtomQuery atom && atom.index().ofState());
   }
 }

@@ -32,10 +32,21 @@ public final class PlanCache {
   private final Map<Index.Definition, Index> indexes = new HashMap<>();
   private final Map<List<Plan.WideValue>, Constants> constants = new HashMap<>();
   private final Digests digests;
+  final long pastEpochs;
   private NodeSet[] singletons = {};
 
-  /** All the processes of a cluster must have the same secret, for as long as it lives. */
+  /** For a cluster with no past. */
   public PlanCache(long digestSecret) {
+    this(digestSecret, 0);
+  }
+
+  /**
+   * All the processes of a cluster must give the same values, for as long as it lives.
+   *
+   * @param pastEpochs see {@link obligo.model.EpochOffset#pastEpochs}
+   */
+  public PlanCache(long digestSecret, long pastEpochs) {
+    this.pastEpochs = pastEpochs;
     digests = new Digests(digestSecret);
   }
 

@@ -56,6 +56,11 @@ public final class Plans {
     abandonments = new Abandonments(rulebook);
   }
 
+  /** See {@link obligo.model.EpochOffset#pastEpochs}. */
+  public long pastEpochs() {
+    return planCache.pastEpochs;
+  }
+
   /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
   public static Proposal propose(Rulebook.Version base, Amendment change) {
     return new Proposal(

@@ -134,7 +134,11 @@ public final class Settler implements ObligationHandler {
     lowWatermarks = new PastLowWatermarks(journal, tuning.epochMs());
     journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
-    states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
+    states =
+        new States(
+            plans.rulebook().versions().getFirst().ruleSet().states(),
+            plans.digests(),
+            plans.pastEpochs() > 0);
   }
 
   private static long leastForASearch(Budget budget) {
@@ -431,7 +435,7 @@ public final class Settler implements ObligationHandler {
         older == null
             ? null
             : new StateSnapshot(older.states(), older.states().lastChange(), older.next()));
-    if (!states.gaps().declared().isEmpty()) {
+    if (!states.gaps().declared().isEmpty() || !states.gaps().restates().isEmpty()) {
       tellGaps();
     }
   }

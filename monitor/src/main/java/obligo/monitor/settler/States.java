@@ -115,6 +115,10 @@ public final class States {
 
   private static final int UNTOUCHED = -1;
 
+  // The flags of a checkpoint.
+  private static final int UNKNOWN_BY_DEFAULT = 1;
+  private static final int HAS_PAST = 2;
+
   // About what each takes of the heap, with its share of the tables and of a checkpoint.
   private static final int BYTES_A_KEY = 200;
   private static final int BYTES_A_CHANGE = 16;
@@ -130,6 +134,7 @@ public final class States {
 
   private final Digests digests;
   private final long[] words;
+  private final boolean hasPast;
   private Gaps gaps = Gaps.NONE;
   private boolean unknownByDefault;
   private LongPredicate isKept = _ -> true;
@@ -137,7 +142,15 @@ public final class States {
   private long keyCount;
   private long changeCount;
 
+  /** With every key off. */
   public States(List<State> declared, Digests digests) {
+    this(declared, digests, false);
+  }
+
+  /** With {@code hasPast}, a gap comes before epoch 0, and so every key starts unknown. */
+  public States(List<State> declared, Digests digests, boolean hasPast) {
+    this.hasPast = hasPast;
+    this.unknownByDefault = hasPast;
     this.declared = declared;
     this.digests = digests;
     for (State state : declared) {
@@ -212,7 +225,7 @@ public final class States {
     if (found != null) {
       found.read(from, to, (epoch, value) -> StateValues.gather(changes, epoch, 0, value));
     }
-    StateValues.fillInDefaults(changes, 0, gaps.unknownStates(), from);
+    StateValues.fillInDefaults(changes, 0, gaps.unknownStates(hasPast), from);
     return changes;
   }
 
@@ -290,14 +303,14 @@ public final class States {
   }
 
   private States between(long from, long to, long firstReadable) {
-    var copy = new States(declared, digests);
+    var copy = new States(declared, digests, hasPast);
     EpochSet taken = EpochSet.of(0, to + 1);
     copy.gaps =
         new Gaps(
             gaps.declared().intersection(taken),
             gaps.restates().intersection(taken),
             firstReadable);
-    copy.unknownByDefault = copy.gaps.unknownStates().contains(to);
+    copy.unknownByDefault = copy.gaps.unknownStates(hasPast).contains(to);
     copy.firstHeld = from;
     copy.isKept = isKept;
     forEachUnordered(key -> copy.copy(key, from, to));
@@ -306,7 +319,7 @@ public final class States {
 
   /** A copy that ignores all keys but some, which are chosen by the high word of their digests. */
   public States onlyKeys(LongPredicate chosen) {
-    var copy = new States(declared, digests);
+    var copy = new States(declared, digests, hasPast);
     copy.gaps = gaps;
     copy.unknownByDefault = unknownByDefault;
     copy.firstHeld = firstHeld;
@@ -378,7 +391,7 @@ public final class States {
   /** The same with other keys in place of its own. */
   void save(Keys keys, ByteWriter out) {
     out.writeLong(digests.secret());
-    out.writeBool(unknownByDefault);
+    out.writeByte((unknownByDefault ? UNKNOWN_BY_DEFAULT : 0) | (hasPast ? HAS_PAST : 0));
     save(gaps.declared(), out);
     save(gaps.restates(), out);
     out.writeVarint(gaps.firstReadable());
@@ -399,9 +412,11 @@ public final class States {
 
   /** See {@link #onlyKeys} for {@code chosen}, which is given the digests that were saved. */
   static States load(List<State> declared, ByteReader in, Function<Digests, LongPredicate> chosen) {
-    var states = new States(declared, new Digests(in.readLong()));
+    var digests = new Digests(in.readLong());
+    int flags = in.readBelow(2 * HAS_PAST);
+    var states = new States(declared, digests, (flags & HAS_PAST) != 0);
     states.isKept = chosen.apply(states.digests);
-    states.unknownByDefault = in.readBool();
+    states.unknownByDefault = (flags & UNKNOWN_BY_DEFAULT) != 0;
     states.gaps = new Gaps(loadEpochs(in), loadEpochs(in), in.readAtMost(FOREVER));
     states.firstHeld = in.readAtMost(FOREVER);
     for (State state : declared) {

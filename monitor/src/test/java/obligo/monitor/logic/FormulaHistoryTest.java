@@ -84,6 +84,30 @@ class FormulaHistoryTest {
   }
 
   @Test
+  void itReadsAnUnknownPastAsAGap() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      Trace trace = trace(random);
+      CoreFormula formula = formula(random, 1 + random.nextInt(4));
+      var past = new UnknownPast(random.nextBoolean() ? 3 : 17_990_000_000L, _ -> false);
+      EpochSet wanted = EpochSet.of(random.nextInt(5), 20);
+      var history = new FormulaHistory(formula, wanted.start(0), wanted.end(0), past);
+      while (history.next() < FOREVER) {
+        long through = history.next() >= EPOCHS ? FOREVER : history.next() + random.nextInt(12);
+        history = history.copy();
+        history.read(trace.from(history.next(), through), through);
+      }
+
+      Timeline whole = Timeline.forgetful(past.before(trace.from(0, FOREVER)));
+      for (Mode mode : Mode.values()) {
+        assertThat(history.truths().where(mode).intersection(wanted))
+            .as("seed " + seed)
+            .isEqualTo(past.movedBack(whole.where(formula, mode)).intersection(wanted));
+      }
+    }
+  }
+
+  @Test
   void aCopyReadsOnWithoutOneNodeAndLeavesItsOriginalAlone() {
     for (int seed = 0; seed < 1_000; seed++) {
       var random = new Random(seed);

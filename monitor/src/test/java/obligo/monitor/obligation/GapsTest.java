@@ -66,7 +66,7 @@ class GapsTest {
       assertThat(gaps.unknownEvents().contains(epoch))
           .as("events of epoch %d in %s, with seed %d", epoch, journal, seed)
           .isEqualTo(isGone || journal.charAt(epoch) == 'g');
-      assertThat(gaps.unknownStates().contains(epoch))
+      assertThat(gaps.unknownStates(false).contains(epoch))
           .as("states of epoch %d in %s, with seed %d", epoch, journal, seed)
           .isEqualTo(isGone || journal.lastIndexOf('g', epoch) > journal.lastIndexOf('r', epoch));
     }

@@ -14,6 +14,7 @@ import obligo.language.Comparison;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
@@ -85,7 +86,7 @@ class ExplainedStatesTest {
   private static JournalAnswer ask(Journal journal) {
     var key = new Lookup.Test("id", Comparison.EQUAL, List.of("42000"));
     var lookup = new Lookup(0, "busy", List.of(key), 0, EPOCHS - 1);
-    return new JournalQuery(RULES, List.of(lookup), journal, () -> true)
+    return new JournalQuery(RULES, List.of(lookup), journal, EpochOffset.NONE, () -> true)
         .ask(new Span(0, EPOCHS - 1));
   }
 

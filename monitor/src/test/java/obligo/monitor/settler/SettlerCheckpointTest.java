@@ -110,7 +110,8 @@ class SettlerCheckpointTest {
   @Test
   void everyViewOfAJournalPassesEveryQuestionOn() {
     var journal = new Journal(0, true);
-    for (SavedEpochs view : List.of(translated(journal), new EpochOffset(7).internal(journal))) {
+    for (SavedEpochs view :
+        List.of(translated(journal), new EpochOffset(7, false).internal(journal))) {
       assertThat(view.getClass().getMethods())
           .noneMatch(method -> method.getDeclaringClass() == SavedEpochs.class);
     }

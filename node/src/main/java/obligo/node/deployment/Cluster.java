@@ -46,7 +46,9 @@ public record Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
-        new PlanCache(HexFormat.fromHexDigitsToLong(deployment.digestSecret())),
+        new PlanCache(
+            HexFormat.fromHexDigitsToLong(deployment.digestSecret()),
+            deployment.settings().timetable().offset().pastEpochs()),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
         deployment.settings().timetable().offset(),
         digest(deployment, folder));
@@ -79,6 +81,9 @@ public record Cluster(
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != 0) {
       sha.update(("first epoch " + firstEpoch + "\n").getBytes(UTF_8));
+    }
+    if (deployment.settings().timetable().offset().pastEpochs() > 0) {
+      sha.update("has a past\n".getBytes(UTF_8));
     }
     sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
     folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));

@@ -58,6 +58,10 @@ public final class DeploymentFile {
     Checks.check(deployment);
     ObjectNode root = JSON.createObjectNode().put("format", Format.DEPLOYMENT_FILE.version());
     root.setAll(JSON.<ObjectNode>valueToTree(deployment));
+    if (deployment.settings().timetable().offset().pastEpochs() == 0) {
+      // During an upgrade, processes that do not know this member watch the file too.
+      root.withObject("/settings/timetable").remove("has_past");
+    }
     DurableFiles.replace(
         file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
   }

@@ -95,7 +95,7 @@ final class Records {
         (journal, mayGoOn) -> {
           InquiryQueue.refuseIfLate(mayGoOn);
           return new JournalQuery(
-                  host.newestRules(), asked.lookups(), cluster.offset().internal(journal), mayGoOn)
+                  host.newestRules(), asked.lookups(), journal, cluster.offset(), mayGoOn)
               .ask(epochs);
         });
   }

@@ -105,7 +105,9 @@ record LateReply(LogPartition log, long replyEpoch) implements Sources {
   public Map<Integer, JournalAnswer> matches(
       List<Integer> nodes, IntFunction<Inquiry.Matches> inquiries) {
     Inquiry.Matches asked = inquiries.apply(0);
-    var query = new JournalQuery(RULES, asked.lookups(), new Journal(replyEpoch, 1), () -> true);
+    var query =
+        new JournalQuery(
+            RULES, asked.lookups(), new Journal(replyEpoch, 1), EpochOffset.NONE, () -> true);
     return Map.of(0, query.ask(new JournalAnswer.Span(asked.from(), asked.to())));
   }
 

@@ -167,7 +167,11 @@ class InstanceExplainerTest {
                           node -> node,
                           node ->
                               new JournalQuery(
-                                      rules, subject.lookupsAt(node), journals.get(node), mayGoOn)
+                                      rules,
+                                      subject.lookupsAt(node),
+                                      journals.get(node),
+                                      EpochOffset.NONE,
+                                      mayGoOn)
                                   .ask(epochs)));
       return new InstanceExplainer(subject, nodes, FOREVER).tell(1 + random.nextInt(8));
     }
