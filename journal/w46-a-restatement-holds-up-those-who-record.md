@@ -2,14 +2,14 @@
 
 Found by a tester of the fix for W44, on real processes.
 
-**Open.** Before W44 such events were moved too, and without the wait.
+**Fixed.** Before W44 such events were moved too, and without the wait.
 
 **How it shows.** One thread restates, and another calls `record` for a sale. The call returns in the next epoch, and the sale is saved there. If the bank has recorded the payment meanwhile, the sale is `broken`.
 A source that acts only once `record` has returned is safe. One that reports what has already happened is not.
 
 **Cause.** A restatement needs a whole epoch, and must be true as that begins. So nothing may be recorded between reading the source's state and the next epoch.
 
-**What was tried.** W44's fix replaced an early end of the epoch with this wait, which mends the first kind of source. These were weighed and not built:
+**What was tried.** W44's fix replaced an early end of the epoch with this wait, which mends the first kind of source. These were weighed then:
 
 | other way | why not |
 | --- | --- |
@@ -18,4 +18,10 @@ A source that acts only once `record` has returned is safe. One that reports wha
 | send them in both epochs | they would count twice, and trigger twice |
 | ask the source for its state as the next epoch begins | that needs a new call in the client, and a lock that is shared with the source |
 
-**Test.** `WallClockLedgerTest.anEventThatIsRecordedWhileAnotherThreadRestatesKeepsItsEpoch` is expected to fail.
+**Fix.** The last way, as two calls and not a callback. A callback would take the source's lock while the ledger holds its own, and a source that records under its lock takes them in the other order.
+`beginRestatement` waits for the next epoch with no lock. The source then reads its state under its own lock, and completes it. Events may come between the epoch's start and that moment.
+They do no harm: every change of that epoch is recorded, and the last event of a key wins. So the restatement need not be the first thing in its epoch, as the cause above assumed.
+
+`restate(events)` stays for sources with one thread, and takes the second way. It no longer holds the ledger while it waits, and an event that comes meanwhile fails the restatement.
+
+**Tests.** `WallClockLedgerTest.anEventThatIsRecordedWhileAnotherThreadRestatesKeepsItsEpoch` and `aBusySourceRestatesAndNoEventMoves`.

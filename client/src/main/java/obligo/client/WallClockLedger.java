@@ -5,13 +5,15 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger for a source with no epochs of its own. An event belongs to the epoch in which it is
@@ -19,7 +21,8 @@ import obligo.model.Position;
  *
  * <p>Epochs never go back. If the clock does, the open epoch lasts until the clock has caught up,
  * and its events are saved meanwhile as usual. If it misses a whole epoch, because it was paused or
- * the clock stepped forward, it declares a gap, as it does after a restart.
+ * the clock stepped forward, it declares a gap, as it does after a restart. While the clock is
+ * further ahead than its {@link ClockBounds} allow, it ends no epoch and refuses events.
  */
 public final class WallClockLedger implements AutoCloseable {
   private static final int MAX_BATCH_EVENTS = 10_000;
@@ -48,10 +51,20 @@ public final class WallClockLedger implements AutoCloseable {
     }
   }
 
+  /** A restatement whose epoch has begun. See {@link #beginRestatement}. */
+  @FunctionalInterface
+  public interface Restatement {
+    /** Each key is off, but for those that these events turn on. It does not wait for an epoch. */
+    CompletableFuture<Position> complete(List<Event> turningOn);
+  }
+
+  private record WaitingRestatement(List<Event> turningOn, CompletableFuture<Position> saved) {}
+
   private final Ledger ledger;
   private final Timetable timetable;
-  private final InstantSource clock;
-  private final Consumer<Duration> sleep;
+  private final GuardedClock clock;
+  private final Ticker ticker;
+  private final Duration skew;
 
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
@@ -66,22 +79,32 @@ public final class WallClockLedger implements AutoCloseable {
   /** The epoch that the last restatement began. */
   private long restatedEpoch;
 
+  /** The state that the next epoch is to begin with, unless an event comes first. */
+  private @Nullable WaitingRestatement waiting;
+
+  /** The last epoch that took an event, and when every clock within the skew has reached it. */
+  private long recordedEpoch;
+
+  private long begunEverywhereNanos;
+
   private boolean restated;
   private boolean needsRestate;
   private boolean closed;
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
   WallClockLedger(
-      Ledger ledger, Timetable timetable, InstantSource clock, Consumer<Duration> sleep) {
+      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds, Ticker ticker) {
     this.ledger = ledger;
     this.timetable = timetable;
-    this.clock = clock;
-    this.sleep = sleep;
-    long present = presentEpoch();
+    this.clock = new GuardedClock(clock, ticker, bounds.step());
+    this.ticker = ticker;
+    skew = bounds.skew();
+    begunEverywhereNanos = ticker.nanos();
+    long present = epochAt(requireTime());
     if (present >= 0 && ledger.position().epoch() == present + 1) {
-      sleep.accept(untilEndOf(present));
+      ticker.sleep(untilEndOf(present));
     }
-    latestSeen = presentEpoch();
+    latestSeen = epochAt(requireTime());
     if (latestSeen >= 0 || !ledger.position().equals(Position.START)) {
       missUntil(latestSeen);
     }
@@ -92,39 +115,88 @@ public final class WallClockLedger implements AutoCloseable {
    * present one has been ended already, this waits for the next.
    */
   public static WallClockLedger start(Ledger ledger, Timetable timetable, InstantSource clock) {
-    var started = new WallClockLedger(ledger, timetable, clock, WallClockLedger::sleepFor);
+    return start(ledger, timetable, clock, ClockBounds.usual(timetable.epochLength()));
+  }
+
+  /** The same for clocks that are better or worse than {@linkplain ClockBounds#usual usual}. */
+  public static WallClockLedger start(
+      Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds) {
+    var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM);
     Thread.ofPlatform().daemon().name("ledger-clock").start(started::keepTime);
     return started;
   }
 
-  /** Records an event. The future completes once it is saved, about an epoch later at most. */
-  public synchronized CompletableFuture<Position> record(Event event) {
-    if (closed) {
-      throw new Unavailable("the ledger was closed");
+  /**
+   * Records an event. The future completes once it is saved, about an epoch later at most.
+   *
+   * <p>While clocks differ by no more than {@link ClockBounds#skew}, what any ledger records after
+   * this has returned is never in an earlier epoch. For that it waits, if the epoch has only just
+   * begun.
+   *
+   * @throws Unavailable if the ledger is closed, or its clock has leapt ahead
+   */
+  public CompletableFuture<Position> record(Event event) {
+    CompletableFuture<Position> result;
+    Duration wait;
+    synchronized (this) {
+      Instant now = catchUp();
+      dropWaiting(
+          () ->
+              new Unavailable(
+                  "an event was recorded while restate waited for the next epoch, so its state may be stale; use beginRestatement"));
+      add(event);
+      result = saved.copy();
+      wait = untilBegunEverywhere(now);
     }
-    endPastEpochs();
-    add(event);
-    return saved.copy();
+    if (wait.isPositive()) {
+      ticker.sleep(wait);
+    }
+    return result;
   }
 
   /**
-   * Makes every state known again after a gap: each key is off, but for those that these events
-   * turn on. Record nothing between reading the source's state and this call. If the open epoch has
-   * events or was missed in part, it is a gap, and this waits for the next, as do all who record.
+   * The first step in making every state known again after a gap. It waits for the next epoch, and
+   * holds up nobody who records. Then take the lock under which the source changes its states and
+   * records those changes, read the states, and complete the restatement before releasing it.
    */
-  public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
-    endPastEpochs();
-    // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
-    if (missedPart || !events.isEmpty() || ledger.position().offset() > 0) {
-      awaitNextEpoch();
+  public Restatement beginRestatement() {
+    long open;
+    synchronized (this) {
+      var _ = catchUp();
+      open = ledger.position().epoch();
     }
-    restated = true;
-    restatedEpoch = ledger.position().epoch();
-    needsRestate = missedPart;
-    turningOn.forEach(this::add);
-    CompletableFuture<Position> result = saved.copy();
-    send(Batch.End.MORE);
-    return result;
+    awaitEndOf(open);
+    return this::completeRestatement;
+  }
+
+  /**
+   * Restates in one step, for a source that records nothing from when it reads its state until this
+   * returns: each key is off, but for those that these events turn on. If the open epoch has events
+   * or was missed in part, it is a gap, and this waits for the next. An event that is recorded
+   * meanwhile keeps its epoch, and the future then fails with {@link Unavailable}.
+   */
+  public CompletableFuture<Position> restate(List<Event> turningOn) {
+    var mine = new WaitingRestatement(List.copyOf(turningOn), new CompletableFuture<>());
+    long open;
+    synchronized (this) {
+      var _ = catchUp();
+      // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
+      if (!missedPart && events.isEmpty() && ledger.position().offset() == 0) {
+        return restateOpenEpoch(turningOn);
+      }
+      dropWaiting(() -> new Unavailable("a later restatement took the place of this one"));
+      waiting = mine;
+      missedPart = true;
+      needsRestate = true;
+      open = ledger.position().epoch();
+    }
+    try {
+      awaitEndOf(open);
+    } catch (Unavailable e) {
+      dropWaiting(() -> e);
+      throw e;
+    }
+    return mine.saved;
   }
 
   /**
@@ -145,7 +217,7 @@ public final class WallClockLedger implements AutoCloseable {
     }
     closed = true;
     try (ledger) {
-      endPastEpochs();
+      endPastEpochsUnlessHalted();
       send(Batch.End.GAP);
     }
   }
@@ -153,7 +225,7 @@ public final class WallClockLedger implements AutoCloseable {
   /** Sends all that is due. Returns false once there will be no more. */
   synchronized boolean tick() {
     if (!closed) {
-      endPastEpochs();
+      endPastEpochsUnlessHalted();
       if (!events.isEmpty()) {
         send(Batch.End.MORE);
       }
@@ -194,47 +266,115 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   /** Never more than an epoch, as the clock may step either way while we sleep. */
-  private Duration untilEndOf(long epoch) {
-    Duration left = Duration.between(clock.instant(), timetable.endOf(epoch));
-    return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
+  private synchronized Duration untilEndOf(long epoch) {
+    return clock
+        .now()
+        .map(now -> Duration.between(now, timetable.endOf(epoch)))
+        .filter(left -> left.compareTo(timetable.epochLength()) < 0)
+        .orElse(timetable.epochLength());
   }
 
-  /** An interrupt is left for the caller, since to wake early would move events. */
-  private static void sleepFor(Duration time) {
-    boolean interrupted = false;
-    for (long end = System.nanoTime() + time.toNanos(); end - System.nanoTime() > 0; ) {
-      interrupted |= Thread.interrupted();
-      LockSupport.parkNanos(end - System.nanoTime());
+  /** It is timed once for each epoch, or a clock that was set back would make every event wait. */
+  private Duration untilBegunEverywhere(Instant now) {
+    long open = ledger.position().epoch();
+    if (open > recordedEpoch) {
+      recordedEpoch = open;
+      Duration age = Duration.between(timetable.endOf(open - 1), now);
+      begunEverywhereNanos = ticker.nanos() + (age.isNegative() ? skew : skew.minus(age)).toNanos();
     }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+    return Duration.ofNanos(Math.min(skew.toNanos(), begunEverywhereNanos - ticker.nanos()));
   }
 
   /** To end the open epoch early would save the rest of its events in the wrong one. */
-  private void awaitNextEpoch() {
-    long open = ledger.position().epoch();
-    missedPart = true;
-    sleep.accept(untilEndOf(open));
-    endPastEpochs();
-    if (ledger.position().epoch() == open) {
-      send(Batch.End.GAP); // The clock is behind, perhaps by much.
+  private void awaitEndOf(long open) {
+    ticker.sleep(untilEndOf(open));
+    synchronized (this) {
+      var _ = catchUp();
+      if (ledger.position().epoch() == open) {
+        send(Batch.End.GAP); // The clock is behind, perhaps by much.
+        needsRestate = true;
+        applyWaiting();
+      }
     }
   }
 
-  private void endPastEpochs() {
-    long present = presentEpoch();
+  /** Each change of this epoch has been recorded, so its earlier events agree with these. */
+  private synchronized CompletableFuture<Position> completeRestatement(List<Event> turningOn) {
+    var _ = catchUp();
+    return restateOpenEpoch(turningOn);
+  }
+
+  private CompletableFuture<Position> restateOpenEpoch(List<Event> turningOn) {
+    restated = true;
+    restatedEpoch = ledger.position().epoch();
+    needsRestate = missedPart;
+    turningOn.forEach(this::add);
+    CompletableFuture<Position> result = saved.copy();
+    send(Batch.End.MORE);
+    return result;
+  }
+
+  private void applyWaiting() {
+    WaitingRestatement due = waiting;
+    waiting = null;
+    if (due != null) {
+      forward(restateOpenEpoch(due.turningOn), due.saved);
+    }
+  }
+
+  private synchronized void dropWaiting(Supplier<Unavailable> why) {
+    if (waiting != null) {
+      waiting.saved.completeExceptionally(why.get());
+      waiting = null;
+    }
+  }
+
+  /** Makes the present epoch the open one, for a caller who is to add to it. Returns the time. */
+  private Instant catchUp() {
+    if (closed) {
+      throw new Unavailable("the ledger was closed");
+    }
+    Instant now = requireTime();
+    endEpochsBefore(now);
+    return now;
+  }
+
+  private Instant requireTime() {
+    return time()
+        .orElseThrow(
+            () ->
+                new Unavailable(
+                    "the clock has leapt ahead, so the ledger is halted; set the clock back, or if it is right, start the ledger again"));
+  }
+
+  private void endPastEpochsUnlessHalted() {
+    time().ifPresent(this::endEpochsBefore);
+  }
+
+  /** Nothing while the ledger is halted. It refuses events then, so the open epoch is a gap. */
+  private Optional<Instant> time() {
+    Optional<Instant> now = clock.now();
+    missedPart |= now.isEmpty();
+    needsRestate |= now.isEmpty();
+    return now;
+  }
+
+  private void endEpochsBefore(Instant now) {
+    long present = epochAt(now);
+    long open = ledger.position().epoch();
     if (present > latestSeen + 1) {
       missUntil(present);
-    } else if (present > ledger.position().epoch()) {
+    } else if (present > open) {
       send(missedPart ? Batch.End.GAP : Batch.End.SEAL);
     }
     latestSeen = Math.max(latestSeen, present);
+    if (present > open) {
+      applyWaiting();
+    }
   }
 
   /** It is -1 before the origin. */
-  private long presentEpoch() {
-    Instant now = clock.instant();
+  private long epochAt(Instant now) {
     return now.isBefore(timetable.origin()) ? -1 : timetable.epochAt(now);
   }
 
@@ -255,14 +395,7 @@ public final class WallClockLedger implements AutoCloseable {
     Batch batch = new Batch(at.epoch(), at.offset(), events, end, at.epoch(), restated, false);
     CompletableFuture<Position> promised = saved;
     try {
-      var _ =
-          ledger
-              .send(batch)
-              .handle(
-                  (position, failure) ->
-                      failure == null
-                          ? promised.complete(position)
-                          : promised.completeExceptionally(failure));
+      forward(ledger.send(batch), promised);
     } catch (RuntimeException e) {
       // These events are lost, so this ledger must never seal their epoch.
       ledger.abort();
@@ -274,5 +407,12 @@ public final class WallClockLedger implements AutoCloseable {
     saved = new CompletableFuture<>();
     restated = false;
     missedPart &= end == Batch.End.MORE;
+  }
+
+  private static void forward(CompletableFuture<Position> from, CompletableFuture<Position> to) {
+    var _ =
+        from.handle(
+            (position, failure) ->
+                failure == null ? to.complete(position) : to.completeExceptionally(failure));
   }
 }

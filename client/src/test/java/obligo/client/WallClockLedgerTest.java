@@ -1,23 +1,21 @@
 package obligo.client;
 
-import static java.util.Objects.requireNonNull;
 import static obligo.client.StubJournal.paid;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchRequest;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -32,6 +30,11 @@ class WallClockLedgerTest {
   @AutoClose private final StubProcess node = new StubProcess(journal);
   private long nowMillis;
   private long oversleptMillis;
+  private long clockErrorMillis;
+  private ClockBounds bounds = new ClockBounds(Duration.ZERO, Duration.ofSeconds(10));
+
+  /** Another thread does this during the next sleep. */
+  private Runnable duringSleep = () -> {};
 
   @Test
   void sealsEachEpochOnceItIsOver() {
@@ -319,32 +322,71 @@ class WallClockLedgerTest {
   }
 
   @Test
-  @KnownBug("W46")
-  void anEventThatIsRecordedWhileAnotherThreadRestatesKeepsItsEpoch() throws InterruptedException {
-    var millis = new AtomicLong(50);
-    var started = new AtomicReference<WallClockLedger>();
-    Thread other =
-        Thread.ofPlatform()
-            .unstarted(
-                () -> {
-                  var _ = requireNonNull(started.get()).record(paid(50));
-                });
-    Consumer<Duration> sleep =
-        time -> {
-          other.start();
-          while (other.isAlive() && other.getState() != Thread.State.BLOCKED) {
-            Thread.onSpinWait();
-          }
-          millis.addAndGet(time.toMillis());
-        };
-    try (var ledger =
-        new WallClockLedger(open(), TIMETABLE, () -> Instant.ofEpochMilli(millis.get()), sleep)) {
-      started.set(ledger);
-      var _ = ledger.restate(List.of());
-      other.join();
+  void anEventThatIsRecordedWhileAnotherThreadRestatesKeepsItsEpoch() {
+    try (WallClockLedger ledger = startAt(50)) {
+      duringSleep = () -> recordAt(ledger, 50);
+      assertThat(ledger.restate(List.of())).isCompletedExceptionally();
+      assertThat(ledger.needsRestate()).isTrue();
     }
 
     assertThat(saved()).contains("0 GAP [50]");
+    assertThat(journal.saved()).noneMatch(Batch::restate);
+  }
+
+  @Test
+  void aBusySourceRestatesAndNoEventMoves() {
+    try (WallClockLedger ledger = startAt(50)) {
+      duringSleep = () -> recordAt(ledger, 60);
+      WallClockLedger.Restatement begun = ledger.beginRestatement();
+      recordAt(ledger, 101);
+      var _ = begun.complete(List.of(paid(7)));
+      assertThat(ledger.needsRestate()).isFalse();
+      tickAt(ledger, 200);
+    }
+
+    assertThat(saved()).containsExactly("0 GAP [60]", "1 MORE [101, 7]", "1 SEAL []", "2 GAP []");
+    assertThat(journal.saved().get(1).restate()).isTrue();
+  }
+
+  @Test
+  void recordReturnsOnlyOnceEveryClockWithinTheSkewIsInItsEpoch() {
+    bounds = ClockBounds.usual(TIMETABLE.epochLength());
+    try (WallClockLedger ledger = startAt(50)) {
+      duringSleep = () -> recordAt(ledger, 104);
+      recordAt(ledger, 103);
+      assertThat(nowMillis).isEqualTo(125);
+      recordAt(ledger, 126);
+      assertThat(nowMillis).isEqualTo(126);
+      recordAt(ledger, 230);
+      assertThat(nowMillis).isEqualTo(230);
+    }
+    assertThat(saved()).containsExactly("0 GAP []", "1 SEAL [103, 104, 126]", "2 GAP [230]");
+  }
+
+  @Test
+  void aClockThatLeapsFarAheadEndsNoEpochUntilItIsSetBack() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      recordAt(ledger, 10);
+      clockErrorMillis = 3_600_000;
+      tickAt(ledger, 20);
+      assertThatThrownBy(() -> recordAt(ledger, 30)).hasMessageContaining("leapt ahead");
+      clockErrorMillis = 0;
+      recordAt(ledger, 110);
+      assertThat(ledger.needsRestate()).isTrue();
+      clockErrorMillis = 3_600_000;
+    }
+    assertThat(saved()).containsExactly("0 MORE [10]", "0 GAP []", "1 GAP [110]");
+  }
+
+  @Test
+  void aClockThatWasSetBackMayBeSetRight() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      clockErrorMillis = -3_600_000;
+      recordAt(ledger, 10);
+      clockErrorMillis = 0;
+      recordAt(ledger, 20);
+    }
+    assertThat(saved()).containsExactly("0 GAP [10, 20]");
   }
 
   private Ledger open() {
@@ -365,8 +407,25 @@ class WallClockLedgerTest {
     return new WallClockLedger(
         ledger,
         TIMETABLE,
-        () -> Instant.ofEpochMilli(nowMillis),
-        time -> nowMillis += time.toMillis() + oversleptMillis);
+        () -> Instant.ofEpochMilli(nowMillis + clockErrorMillis),
+        bounds,
+        new Ticker() {
+          @Override
+          public long nanos() {
+            return Duration.ofMillis(nowMillis).toNanos();
+          }
+
+          @Override
+          public void sleep(Duration time) {
+            long endMillis = nowMillis + time.toMillis() + oversleptMillis;
+            Runnable other = duringSleep;
+            duringSleep = () -> {};
+            CompletableFuture.runAsync(other, Thread::startVirtualThread)
+                .orTimeout(20, TimeUnit.SECONDS)
+                .join();
+            nowMillis = endMillis;
+          }
+        });
   }
 
   private void tickAt(WallClockLedger ledger, long millis) {
