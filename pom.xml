@@ -15,6 +15,7 @@
     <module>language</module>
     <module>logic</module>
     <module>planner</module>
+    <module>control</module>
     <module>verdicts</module>
     <module>transport</module>
     <module>engine</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-control</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

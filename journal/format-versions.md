@@ -35,3 +35,9 @@ bytes itself, in 35 lines. The price is that a sector which never reads again ke
 **Other catches.** A test that parses the shipped sources found 27 that neither threw, used their exception, nor said why. Five now report it, one
 was narrowed, one was Salvage's, and the rest were sound and say why. Reading found what it cannot see: the register dropped malformed commands and versions, a monitor dropped
 malformed messages for the log, and a replica that restarted on a defect gave no stack trace. Error Prone's `EmptyCatch` was already on, and accepts any catch with a statement in it.
+
+## Levels
+
+The label had to equal the build's list, so merely adding a format refused every old folder. A folder is now opened if the build reads each version that its label
+names, and is relabelled before anything else in it is touched. Relabelling only when a new format is first written would allow going back for a while, but every writer
+would have to remember to do it. Rewriting old files at the first start was not chosen either: each carries its own version, so old and new can lie side by side.

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
+      <artifactId>obligo-control</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
       <artifactId>obligo-formats</artifactId>
     </dependency>
     <dependency>

@@ -141,6 +141,13 @@ class Cluster:
         sh(f"cp -a '{self._backup(name)}/.' '{self._deployment.data(name) / folder}'")
         shutil.rmtree(self._backup(name))
 
+    def swap(self, name, folder=""):
+        """Puts the copy back, and keeps what was there as the copy."""
+        own, aside = self._deployment.data(name) / folder, self._backup(f"{name}-aside")
+        sh(f"cp -a '{own}' '{aside}'")
+        self.restore(name, folder)
+        aside.rename(self._backup(name))
+
     def _backup(self, name):
         return self._deployment.folder / f"backup-{name}"
 

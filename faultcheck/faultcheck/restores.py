@@ -5,6 +5,7 @@ from functools import partial
 
 from .amender import Amender
 from .faults import CALM_S, Nemesis
+from .web import Caller
 
 RUN_ON_S = 10  # long enough for a new version of the rules to begin, which takes about five
 
@@ -20,7 +21,7 @@ class Restorer(Nemesis):
 
     @contextmanager
     def _undone(self, name, stopped, folder=""):
-        """The log's processes lose what this folder of theirs gains meanwhile. Subscribers stay away, so that their cursors stay good."""
+        """The log's processes lose what this folder of theirs gains meanwhile. They must halt, and then get it back."""
         cluster, log = self._cluster, self._deployment.log_processes
         with self._fault(name, stopped), self._driver.subscribers_away():
             cluster.kill(*stopped)
@@ -32,8 +33,18 @@ class Restorer(Nemesis):
             time.sleep(RUN_ON_S)
             cluster.kill(*stopped)
             for process in log:
+                cluster.swap(process, folder)
+            cluster.start(*stopped)
+            self._driver.wait_for("the status says that the log has halted", lambda: "has halted" in str(self._driver.status()))
+            self._driver.wait_for("every process refuses to read the log", self._refuses_reads)
+            cluster.kill(*stopped)
+            for process in log:
                 cluster.restore(process, folder)
             cluster.start(*stopped)
+
+    def _refuses_reads(self):
+        caller, token = Caller(self._deployment), self._deployment.tokens["reader"]
+        return all(caller.call(process, "/v1/verdicts?only=undecided", token, timeout=30).status == 503 for process in self._everyone)
 
     def _answered(self, request):
         """A change is sent until it is answered, so it goes on a thread of its own, and the run waits for it only so long."""

@@ -26,6 +26,16 @@ public interface Conditions {
     arriveAfterMs.accept(0);
   }
 
+  /** The same for a hub's report to the control log, or for the answer to it. */
+  default void carryControl(Address hub, boolean isReport, LongConsumer arriveAfterMs) {
+    arriveAfterMs.accept(0);
+  }
+
+  /** How long the control log takes to commit a command. */
+  default long controlCommitMs() {
+    return 0;
+  }
+
   /** See {@link Wire#overheadBytes}. */
   default int overheadBytes() {
     return Wire.USUAL_OVERHEAD_BYTES;

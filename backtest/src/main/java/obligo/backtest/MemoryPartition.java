@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.HubMonitor;
-import obligo.verdicts.ColdStart;
 import obligo.verdicts.VerdictStateMachine;
 
 /**
@@ -102,9 +101,9 @@ public final class MemoryPartition {
   }
 
   /** Tells a new hub if it must check for a restore. */
-  void introduce(HubMonitor hub, long nonce) {
+  void introduce(HubMonitor hub) {
     if (!isChecked) {
-      hub.start(new ColdStart(nonce, () -> isChecked = true));
+      hub.startCold(() -> isChecked = true);
     }
   }
 

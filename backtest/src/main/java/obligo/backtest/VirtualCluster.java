@@ -1,14 +1,18 @@
 package obligo.backtest;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import obligo.control.ControlLink;
+import obligo.control.Proposal;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
 import obligo.language.RuleSet;
@@ -32,7 +36,7 @@ import obligo.storage.journal.Admission;
 import obligo.transport.Address;
 import obligo.transport.Relay;
 import obligo.transport.Wire;
-import obligo.verdicts.Proposal;
+import obligo.verdicts.PartitionHalted;
 import obligo.verdicts.VerdictStateMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +64,15 @@ public final class VirtualCluster {
   private final SplittableRandom nonces;
   private final List<MemoryJournal> journals = new ArrayList<>();
   private final List<MemoryPartition> partitions = new ArrayList<>();
+  private final VirtualControlLog control;
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private @Nullable PlanCache sharedPlans;
   private boolean localJournals;
   private boolean failsWithoutThePast = true;
   private long checkpoints;
+  private final Map<Integer, String> halted = new HashMap<>();
+  private boolean failsIfAPartitionHalts = true;
 
   /** No monitor runs until one is given the {@link #lead}. */
   public VirtualCluster(Plan plan, VirtualTime time, Conditions conditions, VerdictSink sink) {
@@ -86,6 +93,8 @@ public final class VirtualCluster {
       journals.add(new MemoryJournal(offset.firstEpoch()));
     }
     Rulebook first = Rulebook.of(plan.ruleSet());
+    control = new VirtualControlLog(time, conditions, first, layout);
+    control.lead(0);
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
       partitions.add(
           new MemoryPartition(
@@ -107,6 +116,10 @@ public final class VirtualCluster {
 
   EpochOffset offset() {
     return offset;
+  }
+
+  public VirtualControlLog control() {
+    return control;
   }
 
   public MemoryJournal journal(int node) {
@@ -151,6 +164,7 @@ public final class VirtualCluster {
    */
   public void lead(Address seat, long term) {
     depose(seat.participant());
+    halted.remove(seat.participant());
     VirtualMonitor previous = seats[seat.participant()][seat.replica()];
     if (previous != null) {
       previous.stop();
@@ -204,16 +218,9 @@ public final class VirtualCluster {
     return partitions.get(partition).stateMachine().rulebook();
   }
 
-  /** Puts a proposal to the hub of partition 0, if it has one. There may be no answer. */
+  /** Puts a proposal to the leader of the control log, if it has one. There may be no answer. */
   public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
-    leader(layout.hub(0))
-        .ifPresent(
-            hub ->
-                hub.post(
-                    () ->
-                        ((HubMonitor) hub.monitor())
-                            .amend(
-                                proposal, outcome -> hub.afterTurn(() -> done.accept(outcome)))));
+    control.amend(proposal, done);
   }
 
   /**
@@ -236,6 +243,19 @@ public final class VirtualCluster {
     failsWithoutThePast = false;
   }
 
+  /**
+   * Lets the others go on if a partition halts, and only stops its hub. Otherwise that is a
+   * failure.
+   */
+  public void tolerateHalts() {
+    failsIfAPartitionHalts = false;
+  }
+
+  /** Present if the partition's last hub stopped since the partition has halted. */
+  public Optional<String> whyHalted(int partition) {
+    return Optional.ofNullable(halted.get(layout.hub(partition)));
+  }
+
   /** A participant's name, for people. */
   public String nameOf(int participant) {
     return layout.isHub(participant)
@@ -255,6 +275,11 @@ public final class VirtualCluster {
       thrown = rules.isEmpty() ? null : CannotResume.withoutThePastOf(rules);
     }
     if (thrown == null) {
+      return;
+    }
+    if (thrown instanceof PartitionHalted && !failsIfAPartitionHalts) {
+      halted.put(replica.address().participant(), thrown.getMessage());
+      replica.stop();
       return;
     }
     // Journals do not wait for a monitor that has been deposed.
@@ -316,8 +341,9 @@ public final class VirtualCluster {
           new HubMonitor(
               context,
               (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
+              controlLinkOf(replica),
               wire);
-      partitionOf(participant).introduce(hub, context.nonce());
+      partitionOf(participant).introduce(hub);
       return hub;
     }
     return new NodeMonitor(
@@ -328,6 +354,14 @@ public final class VirtualCluster {
                     (checkpoint, whenSaved) ->
                         replica.afterTurn(() -> saveCheckpoint(replica, checkpoint, whenSaved)))),
         wire);
+  }
+
+  private ControlLink controlLinkOf(VirtualMonitor hub) {
+    return (report, onAnswer) ->
+        hub.afterTurn(
+            () ->
+                control.call(
+                    hub.address(), report, answer -> hub.post(() -> onAnswer.accept(answer))));
   }
 
   private void send(Address from, Address to, byte[] packet) {

@@ -2,6 +2,7 @@ package obligo.engine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import obligo.transport.Address;
 
 /**
@@ -59,9 +60,9 @@ public interface Monitor {
     return List.of();
   }
 
-  /** The other partitions that have kept a hub from logging for some seconds. */
-  default List<Integer> awaitedPartitions() {
-    return List.of();
+  /** Why a hub has logged nothing for some seconds for want of the control log, for an operator. */
+  default Optional<String> whyTheLogWaits() {
+    return Optional.empty();
   }
 
   /**

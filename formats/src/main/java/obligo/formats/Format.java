@@ -33,10 +33,13 @@ public enum Format {
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 8),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
+
+  /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
+  CONTROL_LOG(Scope.STORED, 'K', 1),
 
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 11),
@@ -48,7 +51,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 3),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 15),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 16),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -3,8 +3,10 @@ package obligo.monitor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import obligo.control.ControlLink;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.formats.Format;
@@ -12,7 +14,6 @@ import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
-import obligo.monitor.owner.CannotResume;
 import obligo.monitor.owner.GlobalOwner;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
@@ -27,9 +28,7 @@ import obligo.monitor.time.FlushPolicy;
 import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
-import obligo.verdicts.ColdStart;
 import obligo.verdicts.Partition;
-import obligo.verdicts.Proposal;
 import obligo.verdicts.VerdictLogServer;
 import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +82,7 @@ public final class HubMonitor implements Monitor {
   private long recordedMs = Long.MIN_VALUE / 2;
   private long reviewAtMs = Long.MIN_VALUE;
 
-  public HubMonitor(MonitorContext context, Partition partition, Wire wire) {
+  public HubMonitor(MonitorContext context, Partition partition, ControlLink control, Wire wire) {
     Tuning tuning = context.tuning();
     Layout layout = context.layout();
     var host = new Host();
@@ -100,6 +99,7 @@ public final class HubMonitor implements Monitor {
             tuning.epochMs(),
             context.budget().proposalBytes(),
             partition,
+            control,
             host);
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
@@ -135,14 +135,9 @@ public final class HubMonitor implements Monitor {
     checkpoints = new Checkpoints(tuning, policy, producer);
   }
 
-  /** See {@link VerdictLogServer#start}. */
-  public void start(ColdStart start) {
-    logServer.start(start);
-  }
-
-  /** See {@link VerdictLogServer#amend}. Call {@link #step} afterwards. */
-  public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
-    fromLogServer.add(() -> logServer.amend(proposal, policy.nowMs(), done));
+  /** See {@link VerdictLogServer#startCold}. */
+  public void startCold(Runnable whenChecked) {
+    logServer.startCold(whenChecked);
   }
 
   @Override
@@ -157,9 +152,7 @@ public final class HubMonitor implements Monitor {
       fromLogServer.remove().run();
     }
     Reports.requireStanding(producer);
-    if (logServer.conflict().isPresent()) {
-      throw new CannotResume(logServer.conflict().get());
-    }
+    logServer.requireSound();
     plans.follow(producer.rulebook());
     shards.follow();
     if (owner == null && producer.leased()) {
@@ -227,8 +220,8 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
-  public List<Integer> awaitedPartitions() {
-    return logServer.awaitedPartitions(policy.nowMs());
+  public Optional<String> whyTheLogWaits() {
+    return logServer.whyWaiting(policy.nowMs());
   }
 
   @Override

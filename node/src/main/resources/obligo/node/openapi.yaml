@@ -49,8 +49,7 @@ paths:
       summary: The nodes and the declared events, in the order that numbers them in the binary forms.
       x-role: token
       parameters:
-        - {name: confirm, in: query, description: "Ask the log, since this process may not have heard of the newest events.", schema: {type: boolean}}
-        - {name: partition, in: query, description: "Ask the leader of this partition of the log. Processes use it among themselves.", schema: {type: integer}, example: 0}
+        - {name: confirm, in: query, description: "Ask the control log, since this process may not have heard of the newest events.", schema: {type: boolean}}
         - {name: unless, in: query, description: "The fingerprint of a schema that the asker has, in 16 hexadecimal digits. Processes use it among themselves.", schema: {type: string}, example: "0000000000000000"}
       responses:
         "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}

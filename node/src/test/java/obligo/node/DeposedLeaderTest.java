@@ -85,9 +85,11 @@ class DeposedLeaderTest {
         });
   }
 
-  /** A change is acknowledged once partition 0 has it. A stand-in plays the leader of that one. */
+  /**
+   * A change is acknowledged once the control log has it. A stand-in plays the leader of that one.
+   */
   @Test
-  void theLeaderOfAnotherPartitionNeverGivesAnOlderCatalogThanPartition0() throws IOException {
+  void theLeaderOfAPartitionNeverGivesAnOlderCatalogThanTheControlLog() throws IOException {
     byte[] newer = ReportJson.write(new RuleCatalog(2, List.of())).getBytes(UTF_8);
     var standIn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     standIn.createContext(

@@ -70,7 +70,9 @@ class EpochsTest {
     long start = apply(RULES + ADDED);
     assertThat(start).isBetween(FIRST + 5, FIRST + 100);
     assertThat(epochsIn("/v1/rules")).containsExactly(FIRST, start);
-    send("c", FIRST + 5, start - 1, "");
+    if (start > FIRST + 5) {
+      send("c", FIRST + 5, start - 1, "");
+    }
     send("c", start, start, "{'type':'ask','id':3}");
     Await.until("the new rule is judged", () -> !verdicts("added").isEmpty());
     assertThat(verdicts("added")).containsExactly(start - FIRST + " met");

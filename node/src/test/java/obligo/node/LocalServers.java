@@ -117,7 +117,15 @@ final class LocalServers implements AutoCloseable {
   /** Changes the data folder of each of the log's processes. */
   void whileTheLogIsStopped(Change change) throws IOException {
     Deployment deployment = deployment();
-    List<String> processes = deployment.seats(deployment.layout().hub(0));
+    whileStopped(deployment.seats(deployment.layout().hub(0)), change);
+  }
+
+  void whileAllAreStopped(Change change) throws IOException {
+    whileStopped(List.copyOf(running.keySet()), change);
+  }
+
+  private void whileStopped(List<String> processes, Change change) throws IOException {
+    Deployment deployment = deployment();
     processes.parallelStream().forEach(this::stop);
     for (String process : processes) {
       change.make(Path.of(deployment.process(process).data()));
@@ -131,6 +139,20 @@ final class LocalServers implements AutoCloseable {
         Files.copy(file, to.resolve(from.relativize(file)));
       }
     }
+  }
+
+  static Path spareOf(Path data) {
+    return data.resolveSibling(data.getFileName() + ".copy");
+  }
+
+  static void swapWithItsCopy(Path data) throws IOException {
+    Path aside = Files.move(data, data.resolveSibling(data.getFileName() + ".aside"));
+    Files.move(spareOf(data), data);
+    Files.move(aside, spareOf(data));
+  }
+
+  void awaitInStatus(String words) {
+    Await.until("status says: " + words, () -> get("a", "/v1/status").body().contains(words));
   }
 
   ClusterStatus status(String process) {

@@ -3,8 +3,8 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpResponse;
@@ -29,12 +29,13 @@ import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
 import obligo.node.host.Host;
-import obligo.node.subscription.Subscription;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ServerTest {
@@ -113,7 +114,7 @@ class ServerTest {
   }
 
   @Test
-  void aRestoreOfOnePartitionEndsAFollowedReadAndRefusesOnlyTheCursorsThatItUndid()
+  void aRestoreOfOnePartitionIsToldToAFollowedReadAndServesNothingUntilItIsUndone()
       throws Exception {
     cluster.startAll();
     String beforeCopy = cursor(breakRuleAt(0));
@@ -126,38 +127,81 @@ class ServerTest {
         cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
     assertThat(cursor(followed.next())).isEqualTo(undone);
 
-    long stoppedNanos = System.nanoTime();
     whileTheLogIsStopped(
         partition -> {
           Files.move(partition, partition.resolveSibling("undone"));
           Files.move(partition.resolveSibling("copy"), partition);
         });
 
-    assertThat(nextOrResumed(followed, undone, stoppedNanos))
-        .contains("\"status\":410", "partition 0", "restored");
+    assertThat(followed.next()).contains("\"status\":503", "partition 0");
     List<String> nodes = List.of("a", "b", "c");
     nodes.parallelStream().forEach(cluster::stop);
     nodes.forEach(cluster::start);
+    cluster.awaitInStatus("put back from a copy");
+    for (String process : List.of("a", "log-0", "log-1")) {
+      assertThat(cluster.get(process, "/v1/verdicts?after=" + beforeCopy).statusCode())
+          .isEqualTo(503);
+    }
+    assertThat(read("a", "partition=1&after=" + undone)).isEmpty();
+
+    whileTheLogIsStopped(
+        partition -> {
+          Files.move(partition, partition.resolveSibling("halted"));
+          Files.move(partition.resolveSibling("undone"), partition);
+        });
     breakRuleAt(6);
+    assertThat(read("a", "after=" + undone)).hasSize(1);
+  }
+
+  @Test
+  void aRestoreOfEveryProcessGivesEachVerdictOnceAndRefusesOnlyTheCursorsThatItUndid()
+      throws IOException {
+    cluster.startAll();
+    String beforeCopy = cursor(breakRuleAt(0));
+    cluster.whileAllAreStopped(data -> LocalServers.copy(data, LocalServers.spareOf(data)));
+    cluster.awaitFirstSeats();
+    String undone = cursor(breakRuleAt(3));
+
+    cluster.whileAllAreStopped(LocalServers::swapWithItsCopy);
+    cluster.awaitFirstSeats();
+    breakRuleAt(3);
+    breakRuleAt(6);
+
     for (String process : List.of("a", "log-0", "log-1")) {
       assertThat(cluster.get(process, "/v1/verdicts?after=" + undone).statusCode()).isEqualTo(410);
       assertThat(read(process, "after=" + beforeCopy)).hasSize(2);
     }
-    assertThat(read("a", "partition=1&after=" + undone)).isEmpty();
   }
 
-  /** A read may be cut short instead of refused only if the log has been away for seconds. */
-  private String nextOrResumed(Iterator<String> followed, String cursor, long stoppedNanos) {
-    try {
-      String line = followed.next();
-      return line.contains("\"status\":503") ? nextOrResumed(followed, cursor, stoppedNanos) : line;
-    } catch (UncheckedIOException cutShort) {
-      assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos))
-          .isGreaterThan(Subscription.MISSING_AFTER.dividedBy(2));
-      String path = "/v1/verdicts?after=" + cursor;
-      Await.until("the log answers", () -> cluster.get("c", path).statusCode() != 503);
-      return cluster.get("c", path).body();
-    }
+  /** No monitor remembers anything, and the control log goes back with the partitions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsPutBackOrEmptiedWhileAllIsStoppedHalts(boolean isEmptied) throws IOException {
+    cluster.startAll();
+    breakRuleAt(0);
+    cluster.whileAllAreStopped(data -> LocalServers.copy(data, LocalServers.spareOf(data)));
+    cluster.awaitFirstSeats();
+    breakRuleAt(3);
+    Path ofA = Path.of(cluster.deployment().process("a").data());
+    File before = LocalServers.spareOf(ofA).resolve("control-position").toFile();
+    File now = ofA.resolve("control-position").toFile();
+    Await.until("a has seen the log move on", () -> now.lastModified() > before.lastModified());
+
+    cluster.whileAllAreStopped(
+        data -> {
+          if (data.getFileName().toString().startsWith("log-")) {
+            Files.move(data, data.resolveSibling(data.getFileName() + ".lost"));
+            if (!isEmptied) {
+              Files.move(LocalServers.spareOf(data), data);
+            }
+          }
+        });
+
+    cluster.awaitInStatus("the control log lacks records");
+    Await.until("no verdict is served", () -> cluster.get("a", "/v1/verdicts").statusCode() == 503);
+    assertThat(cluster.get("a", "/v1/rules").statusCode()).isEqualTo(503);
+    assertThat(cluster.server("log-0").host().partition(0).orElseThrow().log().end())
+        .isEqualTo(isEmptied ? 0 : 1);
   }
 
   /** Changes each replica's folder of partition 0. */

@@ -24,6 +24,7 @@ import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.Schema;
+import obligo.storage.control.ReplicatedControlLog;
 import obligo.storage.journal.Frontier;
 import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
@@ -85,7 +86,7 @@ public final class Store implements AutoCloseable {
       Leadership leadership) {
     Journal journal =
         open(
-            "journal",
+            "journal-" + group.participant(),
             group,
             leadership,
             replica ->
@@ -120,17 +121,25 @@ public final class Store implements AutoCloseable {
   LogPartition openPartition(
       Group group, Supplier<Clerk> clerks, Supplier<Rulebook> rulebook, Leadership leadership) {
     return open(
-        "partition",
+        "partition-" + group.participant(),
         group,
         leadership,
         replica -> new ReplicatedPartition(settings, replica, clerks, rulebook));
   }
 
+  /** Starts this process's replica of the control log. Does not wait for the others. */
+  public ControlLog openControlLog(List<String> seats, Rulebook first, Leadership leadership) {
+    return open(
+        "control",
+        new Group(ControlLog.GROUP, seats),
+        leadership,
+        replica -> new ReplicatedControlLog(replica, first));
+  }
+
   private <T extends Machine.Factory> T open(
-      String kind, Group group, Leadership leadership, Function<Replica, T> front) {
+      String folder, Group group, Leadership leadership, Function<Replica, T> front) {
     Peers peers = new Peers(group, settings, transport);
-    Path directory =
-        settings.directory().toAbsolutePath().resolve(kind + "-" + group.participant());
+    Path directory = settings.directory().toAbsolutePath().resolve(folder);
     Replica replica = new Replica(settings, peers, directory, () -> diskHealth().slowSync());
     if (replicas.putIfAbsent(group.participant(), replica) != null) {
       throw new IllegalStateException(peers + " is open already");

@@ -23,6 +23,7 @@ class LayeringTest {
           "language",
           "logic",
           "planner",
+          "control",
           "verdicts",
           "transport",
           "engine",
@@ -37,6 +38,7 @@ class LayeringTest {
     "obligo.engine..",
     "obligo.logic..",
     "obligo.planner..",
+    "obligo.control..",
     "obligo.monitor..",
     "obligo.transport..",
     "obligo.verdicts.."

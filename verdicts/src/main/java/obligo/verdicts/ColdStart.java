@@ -1,17 +1,43 @@
 package obligo.verdicts;
 
-import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.verdicts.Message.Envelope;
 
 /**
- * The start of a hub whose process has not yet seen its partition at work. A restore is only a
- * copying of files, so any such start may follow one.
- *
- * @param nonce a fresh random number
- * @param mayGoOn asked at each step, once the partition has all its versions
- * @param whenChecked runs, on the hub's thread, once the partition may go on
+ * The start of a hub whose process has not yet seen its partition at work. All three replicas may
+ * have been emptied or put back, and none could tell. So the hub gives no lease and takes no record
+ * until the control log has vouched for the partition, and its nodes have had the time to show that
+ * they are ahead of it.
  */
-public record ColdStart(long nonce, BooleanSupplier mayGoOn, Runnable whenChecked) {
-  public ColdStart(long nonce, Runnable whenChecked) {
-    this(nonce, () -> true, whenChecked);
+final class ColdStart {
+  /** A node that is away must not keep the others waiting. */
+  private static final int AWAIT_NODES_MS = 2_000;
+
+  private final Runnable whenChecked;
+
+  /** By owner: its last request for a lease. */
+  private final Map<Integer, Envelope> requests = new TreeMap<>();
+
+  private long awaitNodesUntilMs = Long.MAX_VALUE;
+
+  ColdStart(Runnable whenChecked) {
+    this.whenChecked = whenChecked;
+  }
+
+  void hold(Envelope request) {
+    requests.put(request.owner(), request);
+  }
+
+  /** A node that asks for a lease has a new monitor, which has nothing to show. */
+  boolean awaitsNodes(LeaseAudit audit, long nowMs) {
+    awaitNodesUntilMs = Math.min(awaitNodesUntilMs, nowMs + AWAIT_NODES_MS);
+    return nowMs < awaitNodesUntilMs && !audit.unchecked().allMatch(requests::containsKey);
+  }
+
+  void finish(Consumer<Envelope> toTheLog) {
+    whenChecked.run();
+    requests.values().forEach(toTheLog);
   }
 }

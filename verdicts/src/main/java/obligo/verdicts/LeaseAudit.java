@@ -5,27 +5,25 @@ import java.util.stream.IntStream;
 
 /**
  * Has each node of a partition show a new hub that it is not ahead of the log. A node that has
- * nothing more to report would otherwise never learn that a restore has taken its verdicts.
+ * nothing more to report would otherwise never show that the log has lost its verdicts.
  */
 final class LeaseAudit {
   private final BitSet unchecked = new BitSet();
   private final VerdictLogServer.Listener listener;
-  private final int[] nodes;
   private long dueMs;
 
   LeaseAudit(int[] nodes, VerdictLogServer.Listener listener) {
     this.listener = listener;
-    this.nodes = nodes;
-    beginAgain();
-  }
-
-  void beginAgain() {
     IntStream.of(nodes).forEach(unchecked::set);
   }
 
   /** Notes that the log has agreed with an owner's lease, or has given it a new one. */
   void passed(int owner) {
     unchecked.clear(owner);
+  }
+
+  IntStream unchecked() {
+    return unchecked.stream();
   }
 
   boolean isDone() {

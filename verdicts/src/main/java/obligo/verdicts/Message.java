@@ -1,10 +1,13 @@
 package obligo.verdicts;
 
+import obligo.control.ChainMark;
+import obligo.control.ControlAnswer;
+import obligo.control.PartitionStanding;
+import obligo.control.RuleVersion;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between a {@link VerdictProducer}, a {@link VerdictLogServer} and a {@link
@@ -20,11 +23,11 @@ sealed interface Message {
       return new Known(rulebook.version(), rulebook.id());
     }
 
-    private static Known read(ByteReader in) {
+    static Known read(ByteReader in) {
       return new Known(in.readInt(), in.readLong());
     }
 
-    private void write(ByteWriter out) {
+    void write(ByteWriter out) {
       out.writeVarint(version);
       out.writeLong(id);
     }
@@ -72,8 +75,11 @@ sealed interface Message {
   /** The monitor was started with files that the log does not agree with. */
   record Refused(long nonce, String reason) implements Message {}
 
-  /** A new log server asks who has leases, and gets a {@link Holder} for each. */
-  record ListLeases() implements Message {}
+  /**
+   * A new log server's first message. It gets a {@link Holder} for each lease, and every version.
+   * The first of all puts the partition under the control log.
+   */
+  record Begin() implements Message {}
 
   record Holder(long fencingToken) implements Message {}
 
@@ -91,42 +97,10 @@ sealed interface Message {
   /** The holder of a lease has a peer that knows a later token, and so will not listen to it. */
   record Superseded(long fencingToken, long later) implements FromOwner {}
 
-  /** The next leases skip a random number of tokens, since a restore may have undone those. */
-  record SkipTokens(long nonce) implements Message {}
-
-  /** A hub that has just started asks another whether it has more versions than this. */
-  record Compare(long nonce, int version) implements Message {}
-
-  /**
-   * The answer to a {@link Compare}.
-   *
-   * @param common the last version that both have by number, with the id that it has here
-   * @param next the version after that, if there is one here and it may be sent now
-   */
-  record Comparison(Compare asked, ChangeStatus status, Known common, @Nullable Version next)
-      implements Message {}
-
-  /** Adds a version that another partition has, and that this one has lost in a restore. */
-  record Adopt(Version version) implements Message {}
-
-  /** The state machine cannot adopt a version, since it has logged epochs that belong to it. */
-  record CannotAdopt(int version) implements Message {}
-
   /** An owner has declared the epochs before this one, and will want them logged. */
   record Reach(long end) implements FromOwner {}
 
-  /**
-   * The version after this one will not have its notice before this epoch. A hub asks its state
-   * machine to promise so, and then tells the other hubs.
-   *
-   * @param wanted how far the sender asks the receiver to promise, or 0
-   */
-  record Promise(Known version, long epoch, long wanted) implements Message {}
-
-  /** Every partition has made that promise, so the epochs before this one may be logged. */
-  record Advance(Known version, long epoch) implements Message {}
-
-  /** Asks an owner which versions it has, or another hub to ask its owners if they are idle. */
+  /** Asks an owner which versions it has. */
   record VersionQuery() implements Message {}
 
   /** The holder of this lease has the versions up to this one. */
@@ -135,13 +109,22 @@ sealed interface Message {
   /**
    * A version that is in the log, with the bytes of its {@code Amendment}.
    *
-   * @param attempt the one that made it
+   * @param attempt the one that made it at format level 1, or 0
    * @param isAdopted see {@link Rulebook.Version}
    */
   record Version(int number, long notice, long start, byte[] text, int attempt, boolean isAdopted)
       implements Message {
-    Version(int number, long notice, long start, byte[] text, int attempt) {
-      this(number, notice, start, text, attempt, false);
+    static Version of(RuleVersion made) {
+      return new Version(made.number(), made.notice(), made.start(), made.text(), 0, false);
+    }
+
+    RuleVersion content() {
+      return new RuleVersion(number, notice, start, text);
+    }
+
+    /** See {@link RuleVersion#addTo}. */
+    Rulebook addTo(Rulebook book) {
+      return content().addTo(book, isAdopted);
     }
 
     Version adoptedIf(boolean wasLost) {
@@ -150,40 +133,24 @@ sealed interface Message {
   }
 
   /**
-   * What the {@link RuleChangeCoordinator} asks of a partition, which answers with its {@link
-   * ChangeStatus}.
+   * Asks a partition to use no more of a grant than it needs while the rules are changed.
+   *
+   * @param reached how far its owners are known to have declared, which may be beyond the log
+   * @param margin how many epochs it keeps beyond its furthest owner; 0 for an idle partition
    */
-  sealed interface ChangeRequest extends Message {
-    int attempt();
-  }
+  record GiveBack(ChainMark grant, long reached, int margin) implements Message {}
+
+  /** What the control log has said to this partition. */
+  record FromControl(ControlAnswer.Terms terms) implements Message {}
 
   /**
-   * Asks a partition at this version to name a limit, and to hold back the records that go beyond
-   * it.
+   * Ends the reply to each command.
    *
-   * @param margin how many epochs beyond its furthest owner the limit lies; 0 for an idle partition
-   * @param abandons whether the change abandons rules, so that all records must be held back
+   * @param haltReason empty, unless the partition has found that it has lost commands
    */
-  record Prepare(int attempt, int version, int margin, boolean abandons) implements ChangeRequest {}
+  record Standing(PartitionStanding standing, String haltReason) implements Message {}
 
-  /** The attempt has made this version. */
-  record Commit(int attempt, Version version) implements ChangeRequest {}
-
-  /** The attempt is over, and the log is at this version. */
-  record Finish(int attempt, int version) implements ChangeRequest {}
-
-  /**
-   * A partition's state in the change of rules.
-   *
-   * @param attempt the last attempt that it has heard of
-   * @param limit while that attempt is open, the first epoch that it will not log; otherwise {@code
-   *     FOREVER}
-   */
-  record ChangeStatus(int attempt, int version, long limit) implements Message {
-    boolean isOpen() {
-      return limit != Epochs.FOREVER;
-    }
-  }
+  record OfLevelOne(LevelOneMessage message) implements Message {}
 
   /** A message from or for an owner. A command, and its reply, is a sequence of envelopes. */
   record Envelope(int owner, int replica, Message message) {
@@ -265,7 +232,7 @@ sealed interface Message {
         out.writeText(reason);
       }
       case AckRequest() -> out.writeByte(17);
-      case ListLeases() -> out.writeByte(7);
+      case Begin() -> out.writeByte(33);
       case Holder(long fencingToken) -> {
         out.writeByte(8);
         out.writeVarint(fencingToken);
@@ -276,72 +243,41 @@ sealed interface Message {
         out.writeByte(11);
         writeVersion(out, version);
       }
-      case Prepare(int attempt, int version, int margin, boolean abandons) -> {
-        write(out, 12, attempt, version, margin);
-        out.writeBool(abandons);
-      }
-      case Commit(int attempt, Version version) -> {
-        write(out, 13, attempt);
-        writeVersion(out, version);
-      }
-      case Finish(int attempt, int version) -> write(out, 14, attempt, version);
-      case ChangeStatus(int attempt, int version, long limit) ->
-          write(out, 15, attempt, version, limit);
       case LeaseQuery() -> out.writeByte(20);
       case LeaseCheck(long fencingToken, long acknowledged, Known known) -> {
         write(out, 21, fencingToken, acknowledged);
         known.write(out);
       }
       case LeaseStands() -> out.writeByte(22);
-      case SkipTokens(long nonce) -> {
-        out.writeByte(23);
-        out.writeLong(nonce);
-      }
       case Superseded(long fencingToken, long later) -> write(out, 28, fencingToken, later);
-      case Compare(long nonce, int version) -> {
-        write(out, 24, version);
-        out.writeLong(nonce);
-      }
-      case Comparison(Compare asked, ChangeStatus status, Known common, Version next) -> {
-        write(out, 25, asked.version);
-        out.writeLong(asked.nonce);
-        out.writeVarint(status.attempt);
-        out.writeVarint(status.version);
-        out.writeVarint(status.limit);
-        common.write(out);
-        out.writeBool(next != null);
-        if (next != null) {
-          writeVersion(out, next);
-        }
-      }
-      case Adopt(Version version) -> {
-        out.writeByte(26);
-        writeVersion(out, version);
-      }
-      case CannotAdopt(int version) -> write(out, 27, version);
       case Reach(long end) -> write(out, 29, end);
-      case Promise(Known version, long epoch, long wanted) -> {
-        write(out, 30);
-        version.write(out);
-        out.writeVarint(epoch);
-        out.writeVarint(wanted);
+      case GiveBack(ChainMark grant, long reached, int margin) -> {
+        out.writeByte(34);
+        grant.write(out);
+        out.writeVarint(reached);
+        out.writeVarint(margin);
       }
-      case Advance(Known version, long epoch) -> {
-        write(out, 31);
-        version.write(out);
-        out.writeVarint(epoch);
+      case FromControl(ControlAnswer.Terms terms) -> {
+        out.writeByte(35);
+        terms.write(out);
       }
+      case Standing(PartitionStanding standing, String haltReason) -> {
+        out.writeByte(36);
+        standing.write(out);
+        out.writeText(haltReason);
+      }
+      case OfLevelOne(LevelOneMessage old) -> LevelOneMessage.write(old, out);
     }
   }
 
-  private static void write(ByteWriter out, int kind, long... numbers) {
+  static void write(ByteWriter out, int kind, long... numbers) {
     out.writeByte(kind);
     for (long number : numbers) {
       out.writeVarint(number);
     }
   }
 
-  private static void writeVersion(ByteWriter out, Version version) {
+  static void writeVersion(ByteWriter out, Version version) {
     out.writeVarint(version.number);
     out.writeVarint(version.notice);
     out.writeVarint(version.start);
@@ -350,25 +286,16 @@ sealed interface Message {
     out.writeBool(version.isAdopted);
   }
 
-  private static Compare readCompare(ByteReader in) {
-    int version = in.readInt();
-    return new Compare(in.readLong(), version);
-  }
-
-  private static ChangeStatus readStatus(ByteReader in) {
-    return new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
-  }
-
   /** Leaves room for the leases that follow. */
   private static long readToken(ByteReader in) {
     return in.readAtMost(Long.MAX_VALUE / 2);
   }
 
-  private static long readEpoch(ByteReader in) {
+  static long readEpoch(ByteReader in) {
     return in.readAtMost(Epochs.FOREVER);
   }
 
-  private static Version readVersion(ByteReader in) {
+  static Version readVersion(ByteReader in) {
     return new Version(
         in.readInt(), readEpoch(in), readEpoch(in), in.readBytes(), in.readInt(), in.readBool());
   }
@@ -388,7 +315,8 @@ sealed interface Message {
   }
 
   private static Message read(ByteReader in) {
-    return switch (in.readByte()) {
+    int kind = in.readByte();
+    return switch (kind) {
       case 0 ->
           new Request(in.readZigzag(), in.readLong(), in.readLong(), Known.read(in), in.readInt());
       case 1 -> readSegment(in, false);
@@ -404,36 +332,23 @@ sealed interface Message {
       case 4 -> new Fenced(readToken(in), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
-      case 7 -> new ListLeases();
       case 8 -> new Holder(readToken(in));
       case 9 -> new VersionQuery();
       case 10 -> new VersionAck(readToken(in), in.readInt());
       case 11 -> readVersion(in);
-      case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt(), in.readBool());
-      case 13 -> new Commit(in.readInt(), readVersion(in));
-      case 14 -> new Finish(in.readInt(), in.readInt());
-      case 15 -> readStatus(in);
       case 16 -> readSegment(in, true);
       case 17 -> new AckRequest();
       case 20 -> new LeaseQuery();
       case 21 -> new LeaseCheck(readToken(in), in.readVarint(), Known.read(in));
       case 22 -> new LeaseStands();
-      case 23 -> new SkipTokens(in.readLong());
-      case 24 -> readCompare(in);
-      case 25 ->
-          new Comparison(
-              readCompare(in),
-              readStatus(in),
-              Known.read(in),
-              in.readBool() ? readVersion(in) : null);
-      case 26 -> new Adopt(readVersion(in));
-      case 27 -> new CannotAdopt(in.readInt());
       case 28 -> new Superseded(readToken(in), readToken(in));
       case 29 -> new Reach(readEpoch(in));
-      case 30 -> new Promise(Known.read(in), readEpoch(in), readEpoch(in));
-      case 31 -> new Advance(Known.read(in), readEpoch(in));
       case 32 -> readAck(in, true);
-      default -> throw in.bad("no message about verdicts is of this kind");
+      case 33 -> new Begin();
+      case 34 -> new GiveBack(ChainMark.read(in), readEpoch(in), in.readInt());
+      case 35 -> new FromControl(ControlAnswer.Terms.read(in));
+      case 36 -> new Standing(PartitionStanding.read(in), in.readText());
+      default -> new OfLevelOne(LevelOneMessage.read(kind, in));
     };
   }
 }

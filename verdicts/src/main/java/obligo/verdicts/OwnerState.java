@@ -31,13 +31,18 @@ final class OwnerState {
   static final String PUT_BACK =
       "the log has records that this monitor has forgotten, so the monitor was put back with its"
           + " memory. A new monitor will start from what the log has";
-  static final String RESTORED =
+
+  /**
+   * Snapshots of format level 1 hold these words, and the step of the next token depends on them.
+   */
+  private static final String RESTORED =
       "it follows what the log has lost, so the log was restored from an older copy while this"
           + " monitor ran. A new monitor will start from what the log has";
 
   private final int owner;
   private final PendingInstances pending;
   private final RuleVersionLog versionLog;
+  private final GrantedEpochs granted;
   private final Function<PendingInstances, PendingRoom.Window> windows;
   private byte @Nullable [] checkpoint;
 
@@ -64,7 +69,7 @@ final class OwnerState {
   /** The size that {@link #partial} must reach before it is worth reading again. */
   private int awaited;
 
-  /** Whether the first record in {@link #partial} waits for a change of rules or the horizon. */
+  /** Whether the first record in {@link #partial} waits for its epochs to be granted. */
   private boolean held;
 
   /** {@code windows} says how much a pending set may grow now. */
@@ -72,11 +77,13 @@ final class OwnerState {
       int owner,
       PendingInstances pending,
       RuleVersionLog versionLog,
+      GrantedEpochs granted,
       Function<PendingInstances, PendingRoom.Window> windows) {
     this.windows = windows;
     this.owner = owner;
     this.pending = pending;
     this.versionLog = versionLog;
+    this.granted = granted;
     codec = new RecordCodec(pending);
   }
 
@@ -184,10 +191,12 @@ final class OwnerState {
     return 1 + (HashCommon.mix(nonce) >>> (Long.SIZE - bits));
   }
 
-  /** Ends the lease of a monitor that the log does not know, or that is ahead of it. */
+  /** Halts the partition if a monitor has a lease that the log does not know, or is ahead of it. */
   private void endIfRestored(long itsToken, boolean isAhead, Consumer<String> onRejected) {
     if (itsToken > fencingToken || (itsToken == fencingToken && revoked.isEmpty() && isAhead)) {
-      onRejected.accept("a record of participant " + owner + ": " + RESTORED);
+      onRejected.accept(
+          "a record of participant " + owner + ": it follows what a restored log has lost");
+      granted.haltBehind("participant " + owner);
       // Peers ignore a monitor whose token is not above the last that they saw.
       fencingToken = itsToken;
       restartStream(RESTORED);
@@ -294,7 +303,7 @@ final class OwnerState {
           break;
         }
         byte[] record = in.readRaw(length);
-        held = versionLog.holdsAllRecords() || codec.goesBeyond(versionLog.limit(), record);
+        held = granted.holdsAllRecords() || codec.goesBeyond(granted.limit(), record);
         if (held) {
           break;
         }

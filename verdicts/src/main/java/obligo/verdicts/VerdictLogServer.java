@@ -1,18 +1,18 @@
 package obligo.verdicts;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import obligo.control.Backoff;
+import obligo.control.ChainMark;
+import obligo.control.ControlLink;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.verdicts.Message.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class VerdictLogServer {
     /** A message that is not urgent may wait up to 300 ms to share a packet. */
     void send(int owner, int replica, byte[] message, boolean urgent);
 
-    /** Sends a message, at once, to a node or to another hub, wherever that runs. */
+    /** Sends a message, at once, to a node, wherever that runs. */
     void sendToEveryReplica(int to, byte[] message);
 
     /** Called on each grant, and at the start for every lease that exists. */
@@ -44,14 +44,14 @@ public final class VerdictLogServer {
   /** How long a partition that seems idle waits for its owners to say that they are. */
   private static final int POLL_MS = 150;
 
-  /** A poll that partition 0 has asked for serves a prepare that comes within this time. */
-  private static final int POLL_SERVES_MS = 2 * POLL_MS;
+  /**
+   * What a busy partition keeps of a grant that is recalled: time to make, send and compile a
+   * version.
+   */
+  private static final int MARGIN_MS = 5_000;
 
   /** How long a request for prompt acknowledgements lasts. */
   private static final int PROMPT_MS = 2_000;
-
-  /** How long a partition that has told the others nothing new waits to tell them again. */
-  private static final int REMIND_MS = 5_000;
 
   private static final int FULL_COMMAND_BYTES = 1 << 19;
   private static final int BULK_BYTES = 1 << 16;
@@ -73,16 +73,12 @@ public final class VerdictLogServer {
   private final List<Message.Version> versions = new ArrayList<>();
 
   private final VersionDistributor distributor;
-  private final RuleChangeCoordinator coordinator;
-  private final VersionComparison comparison;
-  private final Horizon horizon;
+  private final ControlSession control;
   private final LeaseAudit audit;
-  private Message.@Nullable ChangeStatus status;
-
-  /** While it is not known whether the partition has lost versions. It then takes no records. */
+  private final int marginEpochs;
+  private boolean hasBegun;
   private @Nullable ColdStart cold;
-
-  private final HeldRequests held = new HeldRequests();
+  private String haltReason = "";
 
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
@@ -98,55 +94,62 @@ public final class VerdictLogServer {
   /** By owner: until when it wants its acknowledgements at once. */
   private final Map<Integer, Long> promptUntilMs = new HashMap<>();
 
-  /** By owner: the last of its leases that was found to be ahead of the log. */
-  private final Map<Integer, Long> aheadOfTheLog = new HashMap<>();
-
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
   private long lastMs;
   private long proposedMs = Long.MIN_VALUE;
   private long lastRecordMs = Long.MIN_VALUE;
-  private long remindAtMs = Long.MAX_VALUE;
-  private Message.@Nullable Prepare polled;
-  private long polledAtMs = Long.MIN_VALUE;
+
+  /** The last grant that it was asked to give back. */
+  private ChainMark recalled = ChainMark.NONE;
+
+  /** When it gives that back at the latest, or Long.MAX_VALUE once it has. */
+  private long giveBackAtMs = Long.MAX_VALUE;
 
   /**
    * While about {@code roomBytes} wait for a slow log, more is dropped. Its owners will send it
    * again.
    */
   public VerdictLogServer(
-      Layout layout, int partition, int epochMs, long roomBytes, Partition log, Listener listener) {
+      Layout layout,
+      int partition,
+      int epochMs,
+      long roomBytes,
+      Partition log,
+      ControlLink link,
+      Listener listener) {
     this.roomBytes = Math.clamp(roomBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
     this.layout = layout;
     this.partition = partition;
     this.log = log;
     this.listener = listener;
     distributor = new VersionDistributor(versions, listener);
-    coordinator = new RuleChangeCoordinator(layout.partitions(), epochMs, versions, this::move);
-    comparison = new VersionComparison(partition, versions, this::move);
-    horizon = new Horizon(layout, partition, epochMs, this::proposeAtOnce, listener);
+    control = new ControlSession(partition, epochMs, link, versions, this::proposeAtOnce);
+    marginEpochs = Math.ceilDiv(MARGIN_MS, epochMs);
     audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
-    new Envelope(0, 0, new Message.ListLeases()).write(command);
+    new Envelope(0, 0, new Message.Begin()).write(command);
   }
 
   /**
-   * Says that the partition may have been restored. A hub does so before the first {@link #step}.
+   * Makes this a {@link ColdStart}. A hub does so before the first {@link #step}.
+   *
+   * @param whenChecked runs, on the hub's thread, once the partition may serve
    */
-  public void start(ColdStart start) {
-    cold = start;
-    comparison.begin(layout.partitions(), start.nonce());
-    new Envelope(0, 0, new Message.SkipTokens(start.nonce())).write(command);
+  public void startCold(Runnable whenChecked) {
+    cold = new ColdStart(whenChecked);
   }
 
-  /** Why this partition cannot go on beside the others, for an operator. */
-  public Optional<String> conflict() {
-    return comparison.conflict();
+  /** Throws {@link PartitionHalted} if the partition has. A hub calls this before each step. */
+  public void requireSound() {
+    if (!haltReason.isEmpty()) {
+      throw new PartitionHalted(haltReason);
+    }
   }
 
-  /** See {@link Horizon#awaited}. */
-  public List<Integer> awaitedPartitions(long nowMs) {
-    return horizon.awaited(nowMs);
+  /** Why it has logged nothing for some seconds for want of the control log, for an operator. */
+  public Optional<String> whyWaiting(long nowMs) {
+    return control.whyWaiting(nowMs);
   }
 
   /** Whether each of its nodes has shown that the log has all that it takes to be logged. */
@@ -155,8 +158,7 @@ public final class VerdictLogServer {
   }
 
   /**
-   * Takes a message from an owner's {@link VerdictProducer}, or from another hub's log server. Call
-   * {@link #step} afterwards.
+   * Takes a message from an owner's {@link VerdictProducer}. Call {@link #step} afterwards.
    *
    * @throws BadInput if it is malformed
    */
@@ -168,45 +170,10 @@ public final class VerdictLogServer {
       throw new BadInput("Participant " + owner + " sent a message that is too long");
     }
     lastMs = nowMs;
-    int sender = layout.partitionOf(owner);
-    boolean fromOtherHub = layout.isHub(owner) && sender != partition;
     switch (Message.parse(message)) {
-      case Message.Commit commit when fromOtherHub && sender == 0 && isOfALostAttempt(commit) ->
-          checkAgain(commit.attempt());
-      case Message.ChangeRequest change when fromOtherHub && sender == 0 -> {
-        if (change instanceof Message.Finish finish) {
-          noteVersionElsewhere(finish.version());
-        }
-        move(partition, change);
-      }
-      case Message.ChangeStatus theirs when fromOtherHub && partition == 0 -> {
-        noteVersionElsewhere(theirs.version());
-        coordinator.receive(sender, theirs, nowMs);
-      }
-      case Message.VersionQuery _ when fromOtherHub && sender == 0 -> pollIfIdle();
-      case Message.Promise theirs when fromOtherHub -> {
-        noteVersionElsewhere(theirs.version().version());
-        if (horizon.contradicts(theirs.version())) {
-          checkAgain(theirs.version().id());
-        }
-        horizon.receive(sender, replica, theirs, nowMs);
-      }
-      case Message.Reach(long end) -> horizon.reach(end, nowMs);
-      case Message.Compare compare when fromOtherHub -> {
-        if (hasRoom()) {
-          gather(new Envelope(owner, replica, compare));
-        }
-      }
-      case Message.Comparison answer when fromOtherHub -> {
-        comparison.receive(sender, answer);
-        if (partition == 0) {
-          coordinator.receive(sender, answer.status(), nowMs);
-        }
-      }
+      case Message.Reach(long end) -> control.reach(end);
       case Message.Request request when cold != null ->
-          held.holdForCurrent(owner, replica, request);
-      case Message.Request request when needsComparison(owner, request) ->
-          held.holdForNext(owner, replica, request);
+          cold.hold(new Envelope(owner, replica, request));
       case Message.LeaseCheck check -> {
         if (hasRoom()) {
           gather(new Envelope(owner, replica, check));
@@ -235,24 +202,10 @@ public final class VerdictLogServer {
   }
 
   /**
-   * Tries to change the rules. Only the log server of partition 0 can. Call {@link #step}
-   * afterwards. If the lead is lost first, {@code done} may never be called; making the same
-   * proposal again then tells what became of it.
-   */
-  public void amend(Proposal proposal, long nowMs, Consumer<Proposal.Outcome> done) {
-    if (partition != 0) {
-      throw new IllegalStateException("Partition " + partition + " cannot change the rules");
-    }
-    lastMs = nowMs;
-    coordinator.propose(proposal, nowMs, done);
-  }
-
-  /**
-   * Whether this is the last version, and no later one can be committed without this partition's
-   * vote.
+   * Whether this is the last version, and the partition has not heard of one that is being made.
    */
   public boolean isSettledAt(int version) {
-    return cold == null && status != null && !status.isOpen() && status.version() == version;
+    return cold == null && control.isSettledAt(version);
   }
 
   /**
@@ -263,88 +216,53 @@ public final class VerdictLogServer {
     if (version <= versions.size()) {
       return versions.get(version - 1).notice();
     }
-    return status == null ? Epochs.FOREVER : status.limit();
+    return control.limitOfChange();
   }
 
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
   public long step(long nowMs) {
     lastMs = nowMs;
-    if (polled != null && (distributor.haveAllAnswered() || nowMs >= polledAtMs + POLL_MS)) {
-      endPoll(polled);
+    long controlMs = control.step(nowMs, cold != null);
+    if (cold != null
+        && hasBegun
+        && !cold.awaitsNodes(audit, nowMs)
+        && control.isLevel()
+        && haltReason.isEmpty()) {
+      cold.finish(this::gather);
+      cold = null;
     }
-    long horizonMs = horizon.step(nowMs);
+    if (cold == null) {
+      giveBackIfDue(nowMs);
+    }
     if (nowMs >= dueMs) {
       propose();
     }
-    long restoreMs = status == null ? Long.MAX_VALUE : checkForRestore(status, nowMs);
-    long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
-    long pollEndsMs = polled == null ? Long.MAX_VALUE : polledAtMs + POLL_MS;
-    return LongStream.of(nextMs, restoreMs, horizonMs, dueMs, pollEndsMs).min().orElseThrow();
+    long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
+    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, dueMs, giveBackAtMs)
+        .min()
+        .orElseThrow();
   }
 
-  /** Returns when to call again. */
-  private long checkForRestore(Message.ChangeStatus own, long nowMs) {
-    if (nowMs >= remindAtMs) {
-      remindAtMs = nowMs + REMIND_MS;
-      remindOthers(own);
-    }
-    if (comparison.isDone() && (cold == null || cold.mayGoOn().getAsBoolean())) {
-      if (cold != null) {
-        cold.whenChecked().run();
-        cold = null;
-        stand(own);
+  /**
+   * A partition that seems idle first polls its owners. One whose ledger has just begun sends its
+   * first record with its answer, and then the partition keeps a margin after all. The others wait
+   * for the version: see {@link IdlePause}.
+   */
+  private void giveBackIfDue(long nowMs) {
+    ChainMark wanted = control.recalled().orElse(recalled);
+    if (!wanted.equals(recalled)) {
+      recalled = wanted;
+      giveBackAtMs = nowMs;
+      if (isIdle()) {
+        distributor.poll();
+        giveBackAtMs += POLL_MS;
       }
-      held.release(this::gather).ifPresent(nonce -> comparison.begin(layout.partitions(), nonce));
     }
-    long nextMs = Math.min(comparison.step(nowMs), remindAtMs);
-    return cold == null ? Math.min(nextMs, audit.step(nowMs)) : nextMs;
-  }
-
-  /**
-   * A partition that is put back with its memory and all its nodes has no reason to ask for the
-   * versions that it has lost. If it is back in an attempt, partition 0 takes that to be over.
-   */
-  private void remindOthers(Message.ChangeStatus own) {
-    if (!versions.isEmpty()) {
-      horizon.repeat();
+    if (giveBackAtMs != Long.MAX_VALUE
+        && (nowMs >= giveBackAtMs || distributor.haveAllAnswered())) {
+      giveBackAtMs = Long.MAX_VALUE;
+      proposeAtOnce(new Message.GiveBack(recalled, control.reached(), isIdle() ? 0 : marginEpochs));
     }
-    if (partition != 0 && own.isOpen()) {
-      move(0, own);
-    }
-  }
-
-  /**
-   * A node's new monitor remembers nothing, so it cannot show that the partition was put back with
-   * its memory. The other partitions can.
-   */
-  private boolean needsComparison(int owner, Message.Request request) {
-    return layout.partitions() > 1 && !layout.isHub(owner) && !held.hasReleased(owner, request);
-  }
-
-  /** Partition 0 speaks for all, so it waits until it has compared, and no change is half made. */
-  private void answer(int hub, Message.Compare compare) {
-    noteVersionElsewhere(compare.version());
-    if (status != null && (partition != 0 || (cold == null && !status.isOpen()))) {
-      comparison.answer(layout.partitionOf(hub), compare, status, lastMs);
-    }
-  }
-
-  /**
-   * Partition 0 has each version first, and any other is in the attempt that made a version until
-   * it has that. One that lacks a version otherwise has lost it.
-   */
-  private void noteVersionElsewhere(int version) {
-    if (status != null && version > status.version() && (partition == 0 || !status.isOpen())) {
-      checkAgain(version);
-    }
-  }
-
-  /** A version whose notice is below the limit here was made in an attempt that a restore undid. */
-  private boolean isOfALostAttempt(Message.Commit commit) {
-    return status != null
-        && status.isOpen()
-        && commit.version().number() > status.version()
-        && commit.version().notice() < status.limit();
   }
 
   private boolean hasRoom() {
@@ -353,75 +271,29 @@ public final class VerdictLogServer {
 
   private void gather(Envelope envelope) {
     envelope.write(command);
-    // Idle owners wait for each step of a change of rules in turn.
-    boolean isUrgent = envelope.message() instanceof Message.ChangeRequest;
-    dueMs = Math.min(dueMs, isUrgent ? lastMs : Math.max(lastMs, proposedMs + GATHER_MS));
+    dueMs = Math.min(dueMs, Math.max(lastMs, proposedMs + GATHER_MS));
     if (command.size() >= FULL_COMMAND_BYTES) {
       propose();
     }
   }
 
-  /** These are few and small, and all partitions may be waiting, so they need no room. */
+  /** These are few, and all owners may be waiting, so they need no room. */
   private void proposeAtOnce(Message message) {
     gather(new Envelope(layout.hub(partition), 0, message));
     dueMs = Math.min(dueMs, lastMs);
-  }
-
-  private void move(int to, Message change) {
-    if (to != partition) {
-      listener.sendToEveryReplica(layout.hub(to), change.toBytes());
-    } else if (partition == 0 || hasRoom()) {
-      if (change instanceof Message.Prepare prepare && isIdle()) {
-        pollBefore(prepare);
-      } else {
-        gather(new Envelope(layout.hub(partition), 0, change));
-      }
-    }
   }
 
   private boolean isIdle() {
     return lastMs - IDLE_MS >= lastRecordMs;
   }
 
-  /**
-   * An owner whose ledger has just begun sends its first record with its answer, and then the
-   * partition takes a margin after all. The others wait for the version: see {@link IdlePause}.
-   */
-  private void pollBefore(Message.Prepare prepare) {
-    pollIfIdle();
-    polled = prepare;
-  }
-
-  /** Owners wait from their poll until the version comes, so all partitions poll at one time. */
-  private void pollIfIdle() {
-    if (isIdle() && polled == null && lastMs - POLL_SERVES_MS >= polledAtMs) {
-      polledAtMs = lastMs;
-      distributor.poll();
-      for (int other = 1; partition == 0 && other < layout.partitions(); other++) {
-        move(other, new Message.VersionQuery());
-      }
-    }
-  }
-
-  private void endPoll(Message.Prepare prepare) {
-    int margin = isIdle() ? 0 : prepare.margin();
-    polled = null;
-    polledAtMs = Long.MIN_VALUE;
-    var own = new Message.Prepare(prepare.attempt(), prepare.version(), margin, prepare.abandons());
-    gather(new Envelope(layout.hub(partition), 0, own));
-  }
-
-  private void stand(Message.ChangeStatus taken) {
-    if (status == null) {
+  private void stand(Message.Standing committed) {
+    if (!hasBegun) {
+      hasBegun = true;
       lastRecordMs = lastMs; // The owners may not have found this hub yet.
     }
-    status = taken;
-    // A restored partition 0 must not abort an attempt that others have seen it commit.
-    if (partition == 0 && cold == null) {
-      coordinator.receive(0, taken, lastMs);
-    } else if (partition != 0 && taken.attempt() > 0) {
-      listener.sendToEveryReplica(layout.hub(0), taken.toBytes());
-    }
+    haltReason = committed.haltReason();
+    control.stand(committed.standing());
   }
 
   private void leased(int owner, int replica, long fencingToken) {
@@ -462,20 +334,13 @@ public final class VerdictLogServer {
     Message message = envelope.message();
     switch (message) {
       case Message.Holder(long fencingToken) -> leased(owner, replica, fencingToken);
-      case Message.ChangeStatus taken -> stand(taken);
+      case Message.Standing committed -> stand(committed);
       case Message.Version version -> {
         if (version.number() == versions.size() + 2) {
           versions.add(version);
           distributor.announce();
-          comparison.hurry();
         }
       }
-      case Message.Compare compare -> answer(owner, compare);
-      case Message.Promise own -> {
-        remindAtMs = lastMs + REMIND_MS;
-        horizon.stand(own, lastMs);
-      }
-      case Message.CannotAdopt(int version) -> comparison.cannotAdopt(version);
       case Message.LeaseStands _ -> audit.passed(owner);
       case Message.Grant grant -> {
         leased(owner, replica, grant.fencingToken());
@@ -495,29 +360,9 @@ public final class VerdictLogServer {
         listener.send(owner, replica, message.toBytes(), isAwaited);
       }
       default -> {
-        if (message instanceof Message.Fenced(long fencingToken, String reason)
-            && reason.equals(OwnerState.RESTORED)) {
-          noteAheadOfTheLog(owner, fencingToken);
-        }
         asked.remove(owner);
         listener.send(owner, replica, message.toBytes(), true);
       }
-    }
-  }
-
-  private void noteAheadOfTheLog(int owner, long fencingToken) {
-    Long before = aheadOfTheLog.put(owner, fencingToken);
-    if (before == null || before != fencingToken) {
-      checkAgain(fencingToken);
-    }
-  }
-
-  /** A partition that is put back with its memory has no cold start, but others are ahead of it. */
-  private void checkAgain(long salt) {
-    if (cold == null) {
-      start(new ColdStart(HashCommon.mix(salt + lastMs), () -> {}));
-      audit.beginAgain();
-      dueMs = Math.min(dueMs, lastMs);
     }
   }
 

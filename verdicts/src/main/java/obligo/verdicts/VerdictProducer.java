@@ -23,8 +23,8 @@ public final class VerdictProducer {
   /** A lease that has been granted, with all of its pending set. */
   private record Lease(PendingInstances pending, RecordCodec codec, long firstEpoch) {}
 
-  /** An owner that has declared so many epochs since its last record has leapt. */
-  private static final int LEAP_EPOCHS = 20;
+  /** An owner tells its hub how far it has declared each time that it has got so much further. */
+  static final int REACH_EPOCHS = 20;
 
   private final Layout layout;
   private final int owner;
@@ -145,7 +145,9 @@ public final class VerdictProducer {
       }
       if (outbox.dueMs() <= nowMs) {
         hasWarned = false;
-        tellReach(lease, toHub);
+        if (outbox.isOverdue(nowMs) || lease.pending.next() >= toldReach + REACH_EPOCHS) {
+          tellReach(lease, toHub);
+        }
       }
       outbox.send(fencingToken, nowMs, toHub);
     } else if (nowMs >= requestAtMs) {
@@ -155,11 +157,11 @@ public final class VerdictProducer {
   }
 
   /**
-   * Warns the hub of a first epoch, or of a leap, for which the {@link Horizon} cannot be ready. It
-   * then moves while the record is not yet due.
+   * Warns the hub of a leap, which may go beyond the epochs that are granted. It then asks for more
+   * while the record is not yet due.
    */
   public void warnOfALeap(Consumer<byte[]> toHub) {
-    long usual = toldReach == 0 ? 0 : toldReach + LEAP_EPOCHS;
+    long usual = toldReach + 2 * REACH_EPOCHS;
     if (lease != null && !hasWarned && !stopped() && lease.pending.next() > usual) {
       hasWarned = true;
       tellReach(lease, toHub);
@@ -317,7 +319,7 @@ public final class VerdictProducer {
 
   private void tellReach(Lease held, Consumer<byte[]> toHub) {
     toldReach = held.pending.next();
-    if (layout.partitions() > 1 && toldReach > 0) {
+    if (toldReach > 0) {
       toHub.accept(new Message.Reach(toldReach).toBytes());
     }
   }
@@ -339,7 +341,7 @@ public final class VerdictProducer {
       deposedBecause = "it learnt of version " + version.number() + " of the rules too late";
       return;
     }
-    rulebook = RuleVersionLog.extend(rulebook, version);
+    rulebook = version.addTo(rulebook);
     owesVersion = true;
     if (lease != null) {
       lease.pending.learn(rulebook);

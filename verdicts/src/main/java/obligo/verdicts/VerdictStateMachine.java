@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import obligo.control.ControlAnswer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.formats.Format;
@@ -29,12 +30,15 @@ import obligo.verdicts.triggers.TriggerCache;
  */
 public final class VerdictStateMachine {
 
+  private static final int LEVEL_ONE_FORMAT = 7;
+
   private final Layout layout;
   private final int partition;
   private final Rulebook first;
   private final long rulesHash;
   private final PendingRoom room;
   private RuleVersionLog versionLog;
+  private GrantedEpochs granted;
   private long leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
@@ -52,7 +56,8 @@ public final class VerdictStateMachine {
     this.layout = layout;
     this.partition = partition;
     this.first = first;
-    versionLog = new RuleVersionLog(first, layout.partitions());
+    versionLog = new RuleVersionLog(first);
+    granted = new GrantedEpochs(partition, layout.partitions(), versionLog);
     rulesHash = RuleSetHash.of(layout, first);
   }
 
@@ -66,8 +71,17 @@ public final class VerdictStateMachine {
    */
   public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
     var reply = new ByteRope();
-    for (Envelope envelope : parse(command, onRejected)) {
-      apply(envelope, sink, onRejected, answer -> reply.write(answer::write));
+    List<Envelope> envelopes = parse(command, onRejected);
+    for (Envelope envelope : envelopes) {
+      if (!granted.hasHalted()) {
+        apply(envelope, sink, onRejected, answer -> reply.write(answer::write));
+      }
+    }
+    if (granted.levelOne().isEmpty()) {
+      if (!envelopes.stream().allMatch(VerdictStateMachine::isAskedWhileCold)) {
+        granted.count();
+      }
+      reply.write(toTheHub(granted.standing(furthest()))::write);
     }
     return reply.toByteArray();
   }
@@ -90,7 +104,12 @@ public final class VerdictStateMachine {
   public ByteRope snapshot() {
     var rope = new ByteRope().add(bytesOf(Format.VERDICT_RECORDS.version()));
     rope.write(out -> out.writeLong(rulesHash));
-    addPart(new ByteRope().write(versionLog::save).write(out -> out.writeVarint(leastToken)), rope);
+    addPart(
+        new ByteRope()
+            .write(granted::save)
+            .write(versionLog::save)
+            .write(out -> out.writeVarint(leastToken)),
+        rope);
     rope.add(bytesOf(ownerStates.size()));
     ownerStates.forEach(
         (owner, state) ->
@@ -105,23 +124,26 @@ public final class VerdictStateMachine {
    */
   public void load(InputStream snapshot) throws IOException {
     var in = new DataInputStream(snapshot);
-    Format.VERDICT_RECORDS.require(in.readInt());
+    int format = Format.VERDICT_RECORDS.require(in.readInt());
     if (in.readLong() != rulesHash) {
       throw new BadInput(mismatch("this process"));
     }
     SortedMap<Integer, OwnerState> loaded = new TreeMap<>();
-    var amended = new RuleVersionLog(first, layout.partitions());
+    var amended = new RuleVersionLog(first);
+    var epochs = new GrantedEpochs(partition, layout.partitions(), amended);
     ByteReader common = readPart(in);
+    epochs.load(common, format == LEVEL_ONE_FORMAT);
     amended.load(common);
     long least = common.readVarint();
     for (int left = in.readInt(); left > 0; left--) {
       ByteReader bytes = readPart(in);
       int owner = bytes.readBelow(layout.participants());
-      loaded.computeIfAbsent(owner, _ -> newOwnerState(owner, amended)).load(bytes);
+      loaded.computeIfAbsent(owner, _ -> newOwnerState(owner, amended, epochs)).load(bytes);
       bytes.expectEnd();
     }
 
     versionLog = amended;
+    granted = epochs;
     leastToken = least;
     ownerStates = loaded;
   }
@@ -145,39 +167,19 @@ public final class VerdictStateMachine {
     int owner = envelope.owner();
     int replica = envelope.replica();
     switch (envelope.message()) {
-      case Message.ListLeases _ -> {
+      case Message.Begin _ -> {
+        granted.begin(furthest());
         ownerStates.values().forEach(each -> reply.accept(each.holder()));
-        sendStatus(0, reply);
-        sendPromise(reply);
+        resumeAfter(0, sink, onRejected, reply);
       }
-      case Message.ChangeRequest change -> {
+      case Message.FromControl(ControlAnswer.Terms terms) -> {
         int known = versionLog.versions().size();
-        versionLog.apply(change, furthest(), onRejected);
-        followVersions(known, sink, onRejected, reply);
+        granted.follow(terms, furthest(), onRejected);
+        resumeAfter(known, sink, onRejected, reply);
       }
-      case Message.Adopt(Message.Version version) -> {
-        int known = versionLog.versions().size();
-        if (!versionLog.adopt(version, furthest())) {
-          reply.accept(new Envelope(owner, replica, new Message.CannotAdopt(version.number())));
-        }
-        followVersions(known, sink, onRejected, reply);
-      }
-      case Message.Promise asked -> {
-        Message.Promise before = versionLog.promise();
-        versionLog.promise(asked);
-        if (!versionLog.promise().equals(before)) {
-          sendPromise(reply);
-        }
-      }
-      case Message.Advance advance -> {
-        versionLog.advance(advance);
-        ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
-      }
-      // Its way through the log proves that the hub which answers it still leads.
-      case Message.Compare _ -> reply.accept(envelope);
-      // A log that has never given a lease is new, and small tokens make smaller packets.
-      case Message.SkipTokens(long nonce) ->
-          leastToken = ownerStates.isEmpty() ? 0 : highestToken() + OwnerState.randomStep(nonce);
+      case Message.GiveBack asked -> granted.giveBack(asked, furthest());
+      case Message.OfLevelOne(LevelOneMessage old) when granted.levelOne().isPresent() ->
+          replay(granted.levelOne().orElseThrow(), old, sink, onRejected, reply);
       case Message.Superseded notice -> {
         if (serves(owner)) {
           reply.accept(new Envelope(owner, replica, stateOf(owner).supersede(notice, onRejected)));
@@ -206,8 +208,14 @@ public final class VerdictStateMachine {
     }
   }
 
+  /** If these counted, a partition that is behind could seem to catch up before it is checked. */
+  private static boolean isAskedWhileCold(Envelope envelope) {
+    return envelope.message() instanceof Message.Begin
+        || envelope.message() instanceof Message.LeaseCheck;
+  }
+
   private OwnerState stateOf(int owner) {
-    return ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
+    return ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog, granted));
   }
 
   private long highestToken() {
@@ -221,39 +229,42 @@ public final class VerdictStateMachine {
     return ownerStates.values().stream().mapToLong(OwnerState::next).max().orElse(0);
   }
 
-  private void followVersions(
+  /** Sends the log server the versions that it lacks, and tries the records that were held back. */
+  private void resumeAfter(
       int known, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
-    sendStatus(known, reply);
-    if (versionLog.versions().size() > known) {
-      sendPromise(reply);
-    }
+    versionLog.versions().stream().skip(known).map(this::toTheHub).forEach(reply);
     ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
+  }
+
+  private void replay(
+      LevelOneReplay levelOne,
+      LevelOneMessage message,
+      VerdictSink sink,
+      Consumer<String> onRejected,
+      Consumer<Envelope> reply) {
+    int known = versionLog.versions().size();
+    if (message instanceof LevelOneMessage.SkipTokens(long nonce)) {
+      leastToken = ownerStates.isEmpty() ? 0 : highestToken() + OwnerState.randomStep(nonce);
+    } else if (levelOne.apply(message, versionLog, furthest(), onRejected)) {
+      resumeAfter(known, sink, onRejected, reply);
+      reply.accept(toTheHub(new Message.OfLevelOne(levelOne.status(rulebook()))));
+    }
+  }
+
+  private Envelope toTheHub(Message message) {
+    return new Envelope(layout.hub(partition), 0, message);
   }
 
   private boolean serves(int owner) {
     return owner < layout.participants() && layout.partitionOf(owner) == partition;
   }
 
-  /** Sends the log server the versions that it lacks, and then this partition's status. */
-  private void sendStatus(int known, Consumer<Envelope> reply) {
-    int hub = layout.hub(partition);
-    versionLog.versions().stream()
-        .skip(known)
-        .forEach(each -> reply.accept(new Envelope(hub, 0, each)));
-    reply.accept(new Envelope(hub, 0, versionLog.status()));
-  }
-
-  private void sendPromise(Consumer<Envelope> reply) {
-    if (layout.partitions() > 1) {
-      reply.accept(new Envelope(layout.hub(partition), 0, versionLog.promise()));
-    }
-  }
-
-  private OwnerState newOwnerState(int owner, RuleVersionLog of) {
+  private OwnerState newOwnerState(int owner, RuleVersionLog of, GrantedEpochs epochs) {
     return new OwnerState(
         owner,
         new PendingInstances(layout, owner, of.rulebook()),
         of,
+        epochs,
         own -> room.windowFor(own, ownerStates.values()));
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import obligo.control.Backoff;
 
 /**
  * Makes sure that each owner of a partition has every version of the rules. It polls the owners

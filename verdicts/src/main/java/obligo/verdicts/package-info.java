@@ -12,7 +12,7 @@
  * epoch that has any. A <b>record</b> reports changes to it. Only the holder of the owner's
  * <b>lease</b> may send records, and each lease has a higher <b>fencing token</b> than the last.
  *
- * <p>This package is that protocol, and the one that changes the rules. It depends on {@code
- * records}, {@code pending} and {@code triggers}, in that order.
+ * <p>This package is that protocol, and a partition's dealings with the control log. It depends on
+ * {@code records}, {@code pending} and {@code triggers}, in that order.
  */
 package obligo.verdicts;

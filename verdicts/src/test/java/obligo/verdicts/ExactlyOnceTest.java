@@ -128,7 +128,8 @@ class ExactlyOnceTest {
                     assertThat(twin.apply(command)).isEqualTo(reply);
                     onReply.accept(reply);
                   });
-      return new VerdictLogServer(Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, this);
+      return new VerdictLogServer(
+          Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, Log.GENEROUS, this);
     }
 
     private void start(int owner) {

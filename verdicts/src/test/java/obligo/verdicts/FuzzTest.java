@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import obligo.control.RuleVersion;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -50,7 +51,7 @@ class FuzzTest {
       work(random, producer.pending());
       List<byte[]> sent = new ArrayList<>();
       producer.drain(0, sent::add);
-      var segment = (Message.Segment) Message.parse(sent.getFirst());
+      var segment = (Message.Segment) Message.parse(sent.getLast());
       // The last byte has bits to spare. Any other changes what is read from there on.
       segment.bytes()[random.nextInt(segment.bytes().length - 1)] ^= (byte) 0x40;
       log.apply(command(owner, segment));
@@ -69,7 +70,15 @@ class FuzzTest {
       // A damaged request may carry any term, so only the greatest is sure to get the lease.
       VerdictProducer producer = log.lease(seed % 4, Long.MAX_VALUE, round);
       work(random, producer.pending());
-      log.serve(seed % 4, producer, command -> damage(random, command));
+      byte[] sound = log.snapshot();
+      try {
+        log.serve(seed % 4, producer, command -> damage(random, command));
+        log.serve(seed % 4, producer);
+      } catch (PartitionHalted _) {
+        // A damaged token or offset can look like an owner that is ahead of the log.
+        log.restartFromSnapshot();
+        log.restore(sound);
+      }
     }
     log.restartFromSnapshot();
   }
@@ -112,8 +121,7 @@ class FuzzTest {
 
     log.apply(command(0, new Message.Segment(1, 0, true, 0, new byte[] {3, 0, 0, 0})));
     log.apply(new byte[] {0, 0, 99});
-    log.apply(new Message.Prepare(1, 1, 0, false));
-    log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1}, 1)));
+    log.grantAll(new RuleVersion(2, 5, 5, new byte[] {1}));
 
     assertThat(log.rejected)
         .map(what -> what.substring(0, what.indexOf(':')))

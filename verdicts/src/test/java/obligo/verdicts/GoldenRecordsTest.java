@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.control.ChainMark;
+import obligo.control.PartitionStanding;
+import obligo.control.RuleVersion;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.Test;
  */
 class GoldenRecordsTest {
   private static final Golden GOLDEN = Golden.of(Format.VERDICT_RECORDS.id());
+
+  private static final Golden LEVEL_ONE = Golden.of("verdict-records.7");
 
   /** Long enough for probabilities to be learnt, and for old pending epochs to be compacted. */
   private static final int EPOCHS = 180;
@@ -82,6 +87,41 @@ class GoldenRecordsTest {
         replay(restored, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
   }
 
+  @Test
+  void aLogAndASnapshotOfLevelOneGiveTheSameVerdictsUnderTheSameNumbers() throws IOException {
+    List<byte[]> commands = split(LEVEL_ONE.sample("commands", Assertions::fail));
+    List<byte[]> later = commands.subList(COMMANDS_IN_SNAPSHOT, commands.size());
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulesOfLevelOne());
+    LEVEL_ONE.pin(
+        "before-snapshot.txt", replay(stateMachine, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
+    byte[] takenInTheReplay = stateMachine.snapshot().toByteArray();
+    LEVEL_ONE.pin("after-snapshot.txt", replay(stateMachine, later));
+
+    for (byte[] snapshot :
+        List.of(LEVEL_ONE.sample("snapshot", Assertions::fail), takenInTheReplay)) {
+      stateMachine.load(new ByteArrayInputStream(snapshot));
+      LEVEL_ONE.pin("after-snapshot.txt", replay(stateMachine, later));
+    }
+  }
+
+  @Test
+  void soDoPostponedEpochsOfLevelOne() throws IOException {
+    var loaded = new VerdictStateMachine(Samples.LAYOUT, 0, rulesOfLevelOne());
+    loaded.load(new ByteArrayInputStream(LEVEL_ONE.sample("postponed-snapshot", Assertions::fail)));
+    var old = new Log(rulesOfLevelOne());
+    List<byte[]> states = new ArrayList<>();
+    for (byte[] command : split(LEVEL_ONE.sample("postponed-commands", Assertions::fail))) {
+      old.apply(command);
+      states.add(old.snapshot());
+    }
+    var present = new Log(rulebook);
+    split(GOLDEN.sample("postponed-commands", Assertions::fail)).forEach(present::apply);
+
+    assertThat(states).contains(loaded.snapshot().toByteArray());
+    assertThat(old.rejected).isEmpty();
+    assertThat(old.verdicts).isNotEmpty().isEqualTo(present.verdicts);
+  }
+
   /** The snapshot is taken while two runs are postponed, and an epoch is resumed in part. */
   @Test
   void postponedAndResumedEpochsAreWrittenAndReadAsTheyWere() throws IOException {
@@ -89,6 +129,7 @@ class GoldenRecordsTest {
     var log = new Log(rulebook);
     var commands = new ByteWriter();
     log.onCommand = commands::writeBytes;
+    log.begin();
     VerdictProducer producer = log.lease(0, 1, 1);
     PendingInstances pending = producer.pending();
     List<List<Event>> epochs = Stream.generate(() -> Samples.events(random, 30)).limit(5).toList();
@@ -123,10 +164,9 @@ class GoldenRecordsTest {
 
   @Test
   void everyKindOfMessageIsWrittenAndReadAsItWas() {
-    var version = new Message.Version(2, 300, 400, new byte[] {5}, 1);
+    var version = new RuleVersion(2, 300, 400, new byte[] {5});
     var known = new Message.Known(6, 7);
-    var compare = new Message.Compare(1, 2);
-    var status = new Message.ChangeStatus(1, 2, 3);
+    var mark = new ChainMark(8, 9);
     List<Message> messages =
         List.of(
             new Message.Request(1, 2, 3, known, 4),
@@ -139,32 +179,27 @@ class GoldenRecordsTest {
             new Message.Fenced(1, "why"),
             new Message.Denied(1),
             new Message.Refused(1, "why"),
-            new Message.ListLeases(),
+            new Message.Begin(),
             new Message.Holder(1),
             new Message.VersionQuery(),
             new Message.VersionAck(1, 2),
-            version,
-            new Message.Prepare(1, 2, 3, false),
-            new Message.Commit(1, version),
-            new Message.Finish(1, 2),
-            status,
+            Message.Version.of(version),
             new Message.LeaseQuery(),
             new Message.LeaseCheck(1, 2, known),
             new Message.LeaseStands(),
-            new Message.SkipTokens(1),
             new Message.Superseded(1, 1L << 40),
-            compare,
-            new Message.Comparison(compare, status, known, null),
-            new Message.Comparison(compare, status, known, version),
-            new Message.Adopt(version),
-            new Message.CannotAdopt(1),
             new Message.Reach(1),
-            new Message.Promise(known, 2, 3),
-            new Message.Advance(known, 2));
+            new Message.GiveBack(mark, 1, 2),
+            new Message.FromControl(Log.granting(2, 3, version)),
+            new Message.Standing(new PartitionStanding(1, 2, mark, 3, true, 4), "why"));
     var out = new ByteWriter();
     messages.forEach(message -> out.writeBytes(Message.parse(message.toBytes()).toBytes()));
 
     GOLDEN.pin("messages", out.toByteArray());
+  }
+
+  private static Rulebook rulesOfLevelOne() {
+    return Rulebook.of(Samples.compile(LEVEL_ONE.text("rules.obl", Assertions::fail)));
   }
 
   private static String rules(String name, int seed) {
@@ -229,6 +264,7 @@ class GoldenRecordsTest {
     var log = new Log(rulebook);
     var commands = new ByteWriter();
     log.onCommand = commands::writeBytes;
+    log.begin();
     var producers = new VerdictProducer[Samples.LAYOUT.participants()];
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       if (epoch == AMENDED_AT) {
@@ -253,10 +289,15 @@ class GoldenRecordsTest {
 
   private static void report(Log log, int owner, VerdictProducer producer) {
     var command = new ByteWriter();
-    producer.drain(
-        0, message -> new Message.Envelope(owner, 0, Message.parse(message)).write(command));
+    List<Message> sent = new ArrayList<>();
+    producer.drain(0, message -> sent.add(Message.parse(message)));
+    sent.removeIf(Message.Reach.class::isInstance);
+    sent.forEach(message -> new Message.Envelope(owner, 0, message).write(command));
     for (var replies = new ByteReader(log.apply(command.toByteArray())); replies.hasMore(); ) {
-      producer.receive(Message.Envelope.read(replies).message().toBytes(), 0);
+      Message reply = Message.Envelope.read(replies).message();
+      if (!(reply instanceof Message.Standing)) {
+        producer.receive(reply.toBytes(), 0);
+      }
     }
     assertThat(producer.deposedBecause()).isEmpty();
   }

@@ -2,6 +2,7 @@ package obligo.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
+import obligo.control.Backoff;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
@@ -46,7 +49,7 @@ class LeaseTest {
 
   @ParameterizedTest(name = "a copy with {0} of its leases")
   @ValueSource(ints = {0, 1, 2})
-  void aLogThatWasRestoredEndsTheLeaseOfAMonitorThatIsAheadOfIt(int leasesInCopy) {
+  void aLogThatWasRestoredHaltsForGoodIfAMonitorIsAheadOfIt(int leasesInCopy) {
     List<byte[]> copies = new ArrayList<>(List.of(log.snapshot()));
     log.lease(0, 1, 11);
     copies.add(log.snapshot());
@@ -57,17 +60,22 @@ class LeaseTest {
     log.restore(copies.get(leasesInCopy));
     declareOne(running);
 
-    assertThat(log.serve(0, running).deposedBecause().orElse("")).contains("restored");
+    assertThatThrownBy(() -> log.serve(0, running))
+        .isInstanceOf(PartitionHalted.class)
+        .hasMessageContaining("put back from a copy");
+    assertThat(running.deposed()).isTrue();
     assertThat(log.rejected).singleElement().asString().contains("restored");
-    VerdictProducer next = log.lease(0, 2, 13);
-    assertThat(next.pending().next()).isZero();
-    assertThat(next.fencingToken()).isGreaterThan(running.fencingToken());
+
+    log.restartFromSnapshot();
+    var next = new VerdictProducer(Samples.LAYOUT, 0, 2, 13, rulebook);
+    assertThatThrownBy(() -> log.serve(0, next)).isInstanceOf(PartitionHalted.class);
+    assertThat(next.leased()).isFalse();
   }
 
   /** Two monitors that ask with one nonce are as one and the copy of its memory. */
   @ParameterizedTest(name = "after it has declared {0} epochs")
   @ValueSource(ints = {1, 3, 30})
-  void andOfOneThatWasPutBackFurtherThanTheLog(int epochs) {
+  void aMonitorThatWasPutBackFurtherThanTheLogLosesItsLease(int epochs) {
     VerdictProducer copy = log.lease(0, 1, 11);
     VerdictProducer undone = log.lease(0, 1, 11);
     for (int epoch = 0; epoch < 3; epoch++) {
@@ -138,7 +146,7 @@ class LeaseTest {
   @Test
   void recordsBeyondTheLimitWaitUntilTheChangeIsSettled() {
     VerdictProducer producer = log.lease(0, 1, 1);
-    log.apply(new Message.Prepare(1, 1, 1, false));
+    log.giveBack(1);
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
     log.serve(0, producer);
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
@@ -146,9 +154,21 @@ class LeaseTest {
     assertThat(log.serve(0, producer).logged(producer.newsStamp())).isFalse();
     log.restartFromSnapshot();
     assertThat(log.verdicts).hasSize(1);
-    log.apply(new Message.Finish(1, 1));
+    log.grantAll(null);
     assertThat(log.verdicts).hasSize(2);
     assertThat(log.serve(0, producer).logged(producer.newsStamp())).isTrue();
+  }
+
+  @Test
+  void aGrantThatComesAgainDoesNotUndoGivingBack() {
+    VerdictProducer producer = log.lease(0, 1, 1);
+    log.giveBack(0);
+    log.restartFromSnapshot();
+    log.apply(new Message.FromControl(Log.granting(1, Epochs.MAX, null)));
+
+    producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
+    log.serve(0, producer);
+    assertThat(log.verdicts).isEmpty();
   }
 
   @Test
@@ -209,11 +229,11 @@ class LeaseTest {
         .isThrownBy(() -> producer.pending().decide(epochInstances, 0, 0, Verdict.BROKEN, null));
   }
 
-  /** Another partition may be away for hours, and all that while its owners' records pile up. */
+  /** The control log may be away for hours, and all that while its owners' records pile up. */
   @Test
   void recordsThatAreHeldBackAreNotCopiedAgainForEachThatFollows() {
     VerdictProducer producer = log.lease(0, 1, 11);
-    log.apply(new Message.Prepare(1, 1, 0, false));
+    log.giveBack(0);
     declareOne(producer);
     producer.pending().changes().checkpoint(noise(2 << 20));
     sendOnce(producer);
@@ -228,7 +248,7 @@ class LeaseTest {
     }
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(50 << 20);
-    log.apply(new Message.Finish(1, 1));
+    log.grantAll(null);
     assertThat(log.lease(0, 2, 12).pending().next()).isEqualTo(102);
   }
 

@@ -12,9 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import obligo.control.ChainMark;
+import obligo.control.ControlAnswer;
+import obligo.control.ControlLink;
+import obligo.control.EpochGrant;
+import obligo.control.RuleVersion;
 import obligo.formats.ByteWriter;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +31,20 @@ final class Log {
 
   record Outcome(Verdict verdict, @Nullable Evidence evidence) {}
 
+  /** Stands in for a control log that has granted every epoch. */
+  static final ControlLink GENEROUS =
+      (report, onAnswer) -> {
+        if (report.standing().grant().equals(ChainMark.NONE)) {
+          onAnswer.accept(granting(1, Epochs.MAX, null));
+        }
+      };
+
   final Map<Instance, Outcome> verdicts = new HashMap<>();
   final List<String> rejected = new ArrayList<>();
   Consumer<byte[]> onCommand = _ -> {};
   private final Rulebook rulebook;
   private VerdictStateMachine stateMachine;
+  private int grants = 1;
 
   Log(Rulebook rulebook) {
     this(rulebook, Long.MAX_VALUE);
@@ -105,13 +120,19 @@ final class Log {
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
     var logServer =
-        new VerdictLogServer(Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, listener);
+        new VerdictLogServer(Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, GENEROUS, listener);
     producer.resendNow();
+    long nowMs = 0;
     do {
       producer.drain(0, message -> logServer.receive(owner, 0, message, 0));
-      logServer.step(Long.MAX_VALUE);
+      // The first grant follows the first command.
+      for (int steps = 0; steps < 2; steps++) {
+        nowMs += 1_000;
+        logServer.step(nowMs);
+      }
       replies.forEach(reply -> producer.receive(reply, 0));
       replies.clear();
+      logServer.requireSound();
     } while (producer.retryAtMs() == 0);
     return producer;
   }
@@ -123,15 +144,34 @@ final class Log {
 
   void amend(long start, byte[] amendment) {
     int version = stateMachine.rulebook().version();
-    var enacted = new Message.Version(version + 1, start, start, amendment, version);
-    apply(new Message.Prepare(version, version, 0, false));
-    apply(new Message.Commit(version, enacted));
+    giveBack(0);
+    grantAll(new RuleVersion(version + 1, start, start, amendment));
     assertThat(stateMachine.rulebook().version()).isEqualTo(version + 1);
   }
 
-  void apply(Message.ChangeRequest changeRequest) {
+  /** Does what a new log server would, for a test that has none. */
+  void begin() {
+    apply(new Message.Begin());
+    apply(new Message.FromControl(granting(1, Epochs.MAX, null)));
+  }
+
+  void giveBack(int margin) {
+    apply(new Message.GiveBack(new ChainMark(grants, 0), 0, margin));
+  }
+
+  void grantAll(@Nullable RuleVersion next) {
+    apply(new Message.FromControl(granting(++grants, Epochs.MAX, next)));
+  }
+
+  /** The terms with a partition's first, second or later grant. */
+  static ControlAnswer.Terms granting(int number, long limit, @Nullable RuleVersion next) {
+    var grant = new EpochGrant(new ChainMark(number, 0), new ChainMark(number - 1, 0), 1, 0, limit);
+    return new ControlAnswer.Terms(next == null ? 1 : next.number(), next, grant, 0, false);
+  }
+
+  void apply(Message fromTheHub) {
     var command = new ByteWriter();
-    new Message.Envelope(Samples.HUB, 0, changeRequest).write(command);
+    new Message.Envelope(Samples.HUB, 0, fromTheHub).write(command);
     apply(command.toByteArray());
   }
 

@@ -26,7 +26,9 @@ class SlowLogTest {
   @CsvSource({"0, 4", "6, 6", "1000, 16"})
   void whatWaitsForTheLogGoesWithTheRoomButHoldsOneOwnersWindow(long roomMib, long expectedMib) {
     Partition stalled = (command, _) -> proposedBytes += command.length;
-    var server = new VerdictLogServer(Samples.LAYOUT, 0, 100, roomMib << 20, stalled, new Deaf());
+    var server =
+        new VerdictLogServer(
+            Samples.LAYOUT, 0, 100, roomMib << 20, stalled, Log.GENEROUS, new Deaf());
 
     for (long offset = 0; offset < 32 << 20; offset += SEGMENT_BYTES) {
       var segment = new Message.Segment(1, offset, false, 0, new byte[SEGMENT_BYTES]);

@@ -9,12 +9,12 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import obligo.control.Proposal;
 import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Reclaimable;
-import obligo.verdicts.Proposal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +67,7 @@ public final class Plans {
         base.number(),
         change.bytes(),
         new Plans(Rulebook.of(base.ruleSet())).version(1).lookBack(),
-        new Plans(Rulebook.of(change.next())).version(1).lookBack(),
-        !change.difference().abandoned().isEmpty());
+        new Plans(Rulebook.of(change.next())).version(1).lookBack());
   }
 
   public Rulebook rulebook() {

@@ -54,6 +54,11 @@ public record Cluster(
         digest(deployment, folder));
   }
 
+  /** What processes must agree on to talk: the digest, and who holds the control log. */
+  public byte[] digestForPeers() {
+    return Arrays.copyOf(Sha256.of(Arrays.toString(digest) + seats.roster().controlSeats()), 8);
+  }
+
   /** What an operator calls a participant. */
   public String nameOf(int participant) {
     return nameOf(participant, layout, vocabulary);

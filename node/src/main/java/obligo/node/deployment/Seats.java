@@ -2,13 +2,18 @@ package obligo.node.deployment;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.control.Roster;
 import obligo.transport.Address;
 
 /** Who sits where, both ways round. It stays the same for the life of a cluster. */
 public final class Seats {
   private final Deployment deployment;
+  private final Roster roster;
   private final Map<String, List<Address>> held = new HashMap<>();
 
   public Seats(Deployment deployment) {
@@ -22,11 +27,37 @@ public final class Seats {
       }
     }
     held.replaceAll((_, addresses) -> List.copyOf(addresses));
+    roster =
+        new Roster(
+            deployment.nodes().stream().map(Deployment.Node::name).toList(),
+            IntStream.range(0, participants).mapToObj(deployment::seats).toList(),
+            controlSeats(deployment));
   }
 
   /** The processes that hold a participant's replicas, by seat. */
   public List<String> of(int participant) {
     return deployment.seats(participant);
+  }
+
+  /** What the control log records of the cluster. */
+  public Roster roster() {
+    return roster;
+  }
+
+  /**
+   * The processes that hold the control log: of those that hold partitions, the first three that
+   * are in different sites, and with fewer sites the first others too. A process keeps its site
+   * when its machine is replaced, so these stay the same.
+   */
+  private static List<String> controlSeats(Deployment deployment) {
+    List<String> logs =
+        deployment.partitions().stream().flatMap(it -> it.seats().stream()).distinct().toList();
+    Map<String, String> firstOfSite = new LinkedHashMap<>();
+    logs.forEach(process -> firstOfSite.putIfAbsent(deployment.process(process).site(), process));
+    return Stream.concat(firstOfSite.values().stream(), logs.stream())
+        .distinct()
+        .limit(Address.REPLICAS)
+        .toList();
   }
 
   /** The seats of one process, in an order that all processes agree on. */

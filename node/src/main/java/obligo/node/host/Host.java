@@ -68,17 +68,19 @@ public final class Host implements AutoCloseable {
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
   private final RpcProtocol calls;
+  private final ControlCalls control;
   private final IngestLease lease;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile @Nullable Store store;
+  private volatile @Nullable ControlWitness witness;
 
   public Host(Identity identity, Cluster cluster, Directory directory, LongSupplier monotonicMs) {
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
     replacements = new Replacements(identity, directory, fatal::complete);
-    Credentials credentials = new Credentials(identity, cluster.digest());
+    Credentials credentials = new Credentials(identity, cluster.digestForPeers());
     boolean datagrams = directory.deployment().settings().datagrams();
     monitoring =
         new Links(
@@ -90,6 +92,7 @@ public final class Host implements AutoCloseable {
         new Links(
             credentials, process -> directory.process(process).copyPort(), replacements, false);
     calls = new RpcProtocol(copy);
+    control = new ControlCalls(name, cluster, calls);
     lease =
         new IngestLease(
             witnesses(),
@@ -135,17 +138,27 @@ public final class Host implements AutoCloseable {
     Store opened = new Store(settings, calls);
     store = opened;
     var _ = opened.unreadable().thenAccept(this::cannotRead);
-    calls.listen(opened::serve);
+    calls.listen(
+        (caller, request) ->
+            ControlCalls.takes(request)
+                ? control.serve(caller, request)
+                : opened.serve(caller, request));
+    control.open(opened);
+    var ownWitness = new ControlWitness(folder, control);
+    witness = ownWitness;
+    ownWitness.start();
     for (Address seat : seats) {
       Wire wire = packets.wire(seat);
       wires.put(seat, wire);
       replicas.put(
           seat.participant(),
           cluster.layout().isHub(seat.participant())
-              ? new PartitionReplica(cluster, seat, deployment.settings(), opened, heap, wire)
+              ? new PartitionReplica(
+                  cluster, seat, deployment.settings(), opened, heap, wire, control)
               : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire));
     }
     for (Replica replica : replicas.values()) {
+      replica.witness = ownWitness;
       var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
     }
   }
@@ -188,7 +201,7 @@ public final class Host implements AutoCloseable {
     Wire wire = wires.get(to);
     if (wire != null && Relay.takes(packet)) {
       Relay.forward(cluster.layout(), to, from, packet, wire);
-    } else if (replica != null) {
+    } else if (replica != null && replica.isVouchedFor()) {
       replica.monitors.deliver(from, packet);
     }
   }
@@ -220,6 +233,11 @@ public final class Host implements AutoCloseable {
     return replicas.get(node) instanceof JournalReplica journal
         ? Optional.of(journal)
         : Optional.empty();
+  }
+
+  /** Present if this process has a seat of the control log. */
+  public Optional<ControlReplica> controlLog() {
+    return control.replica();
   }
 
   public Optional<PartitionReplica> partition(int number) {
@@ -359,10 +377,12 @@ public final class Host implements AutoCloseable {
   @Override
   public void close() {
     replicas.values().forEach(replica -> replica.monitors.close());
+    Optional.ofNullable(witness).ifPresent(ControlWitness::close);
     Store opened = store;
     if (opened != null) {
       opened.close();
     }
+    controlLog().ifPresent(ControlReplica::close);
     monitoring.close();
     copy.close();
   }

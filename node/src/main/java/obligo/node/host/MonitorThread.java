@@ -1,7 +1,5 @@
 package obligo.node.host;
 
-import static java.util.function.Predicate.not;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +19,7 @@ import obligo.monitor.ProcessHeap;
 import obligo.monitor.owner.CannotResume;
 import obligo.storage.Leadership;
 import obligo.transport.Address;
+import obligo.verdicts.PartitionHalted;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,11 +61,6 @@ final class MonitorThread implements Leadership, AutoCloseable {
           + " earlier ones are decided. Rules with a deadline go on. To make room, abandon the rule that"
           + " keeps so many open, or restart its processes and the log's with a larger -Xmx";
 
-  private static final String AWAITS =
-      "it logs nothing until these partitions of the log confirm that the rules have not changed: %s."
-          + " Bring them back, replace their machines, or mend the network between their leaders and"
-          + " this one";
-
   private record Running(Monitor monitor, Inbox inbox) {}
 
   /** Why a monitor could not work, under which lead, and when. */
@@ -89,7 +83,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
-  private volatile List<Integer> awaitedPartitions = List.of();
+  private volatile @Nullable String whyTheLogWaits;
+  private volatile @Nullable String whyThePartitionHalted;
   private volatile @Nullable String lackOfThePast;
   private volatile boolean logIsFull;
   private volatile boolean postpones;
@@ -209,10 +204,15 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
         .map(Refusal::reason)
-        .or(() -> Optional.of(awaitedPartitions).filter(not(List::isEmpty)).map(AWAITS::formatted))
+        .or(() -> Optional.ofNullable(whyTheLogWaits))
         .or(() -> Optional.ofNullable(lackOfThePast))
         .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty())
         .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
+  }
+
+  /** Present once one of its hubs has thrown {@link PartitionHalted}. */
+  Optional<String> whyThePartitionHalted() {
+    return Optional.ofNullable(whyThePartitionHalted);
   }
 
   long failures() {
@@ -301,6 +301,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     } catch (UnreadableData e) {
       unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));
     } catch (BadInput e) {
+      if (e instanceof PartitionHalted) {
+        whyThePartitionHalted = e.getMessage();
+      }
       failures.increment();
       refusal = new Refusal(String.valueOf(e.getMessage()), change, nowMs());
       LOG.error("The monitor of {} cannot work: {}", name, e.getMessage());
@@ -318,7 +321,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       isCatchingUp = false;
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
-      awaitedPartitions = List.of();
+      whyTheLogWaits = null;
       lackOfThePast = null;
       logIsFull = false;
       postpones = false;
@@ -336,7 +339,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
-      awaitedPartitions = monitor.awaitedPartitions();
+      whyTheLogWaits = monitor.whyTheLogWaits().orElse(null);
       noteRulesWithoutThePast(monitor.rulesWithoutThePast());
       logIsFull = monitor.logIsFull();
       postpones = monitor.postponesInstances();

@@ -1,10 +1,8 @@
 package obligo.node.host;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
@@ -23,14 +21,11 @@ import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.transport.Address;
 import obligo.transport.Wire;
-import obligo.verdicts.ColdStart;
 import obligo.verdicts.Partition;
-import obligo.verdicts.Proposal;
 import obligo.verdicts.VerdictStateMachine;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
-  private static final Duration AMENDING = Duration.ofSeconds(8);
 
   /** How far back in each partition the console looks for verdicts that were not met. */
   private static final long RECENT_VERDICTS = 1_000_000;
@@ -39,7 +34,6 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
-  private final long startedNanos = System.nanoTime();
 
   PartitionReplica(
       Cluster cluster,
@@ -47,7 +41,8 @@ public final class PartitionReplica extends Replica {
       Settings settings,
       Store store,
       ProcessHeap heap,
-      Wire wire) {
+      Wire wire,
+      ControlCalls control) {
     super(cluster, address, settings.tuning(), store, heap);
     log =
         store.openPartition(
@@ -74,25 +69,12 @@ public final class PartitionReplica extends Replica {
                         tally.stamp();
                       });
           MonitorContext context = context(term, log.rulebook(), budget);
-          var hub = new HubMonitor(context, onOwnThread, wire);
+          var hub = new HubMonitor(context, onOwnThread, control.linkFor(inbox), wire);
           if (!checked.isDone()) {
-            hub.start(
-                new ColdStart(context.nonce(), this::hasOutlastedSchemaLeases, checked::finish));
+            hub.startCold(checked::finish);
           }
           return hub;
         });
-  }
-
-  /**
-   * A copy can bring back other declarations than those that were leased before this process began.
-   * If it has none but the first, no rule reads what is saved under such a lease.
-   */
-  private boolean hasOutlastedSchemaLeases() {
-    Rulebook rules = log.rulebook();
-    return number() != 0
-        || System.nanoTime() - startedNanos > SchemaLease.THE_LOG_WAITS.toNanos()
-        || rules.versions().getLast().ruleSet().schema().types().size()
-            == rules.firstSchema().types().size();
   }
 
   public int number() {
@@ -103,32 +85,26 @@ public final class PartitionReplica extends Replica {
     return log;
   }
 
-  /** A restored partition may lead before it has its versions of the rules back. */
   @Override
   public boolean confirmLead() {
     return leading()
-        && checked.isDoneWithin(PATIENCE)
+        && awaitWhyUnfit().isEmpty()
         && log.committedEnd().handle((_, failure) -> failure == null).join();
   }
 
-  /** Puts a proposal to the hub, and waits. Empty if it is not known what became of it. */
-  public Optional<Proposal.Outcome> amend(Proposal proposal) {
-    var outcome = new CompletableFuture<Optional<Proposal.Outcome>>();
-    Optional<Boolean> taken =
-        monitors
-            .ask(
-                monitor -> {
-                  ((HubMonitor) monitor)
-                      .amend(proposal, done -> outcome.complete(Optional.of(done)));
-                  return true;
-                },
-                AMENDING)
-            .join();
-    return taken.flatMap(
-        _ ->
-            outcome
-                .completeOnTimeout(Optional.empty(), AMENDING.toMillis(), TimeUnit.MILLISECONDS)
-                .join());
+  /**
+   * Why a replica that leads may show nobody its verdicts, since some may be missing. It waits a
+   * little for a check that is under way.
+   */
+  public Optional<String> awaitWhyUnfit() {
+    return monitors
+        .whyThePartitionHalted()
+        .or(
+            () ->
+                (checked.isDone() || checked.isDoneWithin(PATIENCE)) && isVouchedFor()
+                    ? Optional.empty()
+                    : Optional.of(
+                        "the control log has yet to confirm that " + name() + " is whole"));
   }
 
   /** The verdicts logged while this replica led: for each rule, a count for each verdict. */
@@ -161,7 +137,7 @@ public final class PartitionReplica extends Replica {
 
   @Override
   Optional<String> whyHalted() {
-    return log.whyHalted();
+    return log.whyHalted().or(monitors::whyThePartitionHalted);
   }
 
   @Override

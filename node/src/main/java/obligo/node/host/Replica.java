@@ -34,6 +34,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   final Address address;
   final MonitorThread monitors;
   final ObligationCounter obligations = new ObligationCounter();
+
+  /** Set as soon as the replica is made. */
+  volatile @Nullable ControlWitness witness;
+
   private final Tuning tuning;
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
@@ -68,6 +72,12 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   /** Whether it is a journal whose ledger has lately ended an epoch here. */
   boolean isSending() {
     return false;
+  }
+
+  /** See {@link ControlWitness#isSatisfied}. */
+  final boolean isVouchedFor() {
+    ControlWitness own = witness;
+    return own != null && own.isSatisfied();
   }
 
   public String name() {
@@ -109,7 +119,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   /** Whether it leads, or has caught up with a leader that it knows. */
   public boolean serving() {
     ReplicaStatus status = status();
-    return leading() || (status.serving() && status.leaderSeat().isPresent());
+    return whyHalted().isEmpty()
+        && (leading() || (status.serving() && status.leaderSeat().isPresent()));
   }
 
   final Group group() {
@@ -178,7 +189,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   /** Why it or its monitor cannot do all its work, and what to do. */
   public Optional<String> whyStopped() {
-    return whyHalted().or(monitors::whyStopped);
+    return whyHalted()
+        .or(() -> Optional.ofNullable(witness).flatMap(ControlWitness::complaint))
+        .or(monitors::whyStopped);
   }
 
   Lead describe(

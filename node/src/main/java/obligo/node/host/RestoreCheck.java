@@ -25,7 +25,7 @@ final class RestoreCheck {
 
   /**
    * Only a hub that has checked logs verdicts. So a follower that sees new ones can take over
-   * without hearing from other partitions. Those that it applies while catching up may be the
+   * without hearing from the control log. Those that it applies while catching up may be the
    * copy's.
    */
   void watch(Phase phase, long end) {

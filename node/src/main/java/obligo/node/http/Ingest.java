@@ -150,15 +150,7 @@ final class Ingest {
                   ? readers.binary().read(body, memory::reserve)
                   : readers.json().read(body, memory::reserve),
               readers.schema());
-        },
-        this::hasAddedEvents);
-  }
-
-  private boolean hasAddedEvents(Parsed parsed) {
-    int first = vocabulary.schema().types().size();
-    return parsed.schema().types().size() > first
-        && parsed.batches().stream()
-            .anyMatch(each -> each.batch().events().stream().anyMatch(it -> it.type() >= first));
+        });
   }
 
   private static boolean isBinary(Request request) {

@@ -59,9 +59,12 @@ final class Leaders {
         .flatMap(answer -> textOfSuccess(answer, request::countAnswer));
   }
 
-  /** The same at a path that answers 204 if the asker is up to date. The text is then empty. */
-  Optional<String> getUnlessSame(int participant, String path, String token) {
-    return call(participant, path, null, token, GET_MS)
+  /**
+   * The same of the control log, at a path that answers 204 if the asker is up to date. The text is
+   * then empty.
+   */
+  Optional<String> getUnlessSame(String path, String token) {
+    return call(cluster.seats().roster().controlSeats(), path, null, token, GET_MS)
         .flatMap(
             answer -> answer.status() == 204 ? Optional.of("") : textOfSuccess(answer, _ -> {}));
   }
@@ -113,8 +116,13 @@ final class Leaders {
 
   private Optional<PeerAnswer> call(
       int participant, String path, @Nullable String json, String token, int silenceMs) {
+    return call(cluster.seats().of(participant), path, json, token, silenceMs);
+  }
+
+  private Optional<PeerAnswer> call(
+      List<String> seats, String path, @Nullable String json, String token, int silenceMs) {
     return FirstAnswer.of(
-        cluster.seats().of(participant).stream()
+        seats.stream()
             .<Supplier<PeerAnswer>>map(seat -> () -> peers.call(seat, path, json, token, silenceMs))
             .toList(),
         silenceMs);

@@ -10,8 +10,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import obligo.language.Rulebook;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
+import obligo.node.host.ControlReplica;
 import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
@@ -59,35 +61,51 @@ final class Overviews {
   }
 
   /**
-   * Only the log knows the later versions, and partition 0 has them first. Any other stands in
-   * while that has no leader, so that alerts keep their labels.
+   * The control log has each version first. Any partition stands in while that has no leader, so
+   * that alerts keep their labels.
    */
   void catalog(Request request) throws IOException {
-    List<PartitionReplica> led = partitions().filter(PartitionReplica::confirmLead).toList();
+    Confirmed led = confirmLeads();
     (request.relayed() ? relayed : catalogs)
         .json(request, () -> ReportJson.write(newestCatalog(request, led)));
   }
 
   /** The names in the catalog. */
   List<String> ruleNames(Request request) {
-    List<PartitionReplica> led = partitions().filter(PartitionReplica::confirmLead).toList();
+    Confirmed led = confirmLeads();
     return catalogs.inTurn(
         () -> newestCatalog(request, led).rules().stream().map(RuleCatalog.Entry::name).toList());
   }
 
-  private RuleCatalog newestCatalog(Request request, List<PartitionReplica> led) {
-    boolean asksNobody = request.relayed() || led.stream().anyMatch(it -> it.number() == 0);
-    List<String> seatsOfFirst = directory.deployment().partitions().getFirst().seats();
+  /** The rules of the logs that this process leads, and whether the control log is among those. */
+  private record Confirmed(List<Rulebook> books, boolean areNewest) {}
+
+  private Confirmed confirmLeads() {
+    return host.controlLog()
+        .flatMap(ControlReplica::confirmedRules)
+        .map(book -> new Confirmed(List.of(book), true))
+        .orElseGet(
+            () ->
+                new Confirmed(
+                    partitions()
+                        .filter(PartitionReplica::confirmLead)
+                        .map(it -> it.log().rulebook())
+                        .toList(),
+                    false));
+  }
+
+  private RuleCatalog newestCatalog(Request request, Confirmed led) {
+    boolean asksNobody = request.relayed() || led.areNewest();
+    List<String> controlSeats = host.cluster().seats().roster().controlSeats();
     Function<String, Stream<RuleCatalog>> ask =
         process ->
             asksNobody || process.equals(host.name())
                 ? Stream.empty()
                 : peers.ask(process, "/v1/catalog", request.token(), RuleCatalog.class).stream();
     return Stream.concat(
-            led.stream().map(partition -> RuleCatalog.of(partition.log().rulebook())),
-            seatsOfFirst.stream().flatMap(ask))
+            led.books().stream().map(RuleCatalog::of), controlSeats.stream().flatMap(ask))
         .max(Comparator.comparingInt(RuleCatalog::version))
-        .or(() -> logProcesses().filter(it -> !seatsOfFirst.contains(it)).flatMap(ask).findFirst())
+        .or(() -> logProcesses().filter(it -> !controlSeats.contains(it)).flatMap(ask).findFirst())
         .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"));
   }
 

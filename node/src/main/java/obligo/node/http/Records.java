@@ -181,8 +181,7 @@ final class Records {
       throws IOException {
     int node = numberOf(cluster, asked.node());
     Optional<JournalReplica> leader = host.journal(node).filter(JournalReplica::confirmLead);
-    if (leader.isPresent()
-        && (!leader.get().knowsTheRules() || schemas.isAheadOfTheMonitors(request))) {
+    if (leader.isPresent() && (!leader.get().knowsTheRules() || schemas.isAheadOfTheMonitors())) {
       throw Problem.unavailable(asked.node() + " has yet to hear which events are declared");
     }
     Optional<SavedEpochs> journal = leader.flatMap(JournalReplica::saved);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import obligo.control.Proposal;
 import obligo.formats.AddedTypes;
 import obligo.formats.Json;
 import obligo.language.Amendment;
@@ -12,19 +13,18 @@ import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.monitor.plan.Plans;
+import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
-import obligo.node.host.PartitionReplica;
-import obligo.node.host.SchemaLease;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
-import obligo.verdicts.Proposal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shows and changes the rules. The leader of partition 0 does; other processes pass requests on.
+ * Shows and changes the rules. The leader of the control log does; other processes pass requests
+ * on.
  */
 final class Rulebooks {
   private static final Logger LOG = LoggerFactory.getLogger(Rulebooks.class);
@@ -33,7 +33,7 @@ final class Rulebooks {
 
   /** What the leader does with a request. */
   private interface Answer {
-    void send(PartitionReplica leader) throws IOException;
+    void send(Rulebook rulebook) throws IOException;
   }
 
   private final Host host;
@@ -50,17 +50,12 @@ final class Rulebooks {
     serve(
         request,
         null,
-        leader ->
-            request.json(
-                ReportJson.write(
-                    RuleVersions.of(leader.log().rulebook(), host.cluster().offset()))));
+        rulebook ->
+            request.json(ReportJson.write(RuleVersions.of(rulebook, host.cluster().offset()))));
   }
 
   void show(Request request, int version) throws IOException {
-    serve(
-        request,
-        null,
-        leader -> showing.json(request, () -> textOf(leader.log().rulebook(), version)));
+    serve(request, null, rulebook -> showing.json(request, () -> textOf(rulebook, version)));
   }
 
   void change(Request request) throws IOException {
@@ -76,27 +71,32 @@ final class Rulebooks {
       serve(
           request,
           text,
-          leader ->
+          rulebook ->
               request.json(
-                  ReportJson.write(change(leader, Json.parse(text, request.memory()::reserve)))));
+                  ReportJson.write(change(rulebook, Json.parse(text, request.memory()::reserve)))));
     } finally {
       changing.release();
     }
   }
 
   private void serve(Request request, @Nullable String body, Answer answer) throws IOException {
-    Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::confirmLead);
-    if (leader.isPresent()) {
-      answer.send(leader.get());
+    Optional<Rulebook> confirmed = host.controlLog().flatMap(ControlReplica::confirmedRules);
+    if (confirmed.isPresent()) {
+      answer.send(confirmed.get());
       return;
     }
     String token = request.token();
     String process =
-        host.cluster().seats().of(host.cluster().layout().hub(0)).stream()
+        host.cluster().seats().roster().controlSeats().stream()
             .filter(seat -> !request.relayed() && !seat.equals(host.name()))
             .filter(seat -> peers.ask(seat, "/v1/rules", token, RuleVersions.class).isPresent())
             .findFirst()
-            .orElseThrow(() -> Problem.unavailable("partition 0 of the verdict log has no leader"));
+            .orElseThrow(
+                () ->
+                    Problem.unavailable(
+                        host.controlLog()
+                            .flatMap(ControlReplica::whyHalted)
+                            .orElse("no leader of the control log answers")));
     try (PeerAnswer theirs = peers.call(process, request.path(), body, token, PASS_ON_MS)) {
       if (theirs.status() == 429 || theirs.status() == 503) {
         throw Problem.unavailable(
@@ -125,8 +125,8 @@ final class Rulebooks {
         });
   }
 
-  private RuleChange change(PartitionReplica leader, Json body) {
-    Rulebook rulebook = leader.log().rulebook();
+  private RuleChange change(Rulebook rulebook, Json body) {
+
     long wanted = body.get("base").integer();
     if (wanted < 1 || wanted > rulebook.version()) {
       throw stale(rulebook.version());
@@ -152,10 +152,9 @@ final class Rulebooks {
       }
       return new RuleChange(base.number(), null, proposal.extraLookBack(), difference);
     }
-    if (!difference.declared().isEmpty() && base.number() == rulebook.version()) {
-      outlastSchemaLeases();
-    }
-    return switch (leader.amend(proposal).orElseThrow(Rulebooks::unknown)) {
+    return switch (host.controlLog()
+        .flatMap(leader -> leader.amend(proposal))
+        .orElseThrow(Rulebooks::unknown)) {
       case Proposal.Enacted(int version, long internalStart) -> {
         long start = host.cluster().offset().external(internalStart);
         LOG.info("Version {} of the rules starts at epoch {}", version, start);
@@ -168,16 +167,6 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
-  }
-
-  /** The log cannot tell whether it was just restored, so it waits every time. */
-  private static void outlastSchemaLeases() {
-    try {
-      Thread.sleep(SchemaLease.THE_LOG_WAITS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw Problem.unavailable("nothing was changed: this process is stopping");
-    }
   }
 
   private static Problem stale(int version) {

@@ -3,6 +3,7 @@ package obligo.node.subscription;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,6 +64,10 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   private void requireLead() throws IOException {
     if (!replica.leading()) {
       throw new IOException("this process does not lead " + replica.name());
+    }
+    Optional<String> unfit = replica.awaitWhyUnfit();
+    if (unfit.isPresent()) {
+      throw new IOException(unfit.get());
     }
   }
 

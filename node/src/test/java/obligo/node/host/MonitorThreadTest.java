@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,7 +37,7 @@ class MonitorThreadTest {
     volatile boolean logIsFull;
     volatile boolean postpones;
     volatile List<String> rulesWithoutThePast = List.of();
-    volatile List<Integer> awaitedPartitions = List.of();
+    volatile Optional<String> whyTheLogWaits = Optional.empty();
     volatile Runnable onPacket = () -> {};
 
     Probe(long term, Inbox inbox) {
@@ -82,8 +83,8 @@ class MonitorThreadTest {
     }
 
     @Override
-    public List<Integer> awaitedPartitions() {
-      return awaitedPartitions;
+    public Optional<String> whyTheLogWaits() {
+      return whyTheLogWaits;
     }
 
     @Override
@@ -200,17 +201,17 @@ class MonitorThreadTest {
   }
 
   @Test
-  void soDoThePartitionsThatAHubWaitsFor() {
+  void soDoesAHubsWaitForTheControlLog() {
     Probe probe = running(0);
 
-    probe.awaitedPartitions = List.of(1, 3);
+    probe.whyTheLogWaits = Optional.of("the control log does not answer");
     Await.until(
         "it shows",
         () -> {
           probe.inbox.wake();
           return thread.whyStopped().isPresent();
         });
-    assertThat(thread.whyStopped().orElse("")).contains("[1, 3]", "replace", "network");
+    assertThat(thread.whyStopped().orElse("")).isEqualTo("the control log does not answer");
   }
 
   @Test

@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.control.ChainMark;
+import obligo.control.ControlAnswer;
+import obligo.control.EpochGrant;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.monitor.Tuning;
 import obligo.testbed.workload.Meridian;
@@ -21,6 +25,8 @@ import obligo.verdicts.VerdictStateMachine;
  * <p>Arguments: the variant, the number of rules, the number of epochs, and n.
  */
 public final class RecordsBenchmark implements VerdictLogServer.Listener {
+  private static final EpochGrant ALL_EPOCHS =
+      new EpochGrant(new ChainMark(1, 0), ChainMark.NONE, 1, 0, Epochs.MAX);
   private static final int NODES = 400;
   private static final int WARM_UP_EPOCHS = 40;
   private static final int ROUNDS = Integer.getInteger("rounds", 4);
@@ -76,6 +82,8 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
               cost.applyNs += System.nanoTime() - start;
               onReply.accept(reply);
             },
+            (_, onAnswer) ->
+                onAnswer.accept(new ControlAnswer.Terms(1, null, ALL_EPOCHS, 0, false)),
             this);
     for (int node = 0; node < NODES; node++) {
       producers.add(new VerdictProducer(layout, node, 0, node, rulebook));

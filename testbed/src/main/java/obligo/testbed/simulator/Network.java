@@ -15,6 +15,8 @@ import obligo.transport.Address;
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {
   private static final int STRAGGLER_MS = 8_000;
+  private static final int CONTROL_LOG = -1;
+  private static final long COMMIT_ACROSS_SITES_MS = 50;
 
   // The flags of a packet, as the transport writes them.
   private static final int PLAIN_MESSAGE = 0b11010;
@@ -93,10 +95,29 @@ final class Network implements Conditions {
     if (!garbles.isEmpty() && garbles.contains(new Fault.Garble(to.participant()))) {
       makeUnreadable(packet);
     }
+    scatter(delayMs(from.participant(), to.participant()), arriveAfterMs);
+  }
+
+  /** The control log is in the site of the last hub, and outside every side that is cut off. */
+  @Override
+  public void carryControl(Address hub, boolean isReport, LongConsumer arriveAfterMs) {
+    int own = hub.participant();
+    if ((isReport ? isCut(own, CONTROL_LOG) : isCut(CONTROL_LOG, own))
+        || dice.chance(weather.loss())) {
+      return;
+    }
+    scatter(sites.delayMs(own, sites.ofParticipant().size() - 1), arriveAfterMs);
+  }
+
+  @Override
+  public long controlCommitMs() {
+    return COMMIT_ACROSS_SITES_MS + dice.between(0, weather.slowDiskMs());
+  }
+
+  private void scatter(long delayMs, LongConsumer arriveAfterMs) {
     for (int copies = dice.chance(weather.repeats()) ? 2 : 1; copies > 0; copies--) {
       int extraMs = dice.chance(weather.stragglers()) ? STRAGGLER_MS : weather.jitterMs();
-      arriveAfterMs.accept(
-          delayMs(from.participant(), to.participant()) + dice.between(0, extraMs));
+      arriveAfterMs.accept(delayMs + dice.between(0, extraMs));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.control.Proposal;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -12,7 +13,6 @@ import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.monitor.plan.Plans;
 import obligo.testbed.oracle.RandomCase;
-import obligo.verdicts.Proposal;
 import org.jspecify.annotations.Nullable;
 
 /** People who each change the rules, unaware of one another, and who check what they were told. */
@@ -41,11 +41,11 @@ final class Operators {
     time.at(change.atMs(), operator::attempt);
   }
 
-  /** Whether nobody will try again, and all partitions have the same versions. */
+  /** Whether nobody will try again, and all partitions have the versions of the control log. */
   boolean atRest() {
     return operators.stream().allMatch(each -> each.over)
         && IntStream.range(0, cluster.plan().layout().partitions())
-            .allMatch(partition -> summary(partition).equals(summary(0)));
+            .allMatch(partition -> summary(cluster.rulebook(partition)).equals(summary(decided())));
   }
 
   List<Violation> check() {
@@ -60,12 +60,16 @@ final class Operators {
                         + " ms got "
                         + each.outcome
                         + ", but the log has "
-                        + summary(0)))
+                        + summary(decided())))
         .toList();
   }
 
-  private List<String> summary(int partition) {
-    return cluster.rulebook(partition).versions().stream()
+  private Rulebook decided() {
+    return cluster.control().rulebook();
+  }
+
+  private static List<String> summary(Rulebook book) {
+    return book.versions().stream()
         .map(version -> version.start() + ": " + nameOf(version.ruleSet()))
         .toList();
   }
@@ -93,7 +97,7 @@ final class Operators {
         return;
       }
       if (proposal == null || outcome instanceof Proposal.Stale) {
-        Rulebook.Version base = cluster.rulebook(0).versions().getLast();
+        Rulebook.Version base = decided().versions().getLast();
         proposal =
             Plans.propose(base, Amendment.of(base.ruleSet(), rules.sources(), rules.topology()));
       }
@@ -105,7 +109,7 @@ final class Operators {
 
     boolean wasToldTheTruth() {
       List<Rulebook.Version> own =
-          cluster.rulebook(0).versions().stream()
+          decided().versions().stream()
               .filter(version -> nameOf(version.ruleSet()).equals(nameOf(rules)))
               .toList();
       return switch (outcome) {

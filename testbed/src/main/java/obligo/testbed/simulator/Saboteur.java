@@ -81,6 +81,9 @@ final class Saboteur {
   private void crash(int participant, long restartAtMs) {
     cluster.leader(participant).ifPresent(VirtualMonitor::stop);
     endTerm(participant);
+    if (leadsTheControlLog(participant)) {
+      cluster.control().stop(/* lastCommandCommits= */ dice.chance(0.5));
+    }
     time.at(
         restartAtMs,
         () -> {
@@ -111,7 +114,15 @@ final class Saboteur {
     }
   }
 
+  /** They are in one process, so what happens to that hub happens to the control log's leader. */
+  private boolean leadsTheControlLog(int participant) {
+    return participant == layout.participants() - 1;
+  }
+
   private void elect(int participant, int seat) {
+    if (leadsTheControlLog(participant)) {
+      cluster.control().lead(dice.below(3_000));
+    }
     if (setup.replicated() || layout.isHub(participant)) {
       cluster.lead(new Address(participant, seat), ++term);
     } else {

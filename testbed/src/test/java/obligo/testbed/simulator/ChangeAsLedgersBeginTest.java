@@ -46,6 +46,7 @@ class ChangeAsLedgersBeginTest {
   void everyVerdictIsOnTimeWheneverTheChangeComes(int changeLeadsByMs) {
     int epochs = 4;
     run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+    run.controlLatencyMs = LATENCY_MS;
     run.time.after(
         3_000 - changeLeadsByMs, () -> addRule("rule q on p: ping at a expect ack at b"));
     run.runFor(3_000);
@@ -80,6 +81,7 @@ class ChangeAsLedgersBeginTest {
     for (int changeLeadsByMs : leads().toArray()) {
       run = start(new Layout(List.of(0, 0, 0), 1));
       run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+      run.controlLatencyMs = LATENCY_MS;
       run.time.after(
           3_000 + leapsAt * Ledger.EPOCH_MS - changeLeadsByMs,
           () -> addRule("rule q on p: ping at a expect ack at b"));
@@ -114,6 +116,7 @@ class ChangeAsLedgersBeginTest {
 
   private List<Verdict> verdictsInTime(long changeLeadsByMs) {
     run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+    run.controlLatencyMs = LATENCY_MS;
     run.runFor(5_000 - changeLeadsByMs);
     addRule("rule q on p: ping at a expect ack(k == p.k) at b");
     run.runFor(changeLeadsByMs);

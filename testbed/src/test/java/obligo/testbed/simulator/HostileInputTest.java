@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
@@ -82,14 +83,25 @@ class HostileInputTest {
 
   /**
    * Fresh seeds get more time in bad weather, which could hide a slower recovery from lost packets.
-   * These lose a fifth of theirs, and need 58 to 89 s.
+   * These lose a fifth of theirs. Which ones decides whether a run takes 55 s or 270, and any
+   * change to any message draws others. So the limit is on the median of nine draws.
    */
   @ParameterizedTest
   @ValueSource(longs = {10_006, 10_228, 10_254, 10_300})
   void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed) {
-    Run.Result result = Simulation.run(Scenario.of(seed, Mode.STARVED), new Patience(180_000, 0));
+    Scenario scenario = Scenario.of(seed, Mode.STARVED);
+    Trouble trouble = scenario.trouble();
+    List<Scenario> slow =
+        LongStream.range(seed, seed + 9)
+            .mapToObj(
+                draw ->
+                    scenario.with(
+                        new Trouble(draw, trouble.setup(), trouble.weather(), trouble.faults())))
+            .filter(each -> !Simulation.run(each, new Patience(180_000, 0)).violations().isEmpty())
+            .toList();
 
-    assertThat(result.violations()).isEmpty();
+    assertThat(slow.size()).as("runs of over 180 s").isLessThan(5);
+    slow.forEach(each -> assertThat(Simulation.run(each).violations()).isEmpty());
   }
 
   /** In this run each turn of a group with no deadline evicted the others, and was too short. */

@@ -43,7 +43,7 @@ class OldVersionsTest {
   enum Case {
     ONE_RULE_CHANGES,
     ALL_RULES_CHANGE,
-    RESTORE,
+    ABSENCE,
     OPEN_INSTANCE,
     EXPLAIN,
     CONSTANTS
@@ -55,8 +55,8 @@ class OldVersionsTest {
   }
 
   @Test
-  void aRestoredPartitionIsJudgedAgainUnderPlansThatWereCollected() throws Exception {
-    runAlone(Case.RESTORE);
+  void aNodeThatWasAwayIsJudgedUnderPlansThatWereCollected() throws Exception {
+    runAlone(Case.ABSENCE);
   }
 
   @Test
@@ -84,7 +84,7 @@ class OldVersionsTest {
     switch (Case.valueOf(args[0])) {
       case ONE_RULE_CHANGES -> assertLittleIsKept(version -> rules(version, 0));
       case ALL_RULES_CHANGE -> assertLittleIsKept(version -> rules(version, version));
-      case RESTORE -> judgeAgain();
+      case ABSENCE -> catchUp();
       case OPEN_INSTANCE -> keepAnInstanceOpen();
       case EXPLAIN -> askWhatTravelled();
       case CONSTANTS -> askForConstants();
@@ -144,15 +144,15 @@ class OldVersionsTest {
     assertThat(kept / CHANGES / RULES).as("bytes for each rule and version").isLessThan(80);
   }
 
-  private static void judgeAgain() {
+  private static void catchUp() {
     var cluster = new RestorableCluster(rules(1, 0), SUBFORMULAS_TRAVEL);
     cluster.trade(10);
     cluster.rest();
-    RestorableCluster.Copy copy = cluster.copy(1);
+    cluster.virtual.leader(1).orElseThrow().stop();
     change(cluster, version -> rules(version, 0));
     var _ = liveBytes();
 
-    cluster.restore(copy);
+    cluster.restart(1);
     for (int second = 0; second < 30; second++) {
       cluster.trade(10);
       var _ = liveBytes();

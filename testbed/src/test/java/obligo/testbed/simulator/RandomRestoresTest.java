@@ -15,7 +15,11 @@ import obligo.testbed.simulator.RestorableCluster.Copy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Copies are made and put back at any moment, also in the middle of a change of rules. */
+/**
+ * Copies of partitions are made and put back at any moment, also in the middle of a change of
+ * rules. Either a partition halts, or nothing that anybody outside it knew of was lost and the log
+ * ends whole.
+ */
 class RandomRestoresTest {
   private static final int STEPS = 40;
   private static final int NODES = 3;
@@ -32,7 +36,7 @@ class RandomRestoresTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void everySaleGetsOneVerdictUnderTheVersionThatTheLogEndsWith(int seed) {
+  void everySaleGetsOneRightVerdictUnlessAPartitionHalts(int seed) {
     var random = new Random(seed);
     for (int step = 0; step < STEPS; step++) {
       act(random);
@@ -40,6 +44,15 @@ class RandomRestoresTest {
     }
     cluster.rest();
     cluster.rest();
+    if (hasHalted()) {
+      Rulebook decided = cluster.virtual.control().rulebook();
+      assertThat(cluster.logged())
+          .as("seed %d", seed)
+          .doesNotHaveDuplicates()
+          .allMatch(each -> each.verdict() == rightAt(each.epoch(), decided));
+      assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+      return;
+    }
     cluster.change(rules.apply(5));
     cluster.trade(70);
     cluster.rest();
@@ -68,8 +81,11 @@ class RandomRestoresTest {
     cluster = new RestorableCluster(rules.apply(2), partitions);
     how = MemoryPartition::restoreWithMemory;
 
-    everySaleGetsOneVerdictUnderTheVersionThatTheLogEndsWith(seed);
+    everySaleGetsOneRightVerdictUnlessAPartitionHalts(seed);
 
+    if (hasHalted()) {
+      return;
+    }
     Rulebook book = cluster.virtual.rulebook(0);
     assertThat(cluster.logged())
         .filteredOn(each -> each.rule().equals("t"))
@@ -82,6 +98,10 @@ class RandomRestoresTest {
   void andIfThereAreThreeOfThem(int seed) {
     partitions = 3;
     soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory(seed);
+  }
+
+  private boolean hasHalted() {
+    return IntStream.range(0, partitions).anyMatch(it -> cluster.virtual.whyHalted(it).isPresent());
   }
 
   private static Verdict rightAt(long epoch, Rulebook book) {
@@ -101,8 +121,7 @@ class RandomRestoresTest {
           cluster
               .virtual
               .leader(random.nextInt(NODES + partitions))
-              .orElseThrow()
-              .pause(random.nextInt(5_000));
+              .ifPresent(leader -> leader.pause(random.nextInt(5_000)));
       default -> cluster.trade(random.nextInt(60));
     }
   }

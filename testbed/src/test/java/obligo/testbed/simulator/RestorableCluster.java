@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
-import obligo.engine.MonitorStatus;
+import obligo.control.Proposal;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.Rulebook;
@@ -30,8 +31,8 @@ import obligo.model.VerdictSink;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
 import obligo.transport.Address;
-import obligo.verdicts.Proposal;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 
 /**
  * Two tills and a bank in virtual time, whose log a test copies and puts back. Each till logs to
@@ -72,21 +73,32 @@ final class RestorableCluster {
   }
 
   RestorableCluster(String rules, Tuning tuning, Conditions conditions) {
-    this(rules, tuning, conditions, 2);
+    this(rules, tuning, conditions, 2, _ -> {});
   }
 
   RestorableCluster(String rules, int partitions) {
-    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions);
+    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions, _ -> {});
   }
 
-  private RestorableCluster(String rules, Tuning tuning, Conditions conditions, int partitions) {
+  /** One that has a past, which is given to it before any monitor runs. */
+  RestorableCluster(String rules, Conditions conditions, Consumer<RestorableCluster> past) {
+    this(rules, Tuning.DEFAULT, conditions, 2, past);
+  }
+
+  private RestorableCluster(
+      String rules,
+      Tuning tuning,
+      Conditions conditions,
+      int partitions,
+      Consumer<RestorableCluster> past) {
     layout = new Layout(List.of(0, 1, BANK % partitions), partitions);
     var plan =
         new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), layout, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
     virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
-    virtual.start();
+    past.accept(this);
+    start();
     virtual.runFor(1_000);
   }
 
@@ -155,6 +167,16 @@ final class RestorableCluster {
     virtual.runFor(10_000);
   }
 
+  /** Has a partition apply a command of a stored log. */
+  void replay(int partition, byte[] command) {
+    term++; // The log gives no lease to a term below those that it holds.
+    var _ =
+        virtual
+            .partitionOf(layout.hub(partition))
+            .stateMachine()
+            .apply(command, this::log, Assertions::fail);
+  }
+
   Copy copy(int partition) {
     return new Copy(
         partition,
@@ -172,6 +194,7 @@ final class RestorableCluster {
   }
 
   void restore(BiConsumer<MemoryPartition, byte[]> how, Copy... copies) {
+    virtual.tolerateHalts();
     for (Copy copy : copies) {
       stopHub(copy.partition);
     }
@@ -195,13 +218,17 @@ final class RestorableCluster {
     virtual.lead(new Address(participant, 0), ++term);
   }
 
+  void start() {
+    IntStream.range(0, layout.participants()).forEach(it -> virtual.lead(new Address(it, 0), term));
+  }
+
   void restartAll() {
     IntStream.range(0, layout.participants()).forEach(this::restart);
   }
 
   /** Begins a change of rules. Its outcome is added to the list, if one comes. */
   List<Proposal.Outcome> propose(String rules, String... abandoned) {
-    Rulebook.Version base = virtual.rulebook(0).versions().getLast();
+    Rulebook.Version base = virtual.control().rulebook().versions().getLast();
     var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
     virtual.amend(
@@ -217,14 +244,14 @@ final class RestorableCluster {
       virtual.runFor(1);
     }
     assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
-    return virtual.rulebook(0).versions().getLast().start();
+    return virtual.control().rulebook().versions().getLast().start();
   }
 
   /** Whether every monitor says that the log has all its verdicts, as {@code status} asks. */
   boolean claimsThatAllIsLogged() {
     return IntStream.range(0, layout.participants())
-        .mapToObj(participant -> virtual.leader(participant).orElseThrow().monitor().status())
-        .allMatch(MonitorStatus::logged);
+        .mapToObj(virtual::leader)
+        .allMatch(leader -> leader.filter(it -> it.monitor().status().logged()).isPresent());
   }
 
   List<Logged> logged() {

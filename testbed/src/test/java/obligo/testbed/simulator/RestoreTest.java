@@ -5,33 +5,31 @@ import static obligo.model.Verdict.MET;
 import static obligo.model.Verdict.UNDECIDED;
 import static obligo.testbed.simulator.RestorableCluster.BANK;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
-import obligo.backtest.VirtualMonitor;
+import obligo.control.Proposal;
 import obligo.engine.Monitor;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.testbed.simulator.RestorableCluster.Logged;
 import obligo.transport.Address;
-import obligo.verdicts.Proposal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All or some of the verdict log is put back from a copy, and the journals are not. */
+/**
+ * Partitions of the verdict log, or the control log, are put back from a copy, and the rest is not.
+ * Each test is named for what is put back. That must halt, say so, and log nothing more.
+ */
 class RestoreTest {
   private static final Tuning SUBFORMULAS_ALWAYS =
       new Tuning(
@@ -63,83 +61,59 @@ class RestoreTest {
       "rule kept on s: sale(id < 3) at tills expect always[0,1000] not refund(id == s.id) at bank\n";
 
   @Test
-  void aNewVersionIsNotTakenForTheUndoneOneOfItsNumber() {
+  void allPartitionsFromBeforeAVersionThatIsInForce() {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
     cluster.change(paidWithin(1));
     cluster.trade(80);
     cluster.restore(log);
-    cluster.rest();
 
-    cluster.change(paidWithin(3));
-    cluster.trade(80);
-
-    assertAll(cluster, MET, 0);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void nodesThatHaveOnlyHeardOfAnUndoneVersionForgetIt() {
+  void allPartitionsFromBeforeAVersionThatHasYetToStart() {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
     cluster.change(paidWithin(1));
     cluster.rest();
     cluster.restore(log);
-    cluster.rest();
 
-    cluster.change(paidWithin(3));
-    cluster.trade(80);
-
-    assertAll(cluster, MET, 0);
+    assertHalts(cluster, log);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, BANK})
-  void soDoesOneThatSleptUntilAnotherHadItsNumber(int node) {
+  void allPartitionsWhileANodeSleeps(int node) {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
     cluster.change(paidWithin(1).replace("paid(id", "refund(id"));
     cluster.rest();
     cluster.virtual.leader(node).orElseThrow().pause(15_000);
     cluster.restore(log);
-    cluster.rest();
 
-    cluster.change(paidWithin(3));
-    cluster.trade(150);
-
-    assertAll(cluster, MET, 0);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void theResidualsOfAnUndoneVersionAreNotLoaded() {
-    String never =
-        "rule paid on s: sale at tills expect always[0,900] not refund(id == s.id) at bank";
+  void allPartitionsWhileCheckpointsHoldResidualsOfALaterVersion() {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
-    long start =
-        cluster.change(
-            paidWithin(2)
-                .replace("eventually[0,2]", "not refund at bank until[0,900]")
-                .replace("paid(id", "refund(id"));
+    cluster.change(
+        paidWithin(2)
+            .replace("eventually[0,2]", "not refund at bank until[0,900]")
+            .replace("paid(id", "refund(id"));
     cluster.trade(700);
     cluster.restore(log);
     for (int node = 0; node <= BANK; node++) {
       cluster.virtual.leader(node).orElseThrow().stop();
     }
-    cluster.rest();
-    assertThat(cluster.change(never)).isEqualTo(start);
 
-    // The first monitors declare the epochs anew, and the next find them open and in a checkpoint.
-    for (int restart = 0; restart < 2; restart++) {
-      cluster.restartAll();
-      cluster.rest();
-    }
-    cluster.trade(300);
-
-    assertThat(cluster.verdicts("paid", 0, 0, 50)).hasSize(50).containsOnly(MET);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void anInstanceThatACheckpointHasAsDecidedIsJudgedAgain() {
+  void allPartitionsWithAnInstanceOpenThatACheckpointHasAsDecided() {
     var cluster = new RestorableCluster(paidWithin(2) + NOT_REFUNDED);
     cluster.trade(1);
     cluster.rest();
@@ -147,14 +121,12 @@ class RestoreTest {
     cluster.trade(700);
 
     cluster.restore(log);
-    cluster.trade(400);
 
-    assertAll(cluster, MET, 0);
-    assertThat(cluster.verdicts("kept", 0, 0, 3)).containsExactly(MET, MET, MET);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void nodesWithNothingMoreToSayLogTheirVerdictsAgain() {
+  void allPartitionsWhileNodesHaveNothingMoreToSay() {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
     cluster.trade(20);
@@ -162,12 +134,11 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertAll(cluster, MET, 0);
-    assertThat(cluster.claimsThatAllIsLogged()).isTrue();
+    assertHalts(cluster, log);
   }
 
   @Test
-  void untilSuchANodeHasBeenHeardFromNotAllIsSaidToBeLogged() {
+  void allPartitionsWhileSuchANodeIsPaused() {
     var cluster = started(paidWithin(2));
     Copy[] log = cluster.copyTheLog();
     cluster.trade(20);
@@ -175,54 +146,45 @@ class RestoreTest {
     cluster.virtual.leader(1).orElseThrow().pause(60_000);
 
     cluster.restore(log);
-    cluster.rest();
 
-    assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+    assertHalts(cluster, log);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void aPartitionGetsBackTheVersionsThatAnotherStillHas(int partition) {
+  void onePartitionFromBeforeTwoVersionsWhileAllMonitorsRestart(int partition) {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(partition);
     cluster.change(paidWithin(3));
     cluster.trade(70);
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.trade(70);
 
     cluster.restore(copy);
     cluster.restartAll();
-    cluster.trade(10);
 
-    assertAll(cluster, BROKEN, start);
-    assertThat(cluster.verdicts("paid", partition, 0, start))
-        .hasSize((int) start)
-        .containsOnly(MET);
-    long later = cluster.change(paidWithin(4));
-    cluster.trade(70);
-    assertAll(cluster, MET, later);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void soDoesOneThatIsPutBackWithItsMemory(int partition) {
+  void onePartitionWithItsMemory(int partition) {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(partition);
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.trade(70);
 
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
-    cluster.trade(10);
 
-    assertAll(cluster, BROKEN, start);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void evenIfItsNodesRestartBeforeItHasHeardFromThem(int partition) {
+  void onePartitionWithItsMemoryWhileItsNodesRestart(int partition) {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(partition);
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.trade(70);
 
     List<Integer> nodes = partition == 0 ? List.of(0, BANK) : List.of(1);
@@ -230,17 +192,16 @@ class RestoreTest {
     cluster.rest();
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
     nodes.forEach(cluster::restart);
-    cluster.trade(10);
 
-    assertAll(cluster, BROKEN, start);
+    assertHalts(cluster, copy);
   }
 
   /** The other partition must not take the restored one's old versions for another history. */
   @Test
-  void noOtherHubStopsIfAllNodesRestartThen() {
+  void onePartitionWithItsMemoryWhileAllNodesRestart() {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(0);
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.trade(70);
 
     List<Integer> nodes = List.of(1, 0, BANK);
@@ -249,46 +210,85 @@ class RestoreTest {
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
     nodes.forEach(cluster::restart);
 
-    assertThatCode(() -> cluster.trade(10)).doesNotThrowAnyException();
-    assertAll(cluster, BROKEN, start);
+    assertHalts(cluster, copy);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aVersionThatOnePartitionBringsBackFromANewerCopyReachesTheOther(int partition) {
+  @Test
+  void theControlLogAlone() {
     var cluster = started(paidWithin(2));
-    Copy[] log = cluster.copyTheLog();
+    byte[] control = cluster.virtual.control().copy();
     long start = cluster.change(paidWithin(1));
     cluster.rest();
-    Copy newer = cluster.copy(partition);
+    cluster.virtual.control().restore(control);
+    var outcomes = cluster.propose(paidWithin(3));
+    cluster.trade(800);
+
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Failed.class);
+    assertThat(cluster.verdicts("paid", 0, start, cluster.epoch())).containsOnly(BROKEN);
+    Monitor hub = cluster.virtual.leader(RestorableCluster.LAYOUT.hub(0)).orElseThrow().monitor();
+    assertThat(hub.whyTheLogWaits().orElseThrow()).contains("control log lacks", "the same copy");
+    assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+  }
+
+  /** Only the nodes can tell. The rule "t" belongs to a hub, which has no node to wait for. */
+  @Test
+  void theControlLogWithAllPartitions() {
+    var cluster = started(paidWithin(2) + "rule t on epoch expect paid at bank");
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(20);
+    cluster.rest();
+    cluster.virtual.control().restore(control);
     cluster.restore(log);
-    cluster.rest();
 
-    cluster.restore(newer);
-    cluster.rest();
-    cluster.trade(70);
+    assertHalts(cluster, log);
+  }
 
-    assertAll(cluster, BROKEN, start);
+  @Test
+  void onePartitionWhileTheControlLogIsAwayAndAllMonitorsRestart() {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(1);
+    cluster.trade(3);
+    cluster.rest();
+    cluster.virtual.control().stop(false);
+    cluster.restore(copy);
+    for (int restart = 0; restart < 20; restart++) {
+      cluster.restartAll();
+      cluster.rest();
+    }
+    cluster.virtual.control().lead(0);
+
+    assertHalts(cluster, copy);
+  }
+
+  /** As in a restore of every process, after which the ledgers have sent the rest again. */
+  @Test
+  void ifNothingRemembersTheTimeAfterTheCopyEveryVerdictIsLoggedOnce() {
+    var cluster = started(paidWithin(2));
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1));
+    cluster.trade(80);
+    restoreAll(cluster, control, log);
+    cluster.change(paidWithin(3));
+    cluster.trade(80);
+
+    assertAll(cluster, MET, 0);
   }
 
   /** The rule "t" belongs to the hub of partition 1, whose only node is away. */
   @Test
-  void andTheRulesOfItsOwnHubGetTheLaterVersionToo() {
+  void onePartitionWithItsMemoryWhoseHubHasRulesOfItsOwn() {
     var cluster = started("rule t on epoch expect paid at bank");
     Copy copy = cluster.copy(1);
-    long start = cluster.change("rule t on epoch expect refund at bank");
+    cluster.change("rule t on epoch expect refund at bank");
     cluster.trade(70);
 
     cluster.virtual.leader(1).orElseThrow().stop();
     cluster.rest();
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
-    cluster.trade(10);
-    cluster.rest();
 
-    assertThat(cluster.logged())
-        .filteredOn(each -> each.epoch() >= start)
-        .hasSize((int) (cluster.epoch() - start))
-        .allMatch(each -> each.verdict() == BROKEN);
+    assertHalts(cluster, copy);
   }
 
   /**
@@ -297,7 +297,7 @@ class RestoreTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void soDoTheNodesThatArePutBackWithItThoughNoOtherPartitionAnswers(int partition) {
+  void onePartitionWithItsMemoryAndItsNodesWhileNoOtherAnswers(int partition) {
     String rule = "rule paid on s: sale at tills expect %s(id == s.id) at here";
     var cluster = started(rule.formatted("sale"));
     cluster.trade(20);
@@ -305,19 +305,13 @@ class RestoreTest {
     List<Integer> nodes = partition == 0 ? List.of(0, BANK) : List.of(1);
     nodes.forEach(node -> cluster.virtual.leader(node).orElseThrow().pause(25_000));
     cluster.rest();
-    long start = cluster.change(rule.formatted("refund"));
+    cluster.change(rule.formatted("refund"));
     cluster.trade(100);
 
     cluster.stopHub(1 - partition);
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
-    cluster.rest();
-    assertThat(cluster.verdicts("paid", partition, start, cluster.epoch())).isEmpty();
 
-    cluster.restartHub(1 - partition);
-    assertAll(cluster, BROKEN, start);
-    assertThat(cluster.verdicts("paid", partition, 0, start))
-        .hasSize((int) start)
-        .containsOnly(MET);
+    assertHalts(cluster, copy);
   }
 
   /**
@@ -326,7 +320,8 @@ class RestoreTest {
    */
   @ParameterizedTest
   @CsvSource({"0, u, t1", "1, t, bank"})
-  void andSoDoesOneWhoseLedgersHaveAllClosed(int partition, String ruleOfItsHub, String awake) {
+  void onePartitionWithItsMemoryWhoseLedgersHaveAllClosed(
+      int partition, String ruleOfItsHub, String awake) {
     var cluster = new RestorableCluster(paidWithin(2));
     cluster.closeLedgers();
     cluster.rest();
@@ -340,9 +335,8 @@ class RestoreTest {
     assertThat(cluster.logged()).containsOnlyOnce(verdict);
 
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
-    cluster.rest();
 
-    assertThat(cluster.logged()).containsOnlyOnce(verdict);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
@@ -363,45 +357,41 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void itLogsNothingWhileItCannotAskForThem(int partition) {
+  void onePartitionWhileNoOtherAnswers(int partition) {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(partition);
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.trade(70);
 
     cluster.stopHub(1 - partition);
     cluster.restore(copy);
     cluster.restart(partition);
-    cluster.rest();
-    assertThat(cluster.copy(partition).logged()).isEqualTo(copy.logged());
 
-    cluster.restartHub(1 - partition);
-    assertAll(cluster, BROKEN, start);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void partitionsOfDifferentHistoriesStop(int partition) {
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory) {
     var cluster = started(paidWithin(2));
+    byte[] control = cluster.virtual.control().copy();
     Copy[] log = cluster.copyTheLog();
     cluster.change(paidWithin(1));
-    cluster.rest();
+    cluster.trade(80);
     Copy undone = cluster.copy(partition);
-    cluster.restore(log);
-    cluster.rest();
+    restoreAll(cluster, control, log);
     cluster.change(paidWithin(3));
     cluster.rest();
+    cluster.restore(
+        withMemory ? MemoryPartition::restoreWithMemory : MemoryPartition::restore, undone);
+    cluster.restartAll();
 
-    cluster.restore(undone);
-
-    assertThatThrownBy(cluster::rest)
-        .hasCauseInstanceOf(CannotResume.class)
-        .hasMessageContaining("from the same copy");
+    assertHalts(cluster, undone);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void onePartitionIsPutBackWhileMonitorsThatRememberItsLaterLeasesRunOn(int partition) {
+  void onePartitionWhileMonitorsThatRememberItsLaterLeasesRunOn(int partition) {
     var cluster = started(paidWithin(2) + "rule tick on epoch expect paid at bank and sale at t1");
     Copy copy = cluster.copy(partition);
     for (int lease = 0; lease < 3; lease++) {
@@ -412,32 +402,25 @@ class RestoreTest {
 
     cluster.restore(copy);
     cluster.restart(partition);
-    cluster.trade(20);
 
-    assertAll(cluster, MET, 0);
-    assertThat(cluster.logged())
-        .filteredOn(each -> each.rule().equals("tick"))
-        .hasSize((int) cluster.epoch());
+    assertHalts(cluster, copy);
   }
 
-  /** No clock tells these restores apart, and each may give lower tokens than the one before. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void oneCopyIsPutBackSeveralTimesASecond(int partition) {
+  void onePartitionSeveralTimesASecond(int partition) {
     var cluster = started(paidWithin(2) + "rule tick on epoch expect paid at bank and sale at t1");
     Copy copy = cluster.copy(partition);
-
     for (int restores = 1; restores <= 12; restores++) {
       for (int again = 0; again < 2; again++) {
         cluster.restore(copy);
         cluster.restart(partition);
         cluster.trade(4);
       }
-      assertAll(cluster, MET, 0);
-      assertThat(cluster.logged())
-          .filteredOn(each -> each.rule().equals("tick"))
-          .hasSize((int) cluster.epoch());
+      cluster.rest();
     }
+
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
@@ -447,7 +430,7 @@ class RestoreTest {
         "rule r on s: sale(id < 20) at tills expect count[0,20](paid at bank) >= 9",
         "rule t on epoch expect paid at bank"
       })
-  void anOwnerStopsIfAnotherJournalHasDroppedWhatItMustReadAgain(String rule) {
+  void onePartitionAfterAnotherJournalHasDroppedWhatItsOwnerRead(String rule) {
     var cluster = started(rule);
     cluster.virtual.journal(BANK).retain(0);
 
@@ -455,7 +438,7 @@ class RestoreTest {
   }
 
   @Test
-  void andIfOnlyTheSettlerOfItsSubformulaAsksThatNode() {
+  void onePartitionAfterAJournalHasDroppedWhatASubformulaRead() {
     String rule =
         "rule r on s: sale(id < 20) at t1 expect eventually[0,2] (sale(id == s.id) at t0"
             + " and eventually[0,2] paid(id == s.id) at bank) or refund(id == s.id) at t0";
@@ -466,7 +449,7 @@ class RestoreTest {
   }
 
   @Test
-  void andIfItsOwnHasDroppedTheEventsOfItsOpenInstances() {
+  void onePartitionAfterItsNodeHasDroppedTheEventsOfOpenInstances() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
     cluster.virtual.journal(1).runShortOfRoom();
 
@@ -474,17 +457,17 @@ class RestoreTest {
   }
 
   @Test
-  void aCopyWithinTheRetentionCanBeRestoredThoughOldInstancesHeldTheJournalsBack() {
+  void onePartitionWhoseOldInstancesHeldTheJournalsBack() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
     Copy copy = cluster.copy(1);
     cluster.trade(1_200);
     cluster.restore(copy);
 
-    assertAll(cluster, MET, 0);
+    assertHalts(cluster, copy);
   }
 
   @Test
-  void alsoIfALedgerHasSinceCaughtUpOnSeveralRetentions() {
+  void allPartitionsAfterALedgerHasCaughtUpOnSeveralRetentions() {
     var cluster = started(paidWithin(2));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     IntStream.range(0, 6_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
@@ -493,15 +476,11 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
-    cluster.trade(2_500);
-    assertThat(cluster.virtual.journal(BANK).first())
-        .as("it is still trimmed")
-        .isGreaterThan(6_000);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void butAHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes() {
+  void aHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes() {
     var cluster = started(paidWithin(2));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
 
@@ -511,7 +490,7 @@ class RestoreTest {
   }
 
   @Test
-  void aCopyFromBeforeAnEarlierRestoreWasMadeGoodCanBeRestoredWithinTheRetention() {
+  void allPartitionsWhileANodeIsDown() {
     var cluster = new RestorableCluster(paidWithin(2), OFTEN_CHECKPOINTS);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     cluster.trade(100);
@@ -519,19 +498,12 @@ class RestoreTest {
     cluster.trade(800);
     cluster.virtual.leader(0).orElseThrow().stop();
     cluster.restore(first);
-    cluster.trade(100);
-    Copy[] second = cluster.copyTheLog();
-    cluster.restart(0);
-    cluster.trade(750);
 
-    cluster.restore(second);
-
-    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+    assertHalts(cluster, first);
   }
 
   @Test
-  @KnownBug("W48")
-  void alsoIfANodeOfAnotherPartitionRestartsBeforeItsNextCheckpoint() {
+  void onePartitionAfterANodeOfAnotherHasRestarted() {
     var cluster = new RestorableCluster(paidWithin(2), 3);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(2_000));
     cluster.trade(100);
@@ -540,22 +512,12 @@ class RestoreTest {
     cluster.restart(BANK);
     cluster.virtual.leader(0).orElseThrow().stop();
     cluster.restore(first);
-    cluster.trade(20);
-    Copy second = cluster.copy(0);
-    cluster.restart(0);
-    for (int restart = 0; restart < 3; restart++) {
-      cluster.trade(200);
-      cluster.restart(BANK);
-    }
-    cluster.trade(1_300);
 
-    cluster.restore(second);
-
-    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+    assertHalts(cluster, first);
   }
 
   @Test
-  void norIsTheBacklogOfAllLedgersToAMonitorThatStartedInTheirAbsence() {
+  void allPartitionsAfterABacklogOfAllLedgers() {
     var cluster = started(paidWithin(2));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     cluster.trade(700);
@@ -567,11 +529,11 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+    assertHalts(cluster, log);
   }
 
   @Test
-  void oneLedgerThatLeapsIsNoSuchHistory() {
+  void allPartitionsAfterOneLedgerHasLeapt() {
     var cluster =
         new RestorableCluster(
             "rule seen on p: paid at bank expect not refund at bank", OFTEN_CHECKPOINTS);
@@ -584,12 +546,11 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-    assertThat(cluster.verdicts("seen", BANK, 0, 200)).hasSize(200);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void andItsMonitorWasReplacedMeanwhile() {
+  void allPartitionsAfterANodeCaughtUpAndItsMonitorWasReplaced() {
     var cluster = withABankThatIsFarBehind();
     Copy[] log = cluster.copyTheLog();
     IntStream.range(0, 400).forEach(_ -> cluster.tradeWhileTheBankSends(5));
@@ -600,12 +561,12 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+    assertHalts(cluster, log);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"bank", "t0"})
-  void andItHadABriefInstanceOpenThatLooksBack(String at) {
+  void allPartitionsWithABriefInstanceOpenThatLooksBack(String at) {
     String rule =
         "rule brief on p: paid(id == 950) at bank expect not once[0,500] refund(id == p.id) at "
             + at
@@ -620,13 +581,12 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-    assertThat(cluster.verdicts("brief", BANK, 0, 1_000)).containsExactly(MET);
+    assertHalts(cluster, log);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {5, 100})
-  void aRetiredNodesOpenInstanceHoldsNoJournalBack(int ageAtTheClose) {
+  void allPartitionsWithARetiredNodesInstanceOpenThatHeldNoJournalBack(int ageAtTheClose) {
     String rule =
         "rule kept on s: sale(id == 40) at t1 expect always[0,5000] not refund(id == s.id) at bank";
     var cluster = new RestorableCluster(rule, OFTEN_CHECKPOINTS);
@@ -641,8 +601,7 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-    assertThat(cluster.verdicts("kept", 1, 0, 100)).containsExactly(MET);
+    assertHalts(cluster, log);
   }
 
   @Test
@@ -663,30 +622,28 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 5, 20, 40})
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aPartitionAdoptsALostVersionThoughItIsInANewAttempt(int epochsBefore) {
+  void twoOfThreePartitionsWithTheirMemoryJustBeforeAChange(int epochsBefore) {
     var cluster = new RestorableCluster(paidWithin(2), 3);
     cluster.trade(10);
     cluster.rest();
     Copy[] log = cluster.copyTheLog();
     List.of(0, 1).forEach(till -> cluster.virtual.leader(till).orElseThrow().pause(2_000));
-    long start = cluster.change(paidWithin(1));
+    cluster.change(paidWithin(1));
     cluster.virtual.runFor(500);
     cluster.stopHub(2);
     cluster.restore(MemoryPartition::restoreWithMemory, log[0], log[1]);
     cluster.trade(epochsBefore);
     cluster.virtual.runFor(100);
-
     var _ = cluster.propose(paidWithin(3));
     cluster.virtual.runFor(500);
     cluster.restartHub(2);
-    cluster.trade(150);
 
-    assertAll(cluster, BROKEN, start);
+    assertHalts(cluster, log[0], log[1]);
   }
 
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "0, true", "1, true"})
-  void verdictsAreNotUndecidedForAnAbandonmentThatCameAfterThem(int till, boolean subformulas) {
+  void onePartitionFromBeforeVerdictsAndAnAbandonment(int till, boolean subformulas) {
     String rule =
         "rule paid on s: sale at tills expect eventually[0,2] (paid(id == s.id) at bank"
             + " and not refund(id == s.id) at bank)\n";
@@ -700,17 +657,14 @@ class RestoreTest {
     cluster.trade(100);
 
     cluster.restore(copy);
-    cluster.rest();
-    cluster.restart(RestorableCluster.LAYOUT.hub(till));
-    cluster.rest();
 
-    assertThat(cluster.verdicts("paid", till, 0, 108)).hasSize(108).containsOnly(MET);
+    assertHalts(cluster, copy);
   }
 
   /** The copy is taken before, in and after the commit. The till hears of that last. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void norIfTheCopyWasTakenDuringTheChange(int till) {
+  void onePartitionFromTheMidstOfAChangeThatAbandons(int till) {
     var slowLinks =
         new Conditions() {
           @Override
@@ -728,47 +682,42 @@ class RestoreTest {
       cluster.rest();
       assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
 
-      assertThatARestoreKeepsWhatWasMet(cluster, copy);
+      cluster.restore(copy);
+      assertHalts(cluster, copy);
     }
   }
 
   @Test
-  void norIfItWasTakenInAnEarlierAttemptThatFailed() {
+  void onePartitionFromAChangeThatWaitedForTheOther() {
     var cluster = started(paidWithin(2));
     cluster.stopHub(1);
     var outcomes = cluster.propose(NOT_REFUNDED, "paid");
     cluster.trade(5);
     Copy copy = cluster.copy(0);
     cluster.rest();
-    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Failed.class);
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
     cluster.restartHub(1);
     cluster.trade(20);
     cluster.rest();
-    cluster.change(NOT_REFUNDED, "paid");
-    cluster.rest();
 
-    assertThatARestoreKeepsWhatWasMet(cluster, copy);
+    cluster.restore(copy);
+    assertHalts(cluster, copy);
   }
 
   @Test
-  void anOperatorCanAbandonAgainWhatARestoreHasOpenedAgain() {
+  void onePartitionWithInstancesOpenThatWereAbandonedSince() {
     var cluster = started(paidWithin(2) + NOT_REFUNDED);
     Copy copy = cluster.copy(1);
     cluster.change(paidWithin(2), "kept");
     cluster.trade(100);
     cluster.restore(copy);
-    cluster.rest();
-    assertThat(cluster.verdicts("kept", 1, 0, 3)).isEmpty();
 
-    cluster.change(paidWithin(2), "kept");
-    cluster.rest();
-
-    assertThat(cluster.verdicts("kept", 1, 0, 3)).containsExactly(UNDECIDED, UNDECIDED, UNDECIDED);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPastOfStatesThatDidNotFitIsKeptForAsLongAsTheJournalIs(boolean failsOver) {
+  void allPartitionsWhileAPastOfStatesDoesNotFit(boolean failsOver) {
     var cluster = withAPastOfStatesThatDoesNotFit();
     cluster.tradeWithRefunds(1_500, 50);
     Copy[] log = cluster.copyTheLog();
@@ -779,8 +728,7 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertAll(cluster, MET, 0);
-    assertThat(cluster.virtual.journal(BANK).first()).as("it is still trimmed").isPositive();
+    assertHalts(cluster, log);
   }
 
   /**
@@ -789,7 +737,7 @@ class RestoreTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 130})
-  void instancesThatWereOpenForLongerThanTheRetentionAreJudgedAgain(int failsOverAfter) {
+  void allPartitionsWithInstancesOpenForLongerThanTheRetention(int failsOverAfter) {
     var cluster =
         new RestorableCluster(
             """
@@ -808,15 +756,12 @@ class RestoreTest {
     assertThat(cluster.virtual.journal(1).first()).isGreaterThan(1_000);
 
     cluster.restore(log);
-    cluster.trade(200);
 
-    assertThat(cluster.verdicts("short", 1, 0, 90)).hasSize(90).containsOnly(MET);
-    assertThat(cluster.verdicts("long", 1, 0, 90)).hasSize(90).containsOnly(BROKEN);
-    assertThat(cluster.verdicts("longer", 1, 0, 90)).hasSize(9).containsOnly(MET);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void soAreThoseThatWereOpenOnlyBrieflyThoughTheCopyIsAlmostAsOldAsTheRetention() {
+  void allPartitionsFromACopyAlmostAsOldAsTheRetention() {
     var cluster =
         started(paidWithin(2).replace("eventually[0,2] paid", "always[0,200] not refund"));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
@@ -825,13 +770,12 @@ class RestoreTest {
     cluster.trade(990);
 
     cluster.restore(log);
-    cluster.rest();
 
-    assertThat(cluster.verdicts("paid", 1, 0, 1_600)).hasSize(1_600).containsOnly(MET);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void evenIfTheyLookBack() {
+  void allPartitionsWithInstancesOpenThatLookBack() {
     var cluster =
         new RestorableCluster(
             "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
@@ -844,18 +788,16 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-    assertThat(cluster.verdicts("paid", 1, 0, 2_200)).hasSize(2_200).containsOnly(MET);
+    assertHalts(cluster, log);
   }
 
   @Test
-  void andTheLookBackWasRemovedBeforeTheMonitorsRestarted() {
+  void allPartitionsAfterALookBackWasRemovedAndTheMonitorsRestarted() {
     var cluster = new RestorableCluster(paidWithin(2), OFTEN_CHECKPOINTS);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
-    long start =
-        cluster.change(
-            "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
-                + " and always[0,200] not refund(id == s.id) at bank");
+    cluster.change(
+        "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
+            + " and always[0,200] not refund(id == s.id) at bank");
     cluster.trade(2_000);
     Copy[] log = cluster.copyTheLog();
     cluster.change(paidWithin(2));
@@ -865,14 +807,12 @@ class RestoreTest {
 
     cluster.restore(log);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-    assertThat(cluster.verdicts("paid", 1, start, 2_700).size()).isEqualTo(2_700 - start);
-    assertThat(cluster.verdicts("paid", 1, start, 2_700)).containsOnly(MET);
+    assertHalts(cluster, log);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatAnAbsentNodeHeldBackIsKeptForARestoreUnlessTheDiskIsFull(boolean isFull) {
+  void allPartitionsAfterAnAbsenceWhoseBacklogAFullDiskWouldDrop(boolean isFull) {
     var cluster = withAPastOfStatesThatDoesNotFit();
     cluster.virtual.leader(1).orElseThrow().pause(300_000);
     cluster.tradeWithRefunds(2_900, 50);
@@ -886,26 +826,23 @@ class RestoreTest {
       assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(1_800);
     } else {
       cluster.restore(log);
-      cluster.rest();
-      assertAll(cluster, MET, 0);
+      assertHalts(cluster, log);
     }
   }
 
   @Test
-  @KnownBug("H44")
-  void aCopyWithinTheRetentionCanBeRestoredThoughADiskHasBeenFull() {
+  void onePartitionAfterADiskHasBeenFull() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
     cluster.virtual.journal(1).runShortOfRoom();
     Copy copy = cluster.copy(1);
     cluster.trade(1_200);
     cluster.restore(copy);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertHalts(cluster, copy);
   }
 
   @Test
-  @KnownBug("H44")
-  void orThoughMoreLongOpenInstancesWereDecidedThanACheckpointKeeps() {
+  void onePartitionAfterManyLongOpenInstancesWereDecided() {
     var cluster =
         new RestorableCluster(
             "rule kept on s: sale at tills expect always[0,1500] not refund(id == s.id) at bank",
@@ -917,22 +854,7 @@ class RestoreTest {
     cluster.trade(1_990);
     cluster.restore(copy);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-  }
-
-  @Test
-  void aNodeGoesOnOnceTheInstancesWhoseEventsAreGoneAreAbandoned() {
-    var cluster = withOldInstancesThatNoCheckpointHolds();
-    cluster.virtual.journal(1).runShortOfRoom();
-    assertStopsAfterARestore(cluster);
-    cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
-
-    long start = cluster.change(paidWithin(3), "paid");
-    cluster.restart(1);
-    cluster.trade(200);
-
-    assertThat(cluster.verdicts("paid", 1, 0, start)).hasSize((int) start);
-    assertAll(cluster, MET, start);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
@@ -942,7 +864,7 @@ class RestoreTest {
     "0, rule u on start expect always not refund at bank",
     "1, rule r on start expect always not refund at bank"
   })
-  void aHubWithoutThePastKeepsItsLogRunningSoThatTheRuleCanBeAbandoned(int partition, String rule) {
+  void onePartitionWhoseHubWouldLackThePastOfItsOwnRule(int partition, String rule) {
     String name = rule.substring("rule ".length(), rule.indexOf(" on "));
     String others = "rule own on s: sale at tills expect sale(id == s.id) at here\n";
     var cluster = new RestorableCluster(others + rule, 3);
@@ -956,54 +878,25 @@ class RestoreTest {
     cluster.trade(1_200);
     cluster.restore(copy);
 
-    assertThatCode(() -> cluster.trade(200)).doesNotThrowAnyException();
-    Monitor monitor = cluster.virtual.leader(hub).orElseThrow().monitor();
-    cluster.change(others + rule + "\nrule more on s: sale at tills expect sale at here");
-    cluster.trade(200);
-    cluster.rest();
-    assertThat(monitor.rulesWithoutThePast()).containsExactly(name);
-    assertThat(cluster.verdicts("own", partition, 0, 1_610)).hasSize(1_610).containsOnly(MET);
-    assertThat(cluster.logged()).extracting(Logged::verdict).containsOnly(MET);
-
-    long start = cluster.change(others, name);
-    cluster.trade(200);
-    cluster.rest();
-
-    assertThat(monitor.rulesWithoutThePast()).isEmpty();
-    assertThat(monitor.status().openInstances()).isZero();
-    assertThat(cluster.verdicts(name, VerdictSink.NONE, 0, start))
-        .hasSize(rule.contains("on start") ? 1 : (int) start)
-        .contains(UNDECIDED)
-        .doesNotContain(BROKEN);
+    assertHalts(cluster, copy);
   }
 
-  @Test
-  void thatIsNotAdvisedToANodeThatWasBehindAtTheCopy() {
-    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2) + AT_THE_BANK);
+  @ParameterizedTest
+  @ValueSource(strings = {"", AT_THE_BANK})
+  void onePartitionAfterABacklogFilledItsNodesDisk(String moreRules) {
+    var cluster = withABankThatIsFarBehind(paidWithin(2) + moreRules);
+    Copy copy = cluster.copy(0);
+    cluster.virtual.journal(BANK).runShortOfRoom();
+    IntStream.range(0, 600).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+    cluster.virtual.leader(0).orElseThrow().stop();
+    cluster.restore(copy);
 
-    assertThatThrownBy(cluster::rest)
-        .hasCauseInstanceOf(CannotResume.class)
-        .hasMessageContaining("restore every process from the same copy")
-        .hasMessageContaining("Abandoning rules does not help")
-        .hasMessageNotContaining("instead abandon");
-  }
-
-  @Test
-  void suchANodeGoesOnIfItTriggersNoRule() {
-    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2));
-
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-
-    long start = cluster.change(paidWithin(3), "paid");
-    cluster.restart(0);
-    cluster.trade(200);
-    assertAll(cluster, MET, start);
-    assertThat(cluster.verdicts("paid", 0, 0, start)).hasSize((int) start).doesNotContain(BROKEN);
+    assertHalts(cluster, copy);
   }
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void butNotIfItTriggeredOneInAVersionThatItsPartitionHasLost(
+  void onePartitionWhoseNodeWasBehindAndTriggeredARuleOfALaterVersion(
       boolean withMemory, boolean isRemovedAgain) {
     var cluster = withABankThatIsFarBehind();
     Copy copy = cluster.copy(0);
@@ -1020,34 +913,7 @@ class RestoreTest {
     cluster.restore(
         withMemory ? MemoryPartition::restoreWithMemory : MemoryPartition::restore, copy);
 
-    assertThatThrownBy(() -> cluster.trade(200))
-        .hasCauseInstanceOf(CannotResume.class)
-        .hasMessageContaining("monitor of bank")
-        .hasMessageContaining("Abandoning rules does not help");
-  }
-
-  @Test
-  @KnownBug("W39")
-  void oneThatTriggersARuleGoesOnOnceThatIsAbandoned() {
-    var cluster = restoredAfterABacklogFilledTheBanksDisk(paidWithin(2) + AT_THE_BANK);
-    cluster.virtual.leader(BANK).orElseThrow().stop();
-    cluster.rest();
-
-    cluster.change(paidWithin(2), "own");
-    cluster.restart(BANK);
-
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
-  }
-
-  /** Only the bank's partition is put back, and the first till's monitor is not there to stop. */
-  private static RestorableCluster restoredAfterABacklogFilledTheBanksDisk(String rules) {
-    var cluster = withABankThatIsFarBehind(rules);
-    Copy copy = cluster.copy(0);
-    cluster.virtual.journal(BANK).runShortOfRoom();
-    IntStream.range(0, 600).forEach(_ -> cluster.tradeWhileTheBankSends(10));
-    cluster.virtual.leader(0).orElseThrow().stop();
-    cluster.restore(copy);
-    return cluster;
+    assertHalts(cluster, copy);
   }
 
   private static RestorableCluster withABankThatIsFarBehind() {
@@ -1061,13 +927,28 @@ class RestoreTest {
     return cluster;
   }
 
-  private static void assertThatARestoreKeepsWhatWasMet(RestorableCluster cluster, Copy copy) {
-    List<Logged> met = cluster.logged().stream().filter(each -> each.verdict() == MET).toList();
-    cluster.restore(copy);
+  private static void restoreAll(RestorableCluster cluster, byte[] control, Copy[] log) {
+    cluster.virtual.control().restore(control);
+    cluster.restore(log);
+    cluster.restartAll();
     cluster.rest();
-    cluster.rest();
+  }
 
-    assertThat(cluster.logged()).containsAll(met);
+  /** Just these partitions halt. They stay as they were put back, also once all has restarted. */
+  private static void assertHalts(RestorableCluster cluster, Copy... copies) {
+    for (int round = 0; round < 2; round++) {
+      cluster.rest();
+      for (Copy copy : copies) {
+        assertThat(cluster.virtual.whyHalted(copy.partition()).orElse("it goes on"))
+            .contains("restore every process from the same copy");
+        assertThat(cluster.copy(copy.partition()).logged()).isEqualTo(copy.logged());
+      }
+      assertThat(IntStream.range(0, cluster.virtual.plan().layout().partitions()))
+          .filteredOn(partition -> cluster.virtual.whyHalted(partition).isPresent())
+          .hasSameSizeAs(copies);
+      assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+      cluster.restartAll();
+    }
   }
 
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
@@ -1076,9 +957,7 @@ class RestoreTest {
     cluster.trade(1_200);
     cluster.restore(copy);
 
-    assertThatThrownBy(cluster::rest)
-        .hasCauseInstanceOf(CannotResume.class)
-        .hasMessageContaining("restore every process from the same copy");
+    assertHalts(cluster, copy);
     assertThat(cluster.logged()).noneMatch(each -> each.verdict() == UNDECIDED);
   }
 

@@ -42,6 +42,7 @@ final class ScriptedCluster {
   final List<Verdict> verdicts = new ArrayList<>();
   final List<String> lateMatches = new ArrayList<>();
   Links links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(5);
+  int controlLatencyMs;
   private final RuleSet ruleSet;
 
   ScriptedCluster(Topology topology, Tuning tuning, String rules) {
@@ -67,6 +68,11 @@ final class ScriptedCluster {
           @Override
           public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
             links.carry(from, to, arriveAfterMs);
+          }
+
+          @Override
+          public void carryControl(Address hub, boolean isReport, LongConsumer arriveAfterMs) {
+            arriveAfterMs.accept(controlLatencyMs);
           }
 
           @Override

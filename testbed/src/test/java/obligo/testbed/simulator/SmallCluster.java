@@ -14,6 +14,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.control.Proposal;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.Rulebook;
@@ -30,7 +31,6 @@ import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.Plans;
 import obligo.transport.Address;
-import obligo.verdicts.Proposal;
 
 /**
  * A few nodes and one hub in virtual time, whose ledgers and operator a test plays by hand. Events

@@ -1,19 +1,17 @@
-package obligo.verdicts;
+package obligo.control;
 
 import obligo.model.Epochs;
 
 /**
- * A change of rules, as it is put to the hub of partition 0.
+ * A change of rules, as it is put to the control log.
  *
  * @param base the version that it is meant to follow
  * @param text the bytes of the {@code Amendment}
  * @param lookBackBefore how many epochs before its own an instance of the base version can read
  * @param lookBackAfter the same for the new rule set
- * @param abandons whether it gives up the open instances of any rule
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Proposal(
-    int base, byte[] text, long lookBackBefore, long lookBackAfter, boolean abandons) {
+public record Proposal(int base, byte[] text, long lookBackBefore, long lookBackAfter) {
   /** What became of a proposal. */
   public sealed interface Outcome {}
 
@@ -26,6 +24,11 @@ public record Proposal(
   /** It cannot be done now. Nothing was changed. */
   public record Failed(String reason) implements Outcome {}
 
+  /** The version that it makes if no partition may have logged the epoch of this notice. */
+  RuleVersion from(long notice) {
+    return new RuleVersion(base + 1, notice, startAfter(notice), text);
+  }
+
   public long extraLookBack() {
     return Math.max(0, lookBackAfter - lookBackBefore);
   }
@@ -35,7 +38,7 @@ public record Proposal(
    * the epoch by which every owner knows the version, journals may have kept only what the base
    * version reads.
    */
-  long startAfter(long notice) {
+  private long startAfter(long notice) {
     return notice <= lookBackBefore ? notice : Epochs.plus(notice, extraLookBack());
   }
 }

@@ -1,0 +1,348 @@
+package obligo.control;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.control.ControlAnswer.Refusal;
+import obligo.control.ControlAnswer.Terms;
+import obligo.formats.Format;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs at the leader of the control log. It grants epochs to the partitions that report to it, and
+ * changes the rules. It has one command on its way at a time, which it makes from committed state,
+ * and it keeps nothing that a successor needs.
+ *
+ * <p>For a change it first recalls every grant, and waits a little for the partitions to give back
+ * what they have not used. That only makes the change start sooner. One that does not answer keeps
+ * its epochs, and the change starts after them.
+ */
+public final class ControlServer {
+  /** The control log, as its leader sees it. */
+  @FunctionalInterface
+  public interface Log {
+    /**
+     * Appends a command for {@link ControlState#apply}. {@code whenCommitted} gets the state after
+     * it, on the server's thread and with a {@link #step} to follow, unless the lead is lost first.
+     */
+    void append(byte[] command, Consumer<ControlState> whenCommitted);
+  }
+
+  /** How long it waits for a partition. A hub's failover takes less. */
+  static final int PATIENCE_MS = 3_000;
+
+  private static final int CONFIRM_EVERY_MS = 1_000;
+  private static final int MOST_CALLS_A_PARTITION = 16;
+
+  private static final String BEHIND =
+      "the control log lacks records that %s has had from it, so it was"
+          + " lost or put back from a copy. It has halted. Put back its own folders, or restore"
+          + " every process from the same copy";
+
+  private record Call(PartitionReport report, Consumer<ControlAnswer> answer, long untilMs) {}
+
+  private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
+
+  private final Roster roster;
+  private final long nonce;
+  private final Log log;
+  private final LatestReports reports;
+  private final Deque<Call> calls = new ArrayDeque<>();
+  private final Backoff texts = new Backoff();
+
+  /**
+   * By process. Another replica may have shown it a command whose commit this server has yet to
+   * hear of.
+   */
+  private final Map<String, ControlPosition> unverified = new TreeMap<>();
+
+  private ControlState state;
+  private boolean isAppending;
+  private @Nullable Change change;
+  private @Nullable String lossFound;
+  private long confirmAtMs = Long.MIN_VALUE;
+
+  /**
+   * Begins a term of leadership.
+   *
+   * @param state has all that earlier leaders committed
+   * @param roster what this process was started with
+   * @param nonce a fresh random number
+   */
+  public ControlServer(ControlState state, Roster roster, long nonce, long nowMs, Log log) {
+    this.state = state;
+    this.roster = roster;
+    this.nonce = nonce;
+    this.log = log;
+    reports = new LatestReports(roster.partitions(), nowMs);
+  }
+
+  /**
+   * Takes a hub's report. Call {@link #step} afterwards.
+   *
+   * @throws BadInput if there is no such partition
+   */
+  public void receive(PartitionReport report, long nowMs, Consumer<ControlAnswer> answer) {
+    reports.add(report, nowMs);
+    if (hasItsRoster() && isAhead(report)) {
+      // It may only have been deposed, so it halts by a record, which then cannot commit.
+      lossFound = BEHIND.formatted("partition " + report.partition());
+    }
+    if (calls.size() == MOST_CALLS_A_PARTITION * roster.partitions()) {
+      calls.removeFirst();
+    }
+    calls.add(new Call(report, answer, nowMs + PartitionReport.EVERY_MS));
+  }
+
+  /**
+   * Halts the log if it lacks a position that this process has seen. Call {@link #step} afterwards.
+   */
+  public void witnessed(String process, ControlPosition position) {
+    unverified.put(process, position);
+  }
+
+  /**
+   * Tries to change the rules. Call {@link #step} afterwards. If the lead is lost first, {@code
+   * done} may never be called. Making the same proposal again then tells what became of it.
+   */
+  public void amend(Proposal proposal, long nowMs, Consumer<Proposal.Outcome> done) {
+    Optional<Refusal> refusal = refusal();
+    if (refusal.isPresent()) {
+      done.accept(new Proposal.Failed(refusal.get().reason()));
+    } else if (proposal.base() != state.rulebook().version()) {
+      done.accept(outcomeOf(proposal));
+    } else if (change != null) {
+      done.accept(new Proposal.Failed("another change is under way"));
+    } else {
+      change = new Change(proposal, done, nowMs + PATIENCE_MS);
+    }
+  }
+
+  /**
+   * Why its state may not be shown as the cluster's. A new leader first gives the partitions time
+   * to show that they are ahead of it.
+   */
+  public Optional<String> whyUnavailable(long nowMs) {
+    boolean isUnchecked = lossFound != null || reports.awaitsFirstWord(nowMs);
+    return refusal()
+        .map(Refusal::reason)
+        .or(
+            () ->
+                Optional.of("the control log has only just got a leader").filter(_ -> isUnchecked));
+  }
+
+  /** Returns when to call again, or Long.MAX_VALUE. */
+  public long step(long nowMs) {
+    if (!isAppending) {
+      unverified.forEach(this::verify);
+      unverified.clear();
+      List<ControlRecord> records = dueRecords(nowMs);
+      if (!records.isEmpty()) {
+        isAppending = true;
+        log.append(state.command(records), this::committed);
+      }
+    }
+    calls.removeIf(call -> answerIfDue(call, nowMs));
+    long callMs = calls.isEmpty() ? Long.MAX_VALUE : calls.getFirst().untilMs;
+    return change == null || isAppending ? callMs : Math.min(callMs, change.untilMs);
+  }
+
+  private void verify(String process, ControlPosition position) {
+    if (!state.contains(position)) {
+      lossFound = BEHIND.formatted("the process " + process);
+    }
+  }
+
+  private void committed(ControlState next) {
+    state = next;
+    isAppending = false;
+    if (change != null && change.proposal.base() != next.rulebook().version()) {
+      endChange(outcomeOf(change.proposal));
+    }
+    next.haltReason().ifPresent(reason -> endChange(new Proposal.Failed(reason)));
+  }
+
+  private List<ControlRecord> dueRecords(long nowMs) {
+    List<ControlRecord> records = new ArrayList<>();
+    if (state.haltReason().isPresent() || !hasItsRoster()) {
+      return records;
+    } else if (lossFound != null) {
+      records.add(new ControlRecord.Halted(lossFound));
+    } else if (state.roster().isEmpty()) {
+      found(records);
+    } else if (change != null) {
+      enactIfDue(change, nowMs, records);
+    } else {
+      grant(records);
+      confirmIfDue(nowMs, records);
+    }
+    return records;
+  }
+
+  /**
+   * Partitions of format level 1 agreed on their versions among themselves. One that reports has
+   * stopped doing so. So once all have reported and their versions are here, none can be missing.
+   */
+  private void found(List<ControlRecord> records) {
+    int version = state.rulebook().version();
+    for (PartitionReport report : reports.all()) {
+      RuleVersion offered = report.offered();
+      if (offered != null && offered.number() == version + 1) {
+        records.add(new ControlRecord.RulesChanged(offered));
+        return;
+      }
+    }
+    if (reports.unheard().isEmpty()
+        && reports.all().stream().allMatch(report -> report.standing().version() <= version)) {
+      records.add(new ControlRecord.Founded(nonce, Format.LEVEL, roster));
+      grant(records);
+    }
+  }
+
+  private void grant(List<ControlRecord> records) {
+    for (PartitionReport report : reports.all()) {
+      PartitionStanding standing = report.standing();
+      EpochGrant last = state.grantOf(report.partition());
+      if (standing.grant().equals(last.mark())
+          && (standing.gaveBack() || report.wanted() > last.limit())) {
+        long limit = Math.max(report.wanted(), last.limit());
+        records.add(new ControlRecord.Granted(report.partition(), limit));
+      }
+    }
+  }
+
+  private void confirmIfDue(long nowMs, List<ControlRecord> records) {
+    if (nowMs < confirmAtMs) {
+      return;
+    }
+    for (PartitionReport report : reports.all()) {
+      if (report.standing().commands() > state.confirmedBy(report.partition())) {
+        records.add(new ControlRecord.Confirmed(report.partition(), report.standing().commands()));
+        confirmAtMs = nowMs + CONFIRM_EVERY_MS;
+      }
+    }
+  }
+
+  private void enactIfDue(Change pending, long nowMs, List<ControlRecord> records) {
+    List<ControlRecord> givenBack = new ArrayList<>();
+    long soonest = state.rulebook().versions().getLast().start() + 1;
+    long withheld = 0;
+    boolean expectsMore = false;
+    for (int partition = 0; partition < roster.partitions(); partition++) {
+      EpochGrant grant = state.grantOf(partition);
+      Optional<PartitionStanding> returned =
+          reports
+              .standingOf(partition)
+              .filter(it -> it.gaveBack() && it.grant().equals(grant.mark()));
+      if (returned.isPresent()) {
+        long kept = Math.min(returned.get().limit(), grant.limit());
+        givenBack.add(new ControlRecord.GivenBack(partition, kept));
+        soonest = Math.max(soonest, kept);
+      } else {
+        withheld = Math.max(withheld, grant.limit());
+        expectsMore |= !reports.isAbsent(partition, nowMs);
+      }
+    }
+    if (nowMs < pending.untilMs && (expectsMore || withheld > soonest)) {
+      return;
+    }
+    if (givenBack.isEmpty()) {
+      endChange(new Proposal.Failed("no partition of the verdict log answers the control log"));
+      return;
+    }
+    records.addAll(givenBack);
+    records.add(new ControlRecord.RulesChanged(pending.proposal.from(Math.max(soonest, withheld))));
+    grant(records);
+  }
+
+  private void endChange(Proposal.Outcome outcome) {
+    Change ended = change;
+    change = null;
+    if (ended != null) {
+      ended.done.accept(outcome);
+    }
+  }
+
+  /** A proposal that is made again, because its answer was lost, gets the same answer. */
+  private Proposal.Outcome outcomeOf(Proposal proposal) {
+    return state
+        .versionAfter(proposal.base())
+        .filter(version -> Arrays.equals(version.text(), proposal.text()))
+        .<Proposal.Outcome>map(version -> new Proposal.Enacted(version.number(), version.start()))
+        .orElseGet(() -> new Proposal.Stale(state.rulebook().version()));
+  }
+
+  private boolean answerIfDue(Call call, long nowMs) {
+    PartitionReport report = call.report;
+    PartitionStanding standing = report.standing();
+    ControlAnswer answer =
+        refusal().<ControlAnswer>map(refusal -> refusal).orElseGet(() -> termsFor(report, nowMs));
+    boolean isNews =
+        switch (answer) {
+          case Terms terms ->
+              report.isFirst()
+                  || terms.affect(standing)
+                  || (terms.recalls() && !standing.gaveBack());
+          case Refusal(_, int wanted) ->
+              wanted > 0
+                  && wanted <= standing.version()
+                  && (report.offered() == null || report.offered().number() != wanted);
+        };
+    if (!isNews && nowMs < call.untilMs) {
+      return false;
+    }
+    call.answer.accept(answer);
+    return true;
+  }
+
+  private Terms termsFor(PartitionReport report, long nowMs) {
+    int partition = report.partition();
+    long reported = reports.standingOf(partition).orElseThrow().commands();
+    long confirmed = Math.max(reported, state.confirmedBy(partition));
+    RuleVersion next =
+        state
+            .versionAfter(report.standing().version())
+            // A deposed hub must not use up the turns of the one that leads.
+            .filter(_ -> report.standing().commands() >= confirmed)
+            .filter(it -> texts.allows(partition, it.number(), it.text().length, nowMs))
+            .orElse(null);
+    return new Terms(
+        state.rulebook().version(), next, state.grantOf(partition), confirmed, change != null);
+  }
+
+  private Optional<Refusal> refusal() {
+    if (!hasItsRoster()) {
+      return Optional.of(
+          new Refusal(
+              "the control log was founded with other seats than the deployment file now gives."
+                  + " Its own are "
+                  + state.roster().orElseThrow().controlSeats()
+                  + ". Give the processes the sites that they had",
+              0));
+    } else if (state.roster().isEmpty() && state.haltReason().isEmpty()) {
+      return Optional.of(
+          new Refusal(
+              "at its first start the control log needs every partition of the verdict log, and has"
+                  + " yet to hear from "
+                  + reports.unheard(),
+              state.rulebook().version() + 1));
+    }
+    return state.haltReason().map(reason -> new Refusal(reason, 0));
+  }
+
+  private boolean hasItsRoster() {
+    return state.roster().map(roster::equals).orElse(true);
+  }
+
+  private boolean isAhead(PartitionReport report) {
+    PartitionStanding standing = report.standing();
+    return standing.grant().index() > state.grantOf(report.partition()).mark().index()
+        || (state.roster().isPresent() && standing.version() > state.rulebook().version());
+  }
+}

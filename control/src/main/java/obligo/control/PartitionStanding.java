@@ -1,0 +1,37 @@
+package obligo.control;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+
+/**
+ * What a partition of the verdict log has committed, as far as it concerns the control log.
+ *
+ * @param commands how many it has applied, leaving out mere questions
+ * @param version its newest of the rules
+ * @param grant the mark of the last {@link EpochGrant} that it has taken
+ * @param limit the first epoch that it will not log under that grant
+ * @param gaveBack whether it has lowered that limit for a change of rules
+ * @param furthest the first epoch that none of its owners has logged
+ */
+public record PartitionStanding(
+    long commands, int version, ChainMark grant, long limit, boolean gaveBack, long furthest) {
+  public static PartitionStanding read(ByteReader in) {
+    return new PartitionStanding(
+        in.readAtMost(Long.MAX_VALUE),
+        in.readInt(),
+        ChainMark.read(in),
+        in.readAtMost(Epochs.FOREVER),
+        in.readBool(),
+        in.readAtMost(Epochs.FOREVER));
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarint(commands);
+    out.writeVarint(version);
+    grant.write(out);
+    out.writeVarint(limit);
+    out.writeBool(gaveBack);
+    out.writeVarint(furthest);
+  }
+}

@@ -1,0 +1,131 @@
+package obligo.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The test plays both partitions. Each has been granted the epochs before 600. */
+class ControlServerTest {
+  private final List<Proposal.Outcome> outcomes = new ArrayList<>();
+  private ControlState state = new ControlState(Samples.FIRST);
+  private long nowMs;
+  private long commands;
+  private ControlServer server = lead(Samples.ROSTER);
+
+  ControlServerTest() {
+    report(0, ChainMark.NONE, 0, false);
+    report(1, ChainMark.NONE, 0, false);
+  }
+
+  @Test
+  void aChangeStartsAfterWhatThePartitionsKeep() {
+    propose("second");
+    giveBack(0, 70);
+    assertThat(outcomes).isEmpty();
+    giveBack(1, 60);
+
+    assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 70));
+    assertThat(state.grantOf(1).limit()).isEqualTo(600);
+    assertThat(state.grantOf(1).version()).isEqualTo(2);
+  }
+
+  @Test
+  void aPartitionThatIsSlowOrDeadKeepsItsGrantAndStopsNoChange() {
+    propose("second");
+    giveBack(0, 70);
+    pass(ControlServer.PATIENCE_MS);
+
+    assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
+  }
+
+  @Test
+  void whatWasGivenBackOfAnEarlierGrantDoesNotCount() {
+    ChainMark earlier = state.grantOf(1).mark();
+    giveBack(1, 60);
+    server = lead(Samples.ROSTER);
+
+    propose("second");
+    giveBack(0, 70);
+    report(1, earlier, 60, true);
+    pass(ControlServer.PATIENCE_MS);
+
+    assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
+  }
+
+  /** A new hub does not know how far its owners had told the old one that they were. */
+  @Test
+  void aPartitionThatGaveBackInVainGetsAllBackThoughItWantsLess() {
+    var standing = new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20);
+    server.receive(new PartitionReport(0, standing, 500, false, null), nowMs, _ -> {});
+    pass(0);
+
+    assertThat(state.grantOf(0).follows()).isEqualTo(standing.grant());
+    assertThat(state.grantOf(0).limit()).isEqualTo(600);
+  }
+
+  @Test
+  void aChangeFailsIfNoPartitionAnswers() {
+    propose("second");
+    pass(ControlServer.PATIENCE_MS);
+
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Failed.class);
+    assertThat(state.rulebook().version()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuccessorGivesARepeatedProposalTheSameAnswerAndRefusesARival() {
+    propose("second");
+    giveBack(0, 70);
+    giveBack(1, 60);
+    server = lead(Samples.ROSTER);
+    propose("second");
+    propose("rival");
+
+    var enacted = new Proposal.Enacted(2, 70);
+    assertThat(outcomes).containsExactly(enacted, enacted, new Proposal.Stale(2));
+  }
+
+  @Test
+  void aLeaderThatWasStartedWithOtherSeatsGrantsNothing() {
+    EpochGrant before = state.grantOf(0);
+    server = lead(new Roster(List.of("a"), Samples.ROSTER.seats(), Samples.LOGS.reversed()));
+    giveBack(0, 70);
+
+    assertThat(state.grantOf(0)).isEqualTo(before);
+    assertThat(server.whyUnavailable(nowMs).orElseThrow()).contains("other seats");
+  }
+
+  private ControlServer lead(Roster roster) {
+    return new ControlServer(
+        state,
+        roster,
+        1,
+        nowMs,
+        (command, whenCommitted) -> {
+          state = state.apply(command);
+          whenCommitted.accept(state);
+        });
+  }
+
+  private void propose(String rule) {
+    server.amend(new Proposal(1, Samples.changeTo(rule), 0, 0), nowMs, outcomes::add);
+    pass(0);
+  }
+
+  private void giveBack(int partition, long limit) {
+    report(partition, state.grantOf(partition).mark(), limit, true);
+  }
+
+  private void report(int partition, ChainMark grant, long limit, boolean gaveBack) {
+    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0);
+    server.receive(new PartitionReport(partition, standing, 600, false, null), nowMs, _ -> {});
+    pass(0);
+  }
+
+  private void pass(long ms) {
+    nowMs += ms;
+    server.step(nowMs);
+  }
+}

@@ -1,0 +1,86 @@
+package obligo.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import obligo.control.ControlRecord.Confirmed;
+import obligo.control.ControlRecord.Founded;
+import obligo.control.ControlRecord.GivenBack;
+import obligo.control.ControlRecord.Granted;
+import obligo.control.ControlRecord.Halted;
+import obligo.control.ControlRecord.RulesChanged;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.golden.Golden;
+import org.junit.jupiter.api.Test;
+
+class GoldenControlLogTest {
+  private static final Golden GOLDEN = Golden.of(Format.CONTROL_LOG.id());
+
+  private final ControlState empty = new ControlState(Samples.FIRST);
+  private final RuleVersion second =
+      new RuleVersion(2, 300, 301, GOLDEN.sample("amendment", () -> Samples.changeTo("second")));
+  private final List<ControlRecord> founding =
+      List.of(new Founded(77, 2, Samples.ROSTER), new Granted(1, 600));
+
+  @Test
+  void everyKindOfRecordIsWrittenAndReadAsItWas() {
+    byte[] first = empty.command(founding);
+    ControlState founded = empty.apply(first);
+    byte[] next =
+        founded.command(
+            List.of(
+                new GivenBack(1, 300),
+                new RulesChanged(second),
+                new Granted(1, 900),
+                new Confirmed(0, 5),
+                new Halted("why")));
+    byte[] snapshot = founded.apply(next).snapshot();
+
+    GOLDEN.pin("first-command", first);
+    GOLDEN.pin("next-command", next);
+    GOLDEN.pin("snapshot", snapshot);
+    ControlState loaded = ControlState.load(Samples.FIRST, new ByteReader(snapshot));
+    assertThat(loaded.snapshot()).isEqualTo(snapshot);
+    assertThat(loaded.rulebook().inForceAt(301).ruleSet().rulesByName()).containsOnlyKeys("second");
+  }
+
+  @Test
+  void soAreReportsAndAnswers() {
+    var mark = new ChainMark(1, 2);
+    var standing = new PartitionStanding(3, 4, mark, 5, true, 6);
+    var grant = new EpochGrant(new ChainMark(7, 8), mark, 9, 10, 11);
+    var out = new ByteWriter();
+    out.writeBytes(
+        PartitionReport.parse(new PartitionReport(1, standing, 12, true, second).toBytes())
+            .toBytes());
+    for (ControlAnswer answer :
+        List.of(
+            new ControlAnswer.Terms(2, second, grant, 13, true),
+            new ControlAnswer.Refusal("why", 14))) {
+      out.writeBytes(ControlAnswer.parse(answer.toBytes()).toBytes());
+    }
+    new ControlPosition(15, mark).write(out);
+    GOLDEN.pin("messages", out.toByteArray());
+  }
+
+  @Test
+  void aCommandOfAnotherHistoryIsRefused() {
+    ControlState ours = empty.apply(empty.command(founding));
+    ControlState other =
+        empty.apply(empty.command(List.of(new Founded(78, 2, Samples.ROSTER), founding.getLast())));
+    byte[] theirs = other.command(List.of(new Granted(1, 700)));
+
+    assertThatThrownBy(() -> ours.apply(theirs)).hasMessageContaining("does not follow");
+  }
+
+  @Test
+  void soIsAVersionThatClaimsGrantedEpochs() {
+    ControlState founded = empty.apply(empty.command(founding));
+
+    assertThatThrownBy(() -> founded.command(List.of(new RulesChanged(second))))
+        .hasMessageContaining("epochs that are granted");
+  }
+}

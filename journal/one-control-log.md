@@ -1,0 +1,32 @@
+# One control log
+
+**Problem.** Partitions agreed on the rules among themselves, and any of them could be put back from a copy without a word. So each needed a promise from all
+the others every second, and one absent partition stopped every verdict within four seconds (P22). A declaration could be undone, so nodes held a lease on it (P30).
+Mending a partition that had gone back needed journals that might be trimmed (W39, H44, W48).
+
+**Choice.** One Raft group holds the versions and grants epochs. A log that has gone back halts, and is not mended. [docs/control-log.md](../docs/control-log.md) has the protocol.
+The options below were weighed, not built, unless a figure or a failure is given.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| how far ahead to grant | five seconds and never give back, as the old promises did; or far ahead, and recall for a change | a minute, with recall. Five seconds would only move P22 to the control log. The price: a promise stayed true in any copy, but giving back does not. A partition that is put back with its memory and its nodes can log under old rules until it hears from the control log. U10 had closed that case |
+| one limit, or one for each partition | one number is simpler | one for each. With one number, an absent partition must be taken to hold the newest, so every change would start a minute late for as long as it is away. Its own grant stops growing |
+| log the recall | a record that opens a change needs one that aborts it | not logged. "This grant is used only before epoch e" stays true, so any leader may use it or ignore it |
+| how hubs reach it | as a participant on the monitoring links; or by calls | calls, whose answers wait for news. Participants' numbers name folders and will change when nodes can be added, and monitors need only one more argument |
+| its seats | a new field of the deployment file; or derived | derived from the sites, so old files need no edit. The founding record holds them, and a leader with other seats grants nothing |
+| who decides that a partition is behind | the control leader, from a report; or the partition | the partition, by passing "you have confirmed n" through its own log. A late report, or one of a deposed hub, looks just like a loss |
+| the tail of an old log | convert it at the first start; or replay it | replay. The old protocol decided when records were held back, and so the order of verdicts and the leaders' checksums. It costs two small classes |
+
+**What the models showed.** `grant.pml` holds in 615,046 states, with two partitions, three epochs and three versions. It fails if giving back is not logged, if a report about
+an earlier grant is believed, if a grant is taken twice or without its version, or if an absent partition is left out.
+
+`loss.pml` holds in 75,427 states. The plan had been that only instances which could have been decided before the cut are given up. That is wrong: a grant bounds the epoch of an
+instance, and not of the events that decide it, so one with a later deadline may have had its verdict too. Every instance of an epoch before the cut must be given up, or else grants must
+bound what is read as well. A cut at the last report fails too, and so does granting to the old incarnation.
+
+**Wrong guesses.**
+
+- Counting every command of a partition as progress. A cold hub that restarts often while the control log is away would then count its way past a small loss. Questions are not counted.
+- That the control log and the partitions could vouch for each other. They share processes, so they are copied and lost together. Hence the mark in every process's folder.
+- That seed 10,254 of `HostileInputTest`, which went from 81 s to 218 against a limit of 180, showed a slower recovery. With 30 draws of which packets are lost, it took
+  55 to 274 s before the change (median 142, 7 over the limit) and 33 to 263 s after (median 152, 8 over). The test now limits the median of nine draws.

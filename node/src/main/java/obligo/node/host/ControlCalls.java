@@ -1,0 +1,224 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import obligo.control.ControlAnswer;
+import obligo.control.ControlLink;
+import obligo.control.ControlPosition;
+import obligo.control.ControlState;
+import obligo.control.PartitionReport;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+import obligo.node.deployment.Cluster;
+import obligo.storage.ControlLog;
+import obligo.storage.Store;
+import obligo.storage.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries hubs' reports and processes' positions to the control log, as calls on the copy port. A
+ * process calls one seat for as long as that answers. A seat that follows passes the call on, so a
+ * hub that cannot reach the leader itself is still heard.
+ *
+ * <pre>
+ * request = TAG is-passed-on (0 report | 1 process position)
+ * reply   = answer | position halt-reason
+ * </pre>
+ */
+final class ControlCalls {
+  /** Stands where a call between replicas has the number of its group. */
+  private static final int TAG = ControlLog.GROUP - 1;
+
+  /** The leader may keep an answer back for as long as lies between two reports. */
+  private static final int PATIENCE_MS = 2 * PartitionReport.EVERY_MS;
+
+  /** An answer that comes after all is still taken, since a large version may be slow to travel. */
+  private static final int FORGET_MS = 30_000;
+
+  /**
+   * What a replica says to a process whose position it has, or to any once the log has halted.
+   *
+   * @param haltReason empty unless it has halted
+   */
+  record Sighting(ControlPosition position, String haltReason) {}
+
+  private final String self;
+  private final Cluster cluster;
+  private final List<String> seats;
+  private final Transport transport;
+  private final AtomicInteger seatToCall;
+  private volatile @Nullable ControlReplica replica;
+
+  ControlCalls(String self, Cluster cluster, Transport transport) {
+    this.self = self;
+    this.cluster = cluster;
+    this.transport = transport;
+    seats = cluster.seats().roster().controlSeats();
+    seatToCall = new AtomicInteger(Math.max(0, seats.indexOf(self)));
+  }
+
+  /** Starts this process's replica, if it has a seat. */
+  void open(Store store) {
+    if (seats.contains(self)) {
+      replica = new ControlReplica(cluster.seats().roster(), cluster.rulebook(), store);
+    }
+  }
+
+  Optional<ControlReplica> replica() {
+    return Optional.ofNullable(replica);
+  }
+
+  static boolean takes(byte[] request) {
+    byte[] tag = request(false, new byte[0]);
+    int length = tag.length - 1;
+    return request.length > length && Arrays.equals(request, 0, length, tag, 0, length);
+  }
+
+  /** The link of a hub that runs on that thread. */
+  ControlLink linkFor(Executor hubThread) {
+    return (report, onAnswer) -> {
+      var question = new ByteWriter();
+      question.writeBool(false);
+      question.writeBytes(report.toBytes());
+      call(
+          request(false, question.toByteArray()),
+          seats.size(),
+          reply -> {
+            ControlAnswer answer = ControlAnswer.parse(reply);
+            hubThread.execute(() -> onAnswer.accept(answer));
+          });
+    };
+  }
+
+  /**
+   * Shows the control log a position. {@code onSighting} may never be called, and must not block.
+   */
+  void show(ControlPosition position, Consumer<Sighting> onSighting) {
+    var question = new ByteWriter();
+    question.writeBool(true);
+    question.writeText(self);
+    position.write(question);
+    call(
+        request(false, question.toByteArray()),
+        seats.size(),
+        reply -> {
+          var in = new ByteReader(reply);
+          onSighting.accept(new Sighting(ControlPosition.read(in), in.readText()));
+        });
+  }
+
+  /** Answers a request that it {@link #takes}. Never blocks. */
+  CompletableFuture<byte[]> serve(String caller, byte[] request) {
+    try {
+      var in = new ByteReader(request);
+      var _ = in.readInt();
+      boolean isPassedOn = in.readBool();
+      byte[] question = in.readRaw(in.remaining());
+      ControlReplica own =
+          replica()
+              .orElseThrow(() -> new IOException("no replica of the control log is open here"));
+      return new Serving(own, caller, isPassedOn, question)
+          .reply()
+          .orTimeout(FORGET_MS, TimeUnit.MILLISECONDS);
+    } catch (IOException | BadInput e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void call(byte[] request, int seatsLeft, Consumer<byte[]> onReply) {
+    int seat = seatToCall.get();
+    String process = seats.get(seat);
+    var _ =
+        (process.equals(self)
+                ? serve(self, request)
+                : transport.call(process, ControlLog.GROUP, request))
+            .orTimeout(FORGET_MS, TimeUnit.MILLISECONDS)
+            .thenAccept(onReply)
+            .copy()
+            .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+            .whenComplete(
+                (_, failure) -> {
+                  // If all seats fail, the caller tries again, and in the end tells the
+                  // operator.
+                  if (failure != null
+                      && seatToCall.compareAndSet(seat, (seat + 1) % seats.size())
+                      && seatsLeft > 1) {
+                    call(request, seatsLeft - 1, onReply);
+                  }
+                });
+  }
+
+  private static byte[] request(boolean isPassedOn, byte[] question) {
+    var out = new ByteWriter();
+    out.writeVarint(TAG);
+    out.writeBool(isPassedOn);
+    out.writeRaw(question, 0, question.length);
+    return out.toByteArray();
+  }
+
+  /** One request at a process that has a seat. */
+  private final class Serving {
+    private final ControlReplica own;
+    private final String caller;
+    private final boolean isPassedOn;
+    private final byte[] question;
+
+    Serving(ControlReplica own, String caller, boolean isPassedOn, byte[] question) {
+      this.own = own;
+      this.caller = caller;
+      this.isPassedOn = isPassedOn;
+      this.question = question;
+    }
+
+    CompletableFuture<byte[]> reply() throws IOException {
+      var in = new ByteReader(question);
+      return in.readBool()
+          ? replyTo(in.readText(), ControlPosition.read(in))
+          : replyTo(PartitionReport.parse(in.readBytes()));
+    }
+
+    private CompletableFuture<byte[]> replyTo(PartitionReport report) throws IOException {
+      if (report.partition() >= cluster.layout().partitions()) {
+        throw new IOException("there is no partition " + report.partition());
+      }
+      requireCallerAmong(cluster.seats().of(cluster.layout().hub(report.partition())));
+      return passOn().orElseGet(() -> own.answer(report).thenApply(ControlAnswer::toBytes));
+    }
+
+    /** Only the leader can tell that the log lacks a position, and not just this replica. */
+    private CompletableFuture<byte[]> replyTo(String process, ControlPosition position)
+        throws IOException {
+      requireCallerAmong(List.of(process));
+      ControlState state = own.state();
+      if (state.contains(position) || state.haltReason().isPresent()) {
+        var out = new ByteWriter();
+        state.position().write(out);
+        out.writeText(state.haltReason().orElse(""));
+        return CompletableFuture.completedFuture(out.toByteArray());
+      }
+      own.witnessed(process, position);
+      return passOn().orElseThrow(() -> new IOException("the control log is not there yet"));
+    }
+
+    private Optional<CompletableFuture<byte[]>> passOn() {
+      String leader = seats.get(own.leaderSeat().orElse(seats.indexOf(self)));
+      return isPassedOn || leader.equals(self)
+          ? Optional.empty()
+          : Optional.of(transport.call(leader, ControlLog.GROUP, request(true, question)));
+    }
+
+    private void requireCallerAmong(List<String> entitled) throws IOException {
+      if (!(isPassedOn ? seats : entitled).contains(caller)) {
+        throw new IOException(caller + " may not speak for " + entitled);
+      }
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import obligo.control.ControlAnswer;
+import obligo.control.ControlPosition;
+import obligo.control.ControlServer;
+import obligo.control.ControlState;
+import obligo.control.PartitionReport;
+import obligo.control.Proposal;
+import obligo.control.Roster;
+import obligo.language.Rulebook;
+import obligo.storage.ControlLog;
+import obligo.storage.Leadership;
+import obligo.storage.Store;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica of the control log. While it leads, one thread runs its {@link ControlServer}. */
+public final class ControlReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlReplica.class);
+  private static final Duration AMENDING = Duration.ofSeconds(8);
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("control log").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final Roster roster;
+
+  /** The store may report a lead before it has returned the log. */
+  private final CompletableFuture<ControlLog> log = new CompletableFuture<>();
+
+  // Only the thread uses these.
+  private @Nullable ControlServer server;
+  private @Nullable ScheduledFuture<?> alarm;
+
+  ControlReplica(Roster roster, Rulebook first, Store store) {
+    this.roster = roster;
+    thread.setRemoveOnCancelPolicy(true);
+    log.complete(store.openControlLog(roster.controlSeats(), first, new Terms()));
+  }
+
+  /**
+   * The versions of the rules, if this replica leads, may speak for the cluster, and a majority
+   * confirms that it has all that was committed before this call. It waits a few seconds at most.
+   */
+  public Optional<Rulebook> confirmedRules() {
+    return this.<Boolean>ask(
+            (leading, answer) -> answer.accept(leading.whyUnavailable(nowMs()).isEmpty()))
+        .filter(isAvailable -> isAvailable)
+        .flatMap(
+            _ ->
+                log.join()
+                    .committedState()
+                    .handle((state, _) -> Optional.ofNullable(state).map(ControlState::rulebook))
+                    .join());
+  }
+
+  /** Puts a proposal to the server, and waits. Empty if it is not known what became of it. */
+  public Optional<Proposal.Outcome> amend(Proposal proposal) {
+    return ask((leading, done) -> leading.amend(proposal, nowMs(), done));
+  }
+
+  /** Why the control log does not serve, if this replica knows of more than a failover. */
+  public Optional<String> whyHalted() {
+    return state().haltReason().or(() -> log.join().whyHalted());
+  }
+
+  OptionalInt leaderSeat() {
+    return log.join().status().leaderSeat();
+  }
+
+  /** Never blocks. Fails unless this replica leads, and may never complete if it stops to. */
+  CompletableFuture<ControlAnswer> answer(PartitionReport report) {
+    return post((leading, answer) -> leading.receive(report, nowMs(), answer));
+  }
+
+  ControlState state() {
+    return log.join().state();
+  }
+
+  /** See {@link ControlServer#witnessed}. It does nothing unless this replica leads. */
+  void witnessed(String process, ControlPosition position) {
+    var _ = post((leading, _) -> leading.witnessed(process, position));
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+
+  private <T> Optional<T> ask(BiConsumer<ControlServer, Consumer<T>> question) {
+    return post(question)
+        .orTimeout(AMENDING.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((answer, _) -> Optional.ofNullable(answer))
+        .join();
+  }
+
+  private <T> CompletableFuture<T> post(BiConsumer<ControlServer, Consumer<T>> question) {
+    var answer = new CompletableFuture<T>();
+    run(
+        () -> {
+          if (server == null) {
+            answer.completeExceptionally(new IOException("it does not lead the control log"));
+          } else {
+            question.accept(server, answer::complete);
+          }
+        });
+    return answer;
+  }
+
+  private void run(Runnable task) {
+    thread.execute(
+        () -> {
+          try {
+            task.run();
+            step();
+          } catch (RuntimeException e) {
+            LOG.error("The control log's server failed, and goes on from what is committed", e);
+          }
+        });
+  }
+
+  private void step() {
+    if (alarm != null) {
+      alarm.cancel(false);
+    }
+    long dueMs = server == null ? Long.MAX_VALUE : server.step(nowMs());
+    if (dueMs != Long.MAX_VALUE) {
+      alarm = thread.schedule(() -> run(() -> {}), dueMs - nowMs(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void append(long term, byte[] command, Consumer<ControlState> whenCommitted) {
+    // A command fails only with its term, of which the store then tells.
+    var _ =
+        log.join()
+            .append(term, command)
+            .thenAccept(
+                state -> {
+                  state.haltReason().ifPresent(why -> LOG.error("This cluster stops: {}", why));
+                  run(() -> whenCommitted.accept(state));
+                });
+  }
+
+  private static long nowMs() {
+    return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+  }
+
+  private final class Terms implements Leadership {
+    @Override
+    public void gained(long term) {
+      LOG.info("Leading the control log in term {}", term);
+      run(
+          () ->
+              server =
+                  new ControlServer(
+                      log.join().state(),
+                      roster,
+                      new SecureRandom().nextLong(),
+                      nowMs(),
+                      (command, whenCommitted) -> append(term, command, whenCommitted)));
+    }
+
+    @Override
+    public void lost() {
+      LOG.info("No longer leading the control log");
+      run(() -> server = null);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package obligo.node.host;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import obligo.control.ControlPosition;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.DurableFiles;
+import obligo.formats.Sha256;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the last position of the control log that this process has seen, and shows it to that log.
+ * The log vouches for the partitions, and so every process vouches for all verdicts: if the log's
+ * own processes are emptied or put back together, any other one makes it halt.
+ *
+ * <p>Until the log has shown that it has the position from before this process started, the
+ * process's monitors hear nothing. So they log no verdict again that subscribers have had.
+ *
+ * <pre>
+ * file = hex(position) " " hex(digest of that text)
+ * </pre>
+ */
+final class ControlWitness implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlWitness.class);
+  private static final int LOOK_EVERY_MS = 1_000;
+  private static final int AT_FIRST_EVERY_MS = 100;
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(10);
+
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofVirtual().name("control witness").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final long startedNanos = System.nanoTime();
+  private final Path file;
+  private final ControlCalls calls;
+  private ControlPosition seen;
+  private boolean lastWriteFailed;
+  private volatile boolean isAnswered;
+  private volatile String haltReason = "";
+
+  ControlWitness(Path folder, ControlCalls calls) {
+    this.calls = calls;
+    file = folder.resolve("control-position");
+    seen = load(file);
+    isAnswered = seen.equals(ControlPosition.NONE);
+    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  void start() {
+    thread.execute(this::look);
+  }
+
+  /** Whether the control log has all that this process has seen of it, as far as is known. */
+  boolean isSatisfied() {
+    return isAnswered && haltReason.isEmpty();
+  }
+
+  /** Why it is not, for an operator, unless the process has only just started. */
+  Optional<String> complaint() {
+    if (!haltReason.isEmpty()) {
+      return Optional.of(haltReason);
+    }
+    return isAnswered || System.nanoTime() - startedNanos < USUAL_WAIT.toNanos()
+        ? Optional.empty()
+        : Optional.of(
+            "its process has not reached the control log since it started, and gives no verdicts until it has");
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void look() {
+    calls.show(seen, sighting -> thread.execute(() -> note(sighting)));
+    var _ =
+        thread.schedule(
+            this::look, isAnswered ? LOOK_EVERY_MS : AT_FIRST_EVERY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void note(ControlCalls.Sighting sighting) {
+    haltReason = sighting.haltReason();
+    isAnswered = true;
+    if (haltReason.isEmpty() && sighting.position().mark().index() > seen.mark().index()) {
+      seen = sighting.position();
+      save();
+    }
+  }
+
+  /** Every other process is a witness too, so this one works on if its disk will not. */
+  private void save() {
+    var out = new ByteWriter();
+    seen.write(out);
+    try {
+      DurableFiles.replaceSecret(file, withDigest(HexFormat.of().formatHex(out.toByteArray())));
+      lastWriteFailed = false;
+    } catch (IOException e) {
+      if (!lastWriteFailed) {
+        LOG.warn("Cannot write {}: {}", file, e.toString());
+      }
+      lastWriteFailed = true;
+    }
+  }
+
+  private static ControlPosition load(Path file) {
+    try {
+      if (DurableFiles.exists(file)) {
+        String text = Files.readString(file, ISO_8859_1);
+        String hex = text.split(" ", 2)[0];
+        if (text.equals(withDigest(hex))) {
+          return ControlPosition.read(new ByteReader(HexFormat.of().parseHex(hex)));
+        }
+        LOG.warn("{} is damaged, and will be written anew", file);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}, which will be written anew: {}", file, e.toString());
+    }
+    return ControlPosition.NONE;
+  }
+
+  private static String withDigest(String hex) {
+    return hex + " " + HexFormat.of().formatHex(Sha256.of(hex), 0, 8);
+  }
+}

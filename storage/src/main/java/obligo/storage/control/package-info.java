@@ -1,0 +1,2 @@
+/** The control log, as a Raft group. */
+package obligo.storage.control;

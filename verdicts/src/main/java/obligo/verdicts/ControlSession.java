@@ -1,0 +1,184 @@
+package obligo.verdicts;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import obligo.control.ChainMark;
+import obligo.control.ControlAnswer;
+import obligo.control.ControlLink;
+import obligo.control.PartitionReport;
+import obligo.control.PartitionStanding;
+import obligo.control.RuleVersion;
+import obligo.model.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hub's side of the exchange with the control log. It keeps the partition's grant well ahead of
+ * its owners, and passes on to the partition's log whatever the control log says that is new.
+ */
+final class ControlSession {
+  /**
+   * How long verdicts go on without the control log, and an absent partition can put off a change.
+   */
+  private static final int LEAD_MS = 60_000;
+
+  private static final int RENEWALS_IN_A_LEAD = 6;
+  private static final int URGENT_EVERY_MS = 250;
+
+  /** A wait is not worth an operator's notice until it is longer than a failover. */
+  private static final int USUAL_WAIT_MS = 5_000;
+
+  private static final String SILENT =
+      "the control log does not answer. Bring back two of its three processes, or mend the network"
+          + " between them and this one";
+
+  private final int partition;
+  private final int renewEpochs;
+  private final ControlLink link;
+  private final List<Message.Version> versions;
+  private final Consumer<Message> toTheLog;
+  private @Nullable PartitionStanding standing;
+  private @Nullable PartitionReport reported;
+  private ControlAnswer.@Nullable Terms terms;
+  private ControlAnswer.@Nullable Refusal refusal;
+
+  /**
+   * The terms that were last put to the log. It applies all that a hub proposes, so once will do.
+   */
+  private ControlAnswer.@Nullable Terms proposed;
+
+  private int newestVersion;
+  private long reached;
+  private long reportedMs;
+  private long unhinderedMs;
+
+  /** The list holds the partition's versions after the first, and grows. */
+  ControlSession(
+      int partition,
+      int epochMs,
+      ControlLink link,
+      List<Message.Version> versions,
+      Consumer<Message> toTheLog) {
+    this.partition = partition;
+    this.link = link;
+    this.versions = versions;
+    this.toTheLog = toTheLog;
+    renewEpochs =
+        Math.max(
+            VerdictProducer.REACH_EPOCHS / 2, Math.ceilDiv(LEAD_MS / RENEWALS_IN_A_LEAD, epochMs));
+  }
+
+  /** An owner has declared the epochs before this one. */
+  void reach(long end) {
+    reached = Math.max(reached, end);
+  }
+
+  long reached() {
+    return reached;
+  }
+
+  /** Takes what the partition's state machine has committed. */
+  void stand(PartitionStanding committed) {
+    standing = committed;
+    reach(committed.furthest());
+  }
+
+  /**
+   * Whether the control log has answered this hub, and knows of nothing that the partition lacks.
+   */
+  boolean isLevel() {
+    return standing != null
+        && terms != null
+        && !terms.affect(standing)
+        && standing.version() >= newestVersion;
+  }
+
+  /** Whether that is the newest version, and the hub has not heard that another is being made. */
+  boolean isSettledAt(int version) {
+    return standing != null
+        && !standing.gaveBack()
+        && standing.version() == version
+        && newestVersion == version;
+  }
+
+  /** While a change is being made, the first epoch that it may claim. Otherwise {@code FOREVER}. */
+  long limitOfChange() {
+    return standing != null && standing.gaveBack() ? standing.limit() : Epochs.FOREVER;
+  }
+
+  /** The grant that the partition holds, if the control log wants the rest of it back. */
+  Optional<ChainMark> recalled() {
+    return standing != null && terms != null && terms.recalls() && !standing.gaveBack()
+        ? Optional.of(standing.grant()).filter(terms.grant().mark()::equals)
+        : Optional.empty();
+  }
+
+  /** Why owners have had to wait for the control log, if they have for long. */
+  Optional<String> whyWaiting(long nowMs) {
+    return reported == null || nowMs - unhinderedMs < USUAL_WAIT_MS
+        ? Optional.empty()
+        : Optional.of("it logs nothing, since " + (refusal == null ? SILENT : refusal.reason()));
+  }
+
+  /** Returns when to call again. {@code isCold} says whether all waits for the first answer. */
+  long step(long nowMs, boolean isCold) {
+    PartitionStanding own = standing;
+    if (own == null) {
+      return Long.MAX_VALUE;
+    }
+    if (reported == null || (!isCold && reached <= own.limit())) {
+      unhinderedMs = nowMs;
+    }
+    long ahead = (reached / renewEpochs + RENEWALS_IN_A_LEAD) * renewEpochs;
+    var report =
+        new PartitionReport(
+            partition, own, Math.min(ahead, Epochs.FOREVER - 1), terms == null, offer());
+    boolean isUrgent = report.isFirst() || own.gaveBack() || reached + renewEpochs > own.limit();
+    int everyMs = isUrgent ? URGENT_EVERY_MS : PartitionReport.EVERY_MS;
+    if (reported == null || differ(reported, report) || nowMs - reportedMs >= everyMs) {
+      reported = report;
+      reportedMs = nowMs;
+      link.call(report, this::receive);
+    }
+    return reportedMs + everyMs;
+  }
+
+  private @Nullable RuleVersion offer() {
+    int wanted = refusal == null ? 0 : refusal.wantedVersion();
+    return wanted >= 2 && wanted - 2 < versions.size() ? versions.get(wanted - 2).content() : null;
+  }
+
+  private void receive(ControlAnswer answer) {
+    switch (answer) {
+      case ControlAnswer.Refusal why -> refusal = why;
+      case ControlAnswer.Terms given -> {
+        refusal = null;
+        terms = given;
+        newestVersion = Math.max(newestVersion, given.version());
+        if (given.affect(Objects.requireNonNull(standing)) && !isProposed(given, standing)) {
+          proposed = given;
+          toTheLog.accept(new Message.FromControl(given));
+        }
+      }
+    }
+  }
+
+  private boolean isProposed(ControlAnswer.Terms given, PartitionStanding own) {
+    return proposed != null
+        && proposed.affect(own)
+        && proposed.grant().equals(given.grant())
+        && (given.next() == null || proposed.next() != null)
+        && given.confirmed() <= Math.max(own.commands(), proposed.confirmed());
+  }
+
+  /** Whether they differ in more than the partition's progress, which can wait. */
+  private static boolean differ(PartitionReport before, PartitionReport now) {
+    return before.wanted() != now.wanted()
+        || before.isFirst() != now.isFirst()
+        || !Objects.equals(before.offered(), now.offered())
+        || before.standing().version() != now.standing().version()
+        || before.standing().gaveBack() != now.standing().gaveBack()
+        || !before.standing().grant().equals(now.standing().grant());
+  }
+}

@@ -1,0 +1,153 @@
+package obligo.verdicts;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import obligo.control.ChainMark;
+import obligo.control.ControlAnswer;
+import obligo.control.EpochGrant;
+import obligo.control.PartitionStanding;
+import obligo.control.RuleVersion;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition's state machine may log: the part of it that follows the control log.
+ *
+ * <pre>
+ * level 1 --Begin--> holds a grant --GiveBack--> has given back --next grant--> holds a grant
+ *                    either of those --is shown to have lost commands--> halted, for good
+ * </pre>
+ *
+ * A new partition passes through the first state too, with its first command.
+ */
+final class GrantedEpochs {
+  private static final String ADVICE =
+      ". It has halted, since it would give verdicts twice or leave some out. Put back its own"
+          + " folders, or restore every process from the same copy";
+
+  private final int partition;
+  private final RuleVersionLog versions;
+  private @Nullable LevelOneReplay levelOne;
+  private long commands;
+  private ChainMark grant = ChainMark.NONE;
+  private long limit;
+  private boolean gaveBack;
+  private String haltReason = "";
+
+  GrantedEpochs(int partition, int partitions, RuleVersionLog versions) {
+    this.partition = partition;
+    this.versions = versions;
+    levelOne = new LevelOneReplay(partitions);
+  }
+
+  /** Present until the partition is under the control log. */
+  Optional<LevelOneReplay> levelOne() {
+    return Optional.ofNullable(levelOne);
+  }
+
+  /** No owner may declare this epoch yet, since another version may be in force by then. */
+  long limit() {
+    return levelOne == null ? limit : levelOne.limit(versions.rulebook());
+  }
+
+  boolean holdsAllRecords() {
+    return levelOne == null ? hasHalted() : levelOne.holdsAllRecords();
+  }
+
+  boolean hasHalted() {
+    return !haltReason.isEmpty();
+  }
+
+  void begin(long furthest) {
+    if (levelOne != null) {
+      levelOne = null;
+      limit = furthest;
+    }
+  }
+
+  /** Counts a command whose loss would matter. */
+  void count() {
+    commands++;
+  }
+
+  Message.Standing standing(long furthest) {
+    int version = versions.rulebook().version();
+    return new Message.Standing(
+        new PartitionStanding(commands, version, grant, limit, gaveBack, furthest), haltReason);
+  }
+
+  void giveBack(Message.GiveBack asked, long furthest) {
+    if (asked.grant().equals(grant) && !gaveBack) {
+      gaveBack = true;
+      limit = Math.min(limit, Math.max(furthest, asked.reached()) + asked.margin());
+    }
+  }
+
+  void follow(ControlAnswer.Terms terms, long furthest, Consumer<String> onRejected) {
+    EpochGrant offered = terms.grant();
+    boolean isNew = offered.mark().index() >= grant.index() && !offered.mark().equals(grant);
+    if (terms.confirmed() > commands || (isNew && !offered.follows().equals(grant))) {
+      haltBehind("the control log");
+      return;
+    }
+    RuleVersion next = terms.next();
+    if (next != null && next.number() == versions.rulebook().version() + 1) {
+      if (furthest > next.notice()) {
+        halt("has logged epochs without version " + next.number() + " of the rules");
+        return;
+      }
+      versions.add(Message.Version.of(next), onRejected);
+    }
+    if (!isNew || offered.version() > versions.rulebook().version()) {
+      return;
+    } else if (!versions.rulebook().has(offered.version(), offered.versionId())) {
+      halt("differs from the control log in version " + offered.version() + " of the rules");
+      return;
+    }
+    grant = offered.mark();
+    limit = offered.limit();
+    gaveBack = false;
+  }
+
+  /** At level 1 a partition went on after this, so a replay does. */
+  void haltBehind(String witness) {
+    if (levelOne == null) {
+      halt(
+          "lacks what it has confirmed to " + witness + ", so it was lost or put back from a copy");
+    }
+  }
+
+  void save(ByteWriter out) {
+    out.writeBool(levelOne != null);
+    if (levelOne != null) {
+      levelOne.save(out);
+      return;
+    }
+    out.writeVarint(commands);
+    grant.write(out);
+    out.writeVarint(limit);
+    out.writeBool(gaveBack);
+    out.writeText(haltReason);
+  }
+
+  /** Reads a snapshot into one that is new. */
+  void load(ByteReader in, boolean isOfLevelOne) {
+    if (isOfLevelOne || in.readBool()) {
+      Objects.requireNonNull(levelOne).load(in);
+      return;
+    }
+    levelOne = null;
+    commands = in.readVarint();
+    grant = ChainMark.read(in);
+    limit = in.readAtMost(Epochs.FOREVER);
+    gaveBack = in.readBool();
+    haltReason = in.readText();
+  }
+
+  private void halt(String finding) {
+    haltReason = "partition " + partition + " of the verdict log " + finding + ADVICE;
+  }
+}

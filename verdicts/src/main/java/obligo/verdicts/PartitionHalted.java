@@ -1,0 +1,12 @@
+package obligo.verdicts;
+
+import obligo.model.BadInput;
+
+/** A partition has found that it has lost commands, and will never serve again. */
+public final class PartitionHalted extends BadInput {
+  private static final long serialVersionUID = 1;
+
+  PartitionHalted(String reason) {
+    super(reason);
+  }
+}
