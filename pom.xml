@@ -16,6 +16,7 @@
     <module>logic</module>
     <module>planner</module>
     <module>control</module>
+    <module>sources</module>
     <module>verdicts</module>
     <module>transport</module>
     <module>engine</module>
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-monitor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-sources</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
+      <artifactId>obligo-sources</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
       <artifactId>obligo-storage</artifactId>
     </dependency>
     <dependency>

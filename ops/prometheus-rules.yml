@@ -57,13 +57,19 @@ groups:
 
       # The range bridges the moments in which one cause gives way to another.
       - alert: ObligoVerdictsHeldUp
-        expr: max by (subject) (max_over_time(obligo_trouble{cause!~"no_leader|slow_disk"}[25s]))
+        expr: max by (subject) (max_over_time(obligo_trouble{cause!~"no_leader|slow_disk|late_events"}[25s]))
         for: 1m
         labels: {severity: page}
         annotations:
           summary: >-
             {{ $labels.subject }} holds up verdicts:
             {{ range printf "obligo_trouble{subject=%q}" $labels.subject | query }}{{ .Labels.cause }}. {{ end }}./obligo status explains
+
+      - alert: ObligoEventsLate
+        expr: max by (subject) (obligo_trouble{cause=~"late_events"})
+        labels: {severity: ticket}
+        annotations:
+          summary: "Events reached {{ $labels.subject }} after their epochs were sealed, so verdicts have missed them. Raise its lateness in sources.json"
 
       - alert: ObligoDiskSlow
         expr: obligo_disk_sync_seconds >= 0.1

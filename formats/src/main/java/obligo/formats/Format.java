@@ -26,8 +26,11 @@ public enum Format {
   /** Ratis's log files, and how a command is cut into their entries. */
   RAFT_LOG(Scope.STORED, 'E', 1),
 
-  /** A journal's commands, the batches in them, and its state in a snapshot. */
-  JOURNAL(Scope.STORED, 'J', 2),
+  /**
+   * A journal's commands, the batches in them, and its state in a snapshot. Version 3 adds the
+   * posts and seals of sources.
+   */
+  JOURNAL(Scope.STORED, 'J', 2, 3),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer

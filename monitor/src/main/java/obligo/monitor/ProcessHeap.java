@@ -15,6 +15,11 @@ public final class ProcessHeap {
   /** However much else gives way to it, this part of a share is left. */
   private static final int LEAST_PART = 9;
 
+  private static final int PERCENT_BESIDE_SOURCES = 90;
+
+  /** Of that smaller heap. The shares of HTTP do not shrink, so this is less than the rest. */
+  private static final int SOURCES_PERCENT = 8;
+
   private final long bytes;
   private final int seats;
   private final List<Account> accounts = new ArrayList<>();
@@ -28,6 +33,18 @@ public final class ProcessHeap {
   /** What each replica may hold of a share, whether it leads or not. */
   public long partOf(HeapShare share) {
     return share.of(bytes) / seats;
+  }
+
+  /**
+   * The heap of a process with sources, where the replicas' shares shrink to make room for them.
+   */
+  public static ProcessHeap withSources(long bytes, int seats) {
+    return new ProcessHeap(bytes / 100 * PERCENT_BESIDE_SOURCES, seats);
+  }
+
+  /** What the source of each node that this process leads may hold. Followers hold nothing. */
+  public synchronized long roomOfASource() {
+    return bytes / 100 * SOURCES_PERCENT / Math.max(1, accounts.size());
   }
 
   /** For a monitor that is about to start. Close it when that has stopped. */

@@ -30,6 +30,30 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/nodes/{node}/events:
+    post:
+      operationId: postEvents
+      summary: Save records at a node that sources.json names, all or none. Any process takes them.
+      x-role: ledger
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, example: a}
+        - {name: writer, in: query, description: Required if the source lists its writers., schema: {type: string}, example: web-1}
+        - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps.", schema: {type: boolean, const: true}}
+      requestBody:
+        description: >-
+          At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says.
+          An empty body says that the writer is alive, and has sent all that it has.
+        content:
+          application/x-ndjson:
+            schema: {type: object}
+            example: {type: ask, id: 1}
+      responses:
+        "200": {description: All are saved., content: {application/json: {schema: {$ref: "#/components/schemas/RecordCounts"}}}}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/nodes/{node}/position:
     get:
       operationId: position
@@ -734,6 +758,7 @@ components:
               behind_epochs: {type: [integer, "null"], format: int64}
               ahead_epochs: {type: integer, format: int64, description: "How far its ledger is ahead of the others, or 0."}
               waiting: {$ref: "#/components/schemas/ByRule"}
+              source: {$ref: "#/components/schemas/Source"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
 
     Partition:
@@ -781,6 +806,7 @@ components:
               open_instances: {type: [integer, "null"], format: int64}
               events_per_s: {type: number}
               waiting: {type: integer, format: int64}
+              source: {$ref: "#/components/schemas/Source"}
               waiting_rules: {$ref: "#/components/schemas/ByRule", description: The five with most.}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         waits:
@@ -868,6 +894,31 @@ components:
       required: [messages, segments, datagrams, bytes, dropped, fallbacks, connections]
       properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, datagrams: {type: integer, format: int64}, fallbacks: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
 
+    RecordCounts:
+      type: object
+      required: [saved, late, repeated, passed_over]
+      properties:
+        saved: {type: integer, format: int64}
+        late: {type: integer, format: int64, description: "Those of the saved events whose own epochs had been sealed, so that they went to a later one."}
+        repeated: {type: integer, format: int64}
+        passed_over: {type: integer, format: int64, description: Records of types that are not declared.}
+
+    Source:
+      description: How a node's source is doing. Null if the node takes batches.
+      type: [object, "null"]
+      required: [sealed_until, waited_epochs, lateness_ms, stated_lateness_ms, unsealed_events, records, stalled]
+      properties:
+        sealed_until: {type: string, format: date-time}
+        waited_epochs: {type: integer, format: int64, description: How far it is behind the clock by design.}
+        lateness_ms: {type: integer, format: int64, description: More than the stated lateness while it has widened that.}
+        stated_lateness_ms: {type: integer, format: int64}
+        unsealed_events: {type: integer, format: int64}
+        records: {$ref: "#/components/schemas/RecordCounts", description: All since the cluster began.}
+        late: {type: [string, "null"], description: Present if events have been late in the last five minutes.}
+        refused: {type: [string, "null"], description: Why it has just refused a post.}
+        waiting: {type: [string, "null"], description: "Why it seals nothing, or lags."}
+        stalled: {type: boolean, description: Whether it has waited for longer than a failover explains.}
+
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
       type: [object, "null"]
@@ -885,6 +936,7 @@ components:
         unlogged_ms: {type: integer, format: int64, description: How long its oldest record has waited for the log's acknowledgement.}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}
+        source: {$ref: "#/components/schemas/Source"}
         costly: {$ref: "#/components/schemas/ByRule", description: Instances that are late because of what their rule costs.}
         waits:
           type: array

@@ -111,7 +111,8 @@ final class FullSizeFake implements AutoCloseable {
         5000L,
         6e4 * Math.pow(n + 1, -0.7),
         n == 7 ? 1000 * (NODES - 1) : 0,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private static Overview.Sample sample(int n) {

@@ -22,6 +22,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
@@ -61,6 +62,14 @@ final class LocalServers implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(Identity.load(secrets, "a").httpsContext())
             .build();
+  }
+
+  /** A cluster that begins now, with sources that are written with single quotes. */
+  static LocalServers withSources(Path folder, String sources) throws IOException {
+    Files.writeString(
+        folder.resolve("sources.json"), ("{'sources': [" + sources + "]}").replace('\'', '"'));
+    var timetable = new Timetable(System.currentTimeMillis() / 100, 0, true);
+    return new LocalServers(folder, Settings.DEFAULT.withTimetable(timetable));
   }
 
   Deployment deployment() {

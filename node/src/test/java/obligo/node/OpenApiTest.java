@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterAll;
@@ -78,13 +80,17 @@ class OpenApiTest {
   }
 
   private LocalServers cluster;
+  private LocalServers withSources;
+  private final Map<String, String> twinTokens = new HashMap<>();
   private String served;
   private JsonNode document;
   private Map<String, String> tokens;
 
   @BeforeAll
-  void start(@TempDir Path folder) throws IOException {
+  void start(@TempDir Path folder, @TempDir Path another) throws IOException {
     cluster = Scene.start(folder);
+    withSources =
+        LocalServers.withSources(another, "{'from': 'http', 'at': 'a', 'time': 'arrival'}");
     served = cluster.get("a", "/openapi.yaml").body();
     document = new YAMLMapper().readTree(served);
     // Clients must allow for more fields, but here a field that is not described is a mistake.
@@ -94,11 +100,20 @@ class OpenApiTest {
             "unknown", "guess",
             "another node's ledger", cluster.secrets.tokens().issue(new Grant.Ledger("c")),
             "reader", cluster.secrets.tokens().issue(new Grant.Reader()));
+    twinTokens.put(cluster.token, withSources.token);
+    for (String token : tokens.values()) {
+      Optional<Grant> grant = cluster.secrets.tokens().check(token);
+      if (grant.isPresent()) {
+        twinTokens.put(token, withSources.secrets.tokens().issue(grant.get()));
+      }
+    }
+    withSources.startAll();
   }
 
   @AfterAll
   void stop() {
     cluster.close();
+    withSources.close();
   }
 
   List<Operation> operations() {
@@ -181,13 +196,26 @@ class OpenApiTest {
     }
   }
 
+  @Test
+  void aSourceReportsAsDescribed() {
+    for (String path : List.of("/v1/process", "/v1/status", "/v1/overview")) {
+      Await.until("it is there", () -> withSources.get("a", path).body().contains("sealed_until"));
+      check(operation(path), withSources.get("a", path), 200);
+    }
+  }
+
   private Operation operation(String template) {
     return operations().stream().filter(o -> o.template.equals(template)).findAny().orElseThrow();
   }
 
   private HttpResponse<String> send(Operation operation, String to, String body, String token) {
-    return cluster.send(
-        cluster
+    LocalServers servers = cluster;
+    if (operation.template.endsWith("/events")) {
+      servers = withSources;
+      token = twinTokens.getOrDefault(token, token);
+    }
+    return servers.send(
+        servers
             .request(to, operation.target(), token)
             .method(operation.method, HttpRequest.BodyPublishers.ofString(body)));
   }

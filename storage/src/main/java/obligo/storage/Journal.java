@@ -32,6 +32,12 @@ public interface Journal {
    */
   SavedEpochs epochs(Executor monitorThread, Runnable whenMore);
 
+  /**
+   * The journal as a source writes it in this term, if this replica leads. It is an error to use
+   * that and also to {@link #append} batches.
+   */
+  Optional<SourceJournal> forSource();
+
   ReplicaStatus status();
 
   /** If the gate holds its group up: who waits for whom, and what an operator can do. */

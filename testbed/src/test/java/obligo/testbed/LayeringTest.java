@@ -24,6 +24,7 @@ class LayeringTest {
           "logic",
           "planner",
           "control",
+          "sources",
           "verdicts",
           "transport",
           "engine",

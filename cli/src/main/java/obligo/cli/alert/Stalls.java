@@ -50,6 +50,13 @@ final class Stalls {
                     .formatted(node.name(), node.aheadEpochs())));
       }
     }
+    for (Overview.Node node : overview.nodes()) {
+      if (node.source() != null && node.source().late() != null) {
+        causes.put(
+            Map.of("alertname", "ObligoEventsLate", "node", node.name()),
+            Map.of("summary", "At " + node.name() + ", " + node.source().late()));
+      }
+    }
     // When all ledgers stop together, no node falls behind another.
     List<Overview.Node> open = overview.nodes().stream().filter(node -> !node.closed()).toList();
     if (open.stream().anyMatch(Overview.Node::silent)

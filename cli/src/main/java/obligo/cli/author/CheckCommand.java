@@ -20,6 +20,7 @@ import obligo.monitor.plan.PlanCache;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Settings;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -67,6 +68,7 @@ public final class CheckCommand implements Subcommand {
   public Integer call() throws IOException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
     RuleSet rules = workload.ruleSet();
+    var _ = Sources.of(workload);
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
       System.out.print(PlanText.of(chosen(PlanSummary.of(rules, HUBS))));

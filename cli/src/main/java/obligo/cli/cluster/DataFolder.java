@@ -25,6 +25,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
+import obligo.sources.Sources;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -84,6 +85,7 @@ public record DataFolder(Path path) {
           workload, Placement.onThisMachine(WORKLOAD, workload.topology().nodes(), busy, settings));
     }
     requireSameCluster(workload.ruleSet(), settings);
+    updateSources(workload);
     Deployment written = DeploymentFile.readAsWritten(deploymentFile());
     if (!written.settings().limits().equals(settings.limits())) {
       DeploymentFile.write(
@@ -97,11 +99,19 @@ public record DataFolder(Path path) {
    * absolute paths.
    */
   public Deployment create(WorkloadFolder workload, Deployment placed) throws IOException {
+    Sources sources = Sources.of(workload);
+    Timetable asked = placed.settings().timetable();
+    long nowMs = System.currentTimeMillis();
+    Settings settings =
+        placed
+            .settings()
+            .withTimetable(
+                sources.isEmpty()
+                    ? asked.beginningAt(nowMs, workload.ruleSet().epochMillis())
+                    : asked.forSources(nowMs, Sources.timesOf(workload.ruleSet())));
+    settings.requireFitFor(sources);
     copy(workload);
-    Settings settings = placed.settings();
-    Timetable timetable =
-        settings.timetable().beginningAt(System.currentTimeMillis(), settings.tuning().epochMs());
-    DeploymentFile.write(placed.withSettings(settings.withTimetable(timetable)), deploymentFile());
+    DeploymentFile.write(placed.withSettings(settings), deploymentFile());
     return certified();
   }
 
@@ -170,6 +180,26 @@ public record DataFolder(Path path) {
     DurableFiles.replace(
         copy.resolve("rules.obl"),
         workload.sources().stream().map(RuleFile::text).collect(joining("\n", "", "\n")));
+    copySources(workload);
+  }
+
+  private void copySources(WorkloadFolder workload) throws IOException {
+    Path copy = path.resolve(WORKLOAD).resolve(Sources.FILE);
+    Optional<String> text = workload.sourcesJson();
+    if (text.isPresent()) {
+      DurableFiles.replace(copy, text.get());
+    }
+  }
+
+  /** All that {@code sources.json} says may change from one run to the next, except its nodes. */
+  private void updateSources(WorkloadFolder given) throws IOException {
+    WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
+    if (!Sources.of(given).nodes().equals(Sources.of(own).nodes())) {
+      throw new BadInput(
+          path
+              + " holds a cluster in which other nodes have sources; keep those, or use another --data");
+    }
+    copySources(given);
   }
 
   private static boolean isDeclared(EventType event, RuleSet rules) {

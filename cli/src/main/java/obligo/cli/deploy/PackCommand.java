@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import obligo.cli.Subcommand;
 import obligo.formats.DurableFiles;
 import obligo.formats.PrivateFiles;
@@ -15,6 +16,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Secrets;
+import obligo.sources.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -69,6 +71,9 @@ public final class PackCommand implements Subcommand {
     files.add(file.toAbsolutePath().normalize());
     files.add(FolderListing.entry(rules, "topology.json"));
     files.addAll(WorkloadFolder.ruleFiles(rules));
+    Optional.of(FolderListing.entry(rules, Sources.FILE))
+        .filter(Files::exists)
+        .ifPresent(files::add);
     files.add(secrets.authorityCertificate());
     files.add(secrets.tokens().file());
     processes.forEach(process -> files.add(secrets.identity(process.name())));

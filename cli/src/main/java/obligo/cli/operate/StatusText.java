@@ -9,11 +9,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ClusterStatus.Member;
 import obligo.node.report.ClusterStatus.Node;
 import obligo.node.report.Trouble;
 import obligo.node.report.Trouble.Cause;
+import obligo.sources.Durations;
+import obligo.sources.RecordCounts;
+import obligo.sources.SourceStatus;
 
 /** A cluster's status on one screen, with the worst first. With {@code all}, nothing is cut. */
 record StatusText(ClusterStatus status, boolean all) {
@@ -26,6 +30,7 @@ record StatusText(ClusterStatus status, boolean all) {
     processes(out);
     partitions(out);
     nodes(out);
+    sources(out);
     silentLedgers(out);
     clocks(out);
     costly(out);
@@ -100,6 +105,37 @@ record StatusText(ClusterStatus status, boolean all) {
     }
   }
 
+  private void sources(StringBuilder out) {
+    List<String> lines =
+        status.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(node.source()).map(it -> source(node.name(), it)))
+            .toList();
+    int shown = all ? lines.size() : Math.min(NODES_TO_SHOW, lines.size());
+    out.append(lines.isEmpty() ? "" : "\nSources:\n");
+    lines.subList(0, shown).forEach(out::append);
+    if (shown < lines.size()) {
+      out.append("  and " + (lines.size() - shown) + " more; see --all\n");
+    }
+  }
+
+  private static String source(String node, SourceStatus source) {
+    RecordCounts records = source.records();
+    String lateness = Durations.text(source.statedLatenessMs());
+    if (source.latenessMs() > source.statedLatenessMs()) {
+      lateness += ", widened to " + Durations.text(source.latenessMs());
+    }
+    return "  %s: sealed until %s; lateness %s; %d saved, %d late, %d repeated, %d passed over%n"
+            .formatted(
+                node,
+                source.sealedUntil(),
+                lateness,
+                records.saved(),
+                records.late(),
+                records.repeated(),
+                records.passedOver())
+        + (source.waiting() == null ? "" : "    it waits, since " + source.waiting() + "\n");
+  }
+
   private void silentLedgers(StringBuilder out) {
     List<String> refused =
         status.troubles().stream()
@@ -108,7 +144,7 @@ record StatusText(ClusterStatus status, boolean all) {
             .toList();
     List<String> silent =
         status.nodes().stream()
-            .filter(Node::silent)
+            .filter(node -> node.silent() && node.source() == null)
             .map(Node::name)
             .filter(name -> !refused.contains(name))
             .toList();

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import obligo.node.report.ClusterStatus.Partition;
 import obligo.node.watch.Overview;
+import obligo.sources.RecordCounts;
+import obligo.sources.SourceStatus;
 import org.junit.jupiter.api.Test;
 
 class StallsTest {
@@ -82,7 +84,21 @@ class StallsTest {
   }
 
   private static Overview.Node node(String name, boolean closed, boolean silent) {
-    return new Overview.Node(name, "east", name, closed, silent, 0L, 0L, 0, 0L, 0, 0, Map.of());
+    return new Overview.Node(
+        name, "east", name, closed, silent, 0L, 0L, 0, 0L, 0, 0, Map.of(), null);
+  }
+
+  @Test
+  void lateEventsRaiseAnAlertThatNamesTheirNode() {
+    var source =
+        new SourceStatus("", 0, 0, 0, 0, RecordCounts.NONE, "events came late", null, null, false);
+    var node =
+        new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, Map.of(), source);
+    var watcher = new Stalls(50);
+    assertThat(watcher.look(overview(0, node), 0)).isEmpty();
+    assertThat(watcher.look(overview(0, node), 1))
+        .map(Alert::labels)
+        .containsExactly(Map.of("alertname", "ObligoEventsLate", "node", "a"));
   }
 
   private static Overview behind(long epochs) {
@@ -92,7 +108,7 @@ class StallsTest {
   private static Overview overview(long epochs, long aheadEpochs) {
     var node =
         new Overview.Node(
-            "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
+            "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of(), null);
     return overview(epochs, node);
   }
 

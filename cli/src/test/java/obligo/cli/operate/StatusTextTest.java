@@ -23,8 +23,9 @@ class StatusTextTest {
                 new Member("r0", "m1", "", true, Map.of("r0", "leading", "s0", "at_gate")),
                 new Member("s0", "m2", "", false, Map.of())),
             List.of(
-                new Node("r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of()),
-                new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
+                new Node(
+                    "r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of(), null),
+                new Node("s0", null, null, false, false, null, null, null, 0, waiting, null)),
             List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
             Map.of(),
@@ -80,7 +81,7 @@ class StatusTextTest {
   }
 
   private static Node node(String name, boolean silent) {
-    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of());
+    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of(), null);
   }
 
   private static String textOf(Node... nodes) {

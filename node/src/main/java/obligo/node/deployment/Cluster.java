@@ -13,8 +13,10 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
+import obligo.model.EpochTimes;
 import obligo.model.Layout;
 import obligo.monitor.plan.PlanCache;
+import obligo.sources.Sources;
 
 /**
  * What is fixed when a cluster is born, and the same at all its processes.
@@ -31,6 +33,8 @@ public record Cluster(
     PlanCache planCache,
     Vocabulary vocabulary,
     EpochOffset offset,
+    EpochTimes times,
+    Sources sources,
     byte[] digest) {
 
   /** Compiles the rules of a deployment whose paths are absolute. */
@@ -42,6 +46,8 @@ public record Cluster(
   public static Cluster of(Deployment deployment, WorkloadFolder folder) {
     RuleSet rules = folder.ruleSet();
     deployment.requireNodesOf(folder);
+    Sources sources = Sources.of(folder);
+    deployment.settings().requireFitFor(sources);
     return new Cluster(
         deployment.layout(),
         new Seats(deployment),
@@ -51,7 +57,9 @@ public record Cluster(
             deployment.settings().timetable().offset().pastEpochs()),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
         deployment.settings().timetable().offset(),
-        digest(deployment, folder));
+        new EpochTimes(deployment.settings().timetable().originMs(), rules.epochMillis()),
+        sources,
+        digest(deployment, folder, sources));
   }
 
   /** What processes must agree on to talk: the digest, and who holds the control log. */
@@ -70,7 +78,7 @@ public record Cluster(
         : vocabulary.nodeName(participant);
   }
 
-  private static byte[] digest(Deployment deployment, WorkloadFolder folder) {
+  private static byte[] digest(Deployment deployment, WorkloadFolder folder, Sources sources) {
     MessageDigest sha = Sha256.begin();
     // With another secret a process would take every key for one that it has never seen.
     sha.update(deployment.digestSecret().getBytes(UTF_8));
@@ -89,6 +97,10 @@ public record Cluster(
     }
     if (deployment.settings().timetable().offset().pastEpochs() > 0) {
       sha.update("has a past\n".getBytes(UTF_8));
+    }
+    if (!sources.isEmpty()) {
+      // A node that lost its source would never place the events that it had acknowledged.
+      sha.update(("sources at " + sources.nodes() + "\n").getBytes(UTF_8));
     }
     sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
     folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));

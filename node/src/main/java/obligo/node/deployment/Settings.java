@@ -2,7 +2,9 @@ package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.function.Consumer;
+import obligo.model.BadInput;
 import obligo.monitor.Tuning;
+import obligo.sources.Sources;
 import obligo.transport.Address;
 
 /**
@@ -67,6 +69,17 @@ public record Settings(
 
     public int seats() {
       return this == REPLICATED ? Address.REPLICAS : 1;
+    }
+  }
+
+  /** Throws {@link BadInput} unless a cluster with these settings can have those sources. */
+  public void requireFitFor(Sources sources) {
+    if (!sources.isEmpty() && journal == JournalMode.LOCAL) {
+      throw new BadInput(
+          "sources.json needs replicated journals: a writer never sends again what was acknowledged, so a node that had lost its only disk would take its events for absent");
+    } else if (!sources.isEmpty() && timetable.originMs() != 0) {
+      throw new BadInput(
+          "with sources.json, epochs count from 1970: the timetable's origin_ms must be 0");
     }
   }
 

@@ -1,10 +1,12 @@
 package obligo.node.deployment;
 
+import obligo.model.BadInput;
 import obligo.model.EpochOffset;
+import obligo.model.EpochTimes;
 
 /**
- * Where a deployment's epochs begin, and when. No verdict depends on the time: it only bounds how
- * far a ledger may run ahead.
+ * Where a deployment's epochs begin, and when. Sources place events by it. For a ledger, the time
+ * only bounds how far it may run ahead.
  *
  * @param firstEpoch where every node's first batch begins. It is fixed when the cluster is born
  * @param originMs when epoch 0 begins, or would have begun, in milliseconds since 1970
@@ -23,13 +25,22 @@ public record Timetable(long firstEpoch, long originMs, boolean hasPast) {
   }
 
   /** This timetable, moved so that its first epoch is the one under way at that time. */
-  public Timetable beginningAt(long nowMs, int epochMs) {
+  public Timetable beginningAt(long nowMs, long epochMs) {
     return new Timetable(
         firstEpoch, (Math.floorDiv(nowMs, epochMs) - firstEpoch) * epochMs, hasPast);
   }
 
+  /** With sources, an epoch's number is its time, and the first is the present one by default. */
+  public Timetable forSources(long nowMs, EpochTimes times) {
+    long first = firstEpoch == 0 ? times.epochAt(nowMs) : firstEpoch;
+    if (first > times.epochAt(nowMs)) {
+      throw new BadInput("the first epoch would begin in the future, at " + times.start(first));
+    }
+    return new Timetable(first, times.originMs(), hasPast);
+  }
+
   /** The epoch that is under way at a time, and never one before the first. */
-  public long epochAt(long nowMs, int epochMs) {
+  public long epochAt(long nowMs, long epochMs) {
     return Math.max(firstEpoch, Math.floorDiv(nowMs - originMs, epochMs));
   }
 }

@@ -130,7 +130,11 @@ public final class Host implements AutoCloseable {
     FolderClaim.claim(folder, name, cluster.digest());
     replacements.review();
     List<Address> seats = cluster.seats().heldBy(name);
-    var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    ProcessHeap heap =
+        seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent())
+            ? ProcessHeap.withSources(heapBytes, seats.size())
+            : new ProcessHeap(heapBytes, seats.size());
     Settings settings = storeSettings(folder, deployment);
     if (seats.stream().noneMatch(seat -> cluster.layout().isHub(seat.participant()))) {
       settings = settings.withJournalBuffers(heap.partOf(HeapShare.JOURNAL_BUFFERS));
@@ -339,11 +343,12 @@ public final class Host implements AutoCloseable {
   }
 
   private List<Trouble> troubles(List<ProcessReport.Replica> answers) {
-    var diagnosis = new Diagnosis(directory.deployment().settings().tuning().epochMs());
+    var diagnosis = new Diagnosis(directory.deployment().settings().tuning().epochMs(), cluster);
     List<Trouble> all = new ArrayList<>();
     for (ProcessReport.Replica answer : answers) {
       Replica replica = Objects.requireNonNull(replicas.get(answer.participant()));
       diagnosis.of(answer, replica.status().leaderSeat().isPresent()).ifPresent(all::add);
+      replica.sourceStatus().ifPresent(source -> all.addAll(Diagnosis.of(answer.name(), source)));
     }
     lease.refusal().ifPresent(why -> all.add(Trouble.Cause.LEDGER_REFUSED.of(name, why)));
     journals().forEach(journal -> journal.refusal().ifPresent(all::add));
@@ -376,6 +381,7 @@ public final class Host implements AutoCloseable {
 
   @Override
   public void close() {
+    journals().forEach(journal -> journal.source().ifPresent(HttpSource::close));
     replicas.values().forEach(replica -> replica.monitors.close());
     Optional.ofNullable(witness).ifPresent(ControlWitness::close);
     Store opened = store;

@@ -11,6 +11,7 @@ import obligo.model.Event;
 import obligo.model.Position;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.IngestLimits.Limit;
+import obligo.sources.EpochLimits;
 import obligo.storage.Outcome.OverLimit;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
@@ -22,16 +23,11 @@ import org.jspecify.annotations.Nullable;
  * the journal, so a failover gives a ledger no more room. A batch without events is never too
  * large, so an epoch can always be ended.
  */
-public final class IngestQuota implements Quota {
+public final class IngestQuota implements Quota, EpochLimits {
   private static final int BYTES_OF_A_VALUE = 8;
 
   /** The log holds a failed instance's event in memory, so a large one counts several times. */
   private static final int EVIDENCE_BYTES_OF_AN_INSTANCE = 128;
-
-  /** What some events of one epoch take. */
-  private record Usage(long events, long bytes, long instances) {
-    static final Usage NONE = new Usage(0, 0, 0);
-  }
 
   private final IngestLimits limits;
   private final LongSupplier presentEpoch;
@@ -63,10 +59,9 @@ public final class IngestQuota implements Quota {
         return Optional.of(tooFarAhead(fresh.getLast().through(), present, at));
       }
       usage = add(usage, batch);
-      Optional<OverLimit> refusal =
-          batch.events().isEmpty() ? Optional.empty() : tooLarge(batch.epoch(), usage, at);
-      if (refusal.isPresent()) {
-        return refusal;
+      Optional<Limit> exceeded = batch.events().isEmpty() ? Optional.empty() : exceededBy(usage);
+      if (exceeded.isPresent()) {
+        return Optional.of(tooLarge(exceeded.get(), batch.epoch(), usage, at));
       }
       usage = batch.end() == Batch.End.MORE ? usage : Usage.NONE;
     }
@@ -86,15 +81,20 @@ public final class IngestQuota implements Quota {
     return open;
   }
 
+  @Override
+  public Usage measure(long epoch, List<Event> events) {
+    return add(Usage.NONE, Batch.sealed(epoch, events));
+  }
+
   private Usage add(Usage usage, Batch batch) {
     if (batch.events().isEmpty()) {
       return usage;
     }
-    long bytes = usage.bytes;
+    long bytes = usage.bytes();
     for (Event event : batch.events()) {
       bytes += bytesOf(event, Integer.MAX_VALUE);
     }
-    long instances = usage.instances;
+    long instances = usage.instances();
     Triggers triggers = triggersAt.apply(batch.epoch());
     List<Event> events = triggers.addedTypes().numbered(batch).events();
     int[] places = triggers.placesWithRules(events);
@@ -106,7 +106,7 @@ public final class IngestQuota implements Quota {
           triggers.find(event.type(), classIds, i * triggers.mostDimensions())
               * (1 + evidenceBytes / EVIDENCE_BYTES_OF_AN_INSTANCE);
     }
-    return new Usage(usage.events + events.size(), bytes, instances);
+    return new Usage(usage.events() + events.size(), bytes, instances);
   }
 
   private static long bytesOf(Event event, int maxTextChars) {
@@ -121,26 +121,40 @@ public final class IngestQuota implements Quota {
     return batch.close() && batch.end() == Batch.End.MORE && batch.events().isEmpty();
   }
 
-  private Optional<OverLimit> tooLarge(long epoch, Usage usage, Position at) {
-    if (usage.events > limits.maxEpochEvents()) {
-      return tooLarge(Limit.MAX_EPOCH_EVENTS, epoch, "hold " + usage.events + " events", at);
-    } else if (usage.bytes > limits.maxEpochMib() << 20) {
-      long mib = Math.ceilDiv(usage.bytes, 1 << 20);
-      return tooLarge(Limit.MAX_EPOCH_MIB, epoch, "hold " + mib + " MiB of declared fields", at);
-    } else if (usage.instances > limits.maxEpochInstances()) {
-      String excess = "trigger " + usage.instances + " instances";
-      return tooLarge(Limit.MAX_EPOCH_INSTANCES, epoch, excess, at);
+  @Override
+  public Optional<String> excess(Usage usage) {
+    return exceededBy(usage).map(limit -> describe(limit, usage));
+  }
+
+  private Optional<Limit> exceededBy(Usage usage) {
+    if (usage.events() > limits.maxEpochEvents()) {
+      return Optional.of(Limit.MAX_EPOCH_EVENTS);
+    } else if (usage.bytes() > limits.maxEpochMib() << 20) {
+      return Optional.of(Limit.MAX_EPOCH_MIB);
+    } else if (usage.instances() > limits.maxEpochInstances()) {
+      return Optional.of(Limit.MAX_EPOCH_INSTANCES);
     }
     return Optional.empty();
   }
 
-  private Optional<OverLimit> tooLarge(Limit limit, long epoch, String excess, Position at) {
+  private String describe(Limit limit, Usage usage) {
+    String excess =
+        switch (limit) {
+          case MAX_EPOCH_EVENTS -> "hold " + usage.events() + " events";
+          case MAX_EPOCH_MIB ->
+              "hold " + Math.ceilDiv(usage.bytes(), 1 << 20) + " MiB of declared fields";
+          default -> "trigger " + usage.instances() + " instances";
+        };
+    return "would %s, and the limit %s is %d".formatted(excess, limit.setting(), limits.get(limit));
+  }
+
+  private OverLimit tooLarge(Limit limit, long epoch, Usage usage, Position at) {
     String reason =
-        ("epoch %d would %s, and the limit %s is %d. Nothing of this request is saved. Put the other"
+        ("epoch %d %s. Nothing of this request is saved. Put the other"
                 + " events in a later epoch; or end this one without them, with \"end\": \"gap\";"
                 + " or raise the limit, and the processes' heaps with it")
-            .formatted(epoch, excess, limit.setting(), limits.get(limit));
-    return Optional.of(new OverLimit(limit.setting(), reason, at));
+            .formatted(epoch, describe(limit, usage));
+    return new OverLimit(limit.setting(), reason, at);
   }
 
   private OverLimit tooFarAhead(long epoch, long present, Position at) {

@@ -27,9 +27,9 @@ import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble;
+import obligo.sources.SourceStatus;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
-import obligo.storage.Quota;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.storage.journal.Frontier;
@@ -58,6 +58,7 @@ public final class JournalReplica extends Replica {
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
+  private final Optional<HttpSource> source;
   private final IngestGate gate = new IngestGate(this::warnOfOverflow);
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
@@ -94,10 +95,23 @@ public final class JournalReplica extends Replica {
           return new NodeMonitor(
               context(term, cluster.rulebook(), budget), cluster.offset().internal(saved), wire);
         });
+    source =
+        cluster
+            .sources()
+            .at(address.participant())
+            .map(
+                its ->
+                    new HttpSource(
+                        name(), its, new SourceTerms(this, journal, its, settings, heap)));
   }
 
-  /** Saves all of the batches or none, unless the monitor has too much to do already. */
-  public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
+  /** Present if the node keeps its own epochs. */
+  public Optional<HttpSource> source() {
+    return source;
+  }
+
+  /** Why the monitor has too much to do already to be given these batches, if that is so. */
+  Optional<String> whyOverloaded(List<Batch> more) {
     if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
       NodeMonitor.Pressure pressure = monitor.pressure();
       Optional<IngestGate.Shortage> shortage =
@@ -110,6 +124,15 @@ public final class JournalReplica extends Replica {
           && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
+    }
+    return Optional.empty();
+  }
+
+  /** Saves all of the batches or none, unless the monitor is overloaded. */
+  public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
+    Optional<String> overload = whyOverloaded(more);
+    if (overload.isPresent()) {
+      return CompletableFuture.completedFuture(new Outcome.Busy(overload.get()));
     }
     long arrivedMs = System.currentTimeMillis();
     Schema first = cluster.vocabulary().schema();
@@ -189,11 +212,11 @@ public final class JournalReplica extends Replica {
     return leading() && journal.position().join() instanceof Outcome.Saved;
   }
 
-  private Quota newQuota(Settings settings) {
+  IngestQuota newQuota(Settings settings) {
     Map<Long, Reclaimable<Triggers>> byVersion = new HashMap<>();
     return new IngestQuota(
         settings.limits(),
-        () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
+        () -> settings.timetable().epochAt(System.currentTimeMillis(), cluster.times().epochMs()),
         epoch -> {
           Rulebook known = rulebook();
           Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));
@@ -238,12 +261,12 @@ public final class JournalReplica extends Replica {
         HOW_TO_ABANDON);
   }
 
-  private CompletableFuture<Outcome> busy(String why) {
-    return CompletableFuture.completedFuture(new Outcome.Busy(name() + " is overloaded: " + why));
+  private Optional<String> busy(String why) {
+    return Optional.of(name() + " is overloaded: " + why);
   }
 
   /** Leaves out what is only acknowledged again. */
-  private synchronized void count(List<Batch> saved, Position next, long arrivedMs) {
+  synchronized void count(List<Batch> saved, Position next, long arrivedMs) {
     for (Batch batch : saved) {
       if (batch.next().isAfter(counted)) {
         batches++;
@@ -295,7 +318,13 @@ public final class JournalReplica extends Replica {
 
   @Override
   boolean isSending() {
-    return System.currentTimeMillis() < sendingUntilMs;
+    return System.currentTimeMillis() < sendingUntilMs
+        || sourceStatus().filter(it -> !it.stalled()).isPresent();
+  }
+
+  @Override
+  Optional<SourceStatus> sourceStatus() {
+    return source.flatMap(HttpSource::status);
   }
 
   @Override

@@ -17,6 +17,7 @@ import obligo.node.deployment.Cluster;
 import obligo.node.report.ObligationCounter;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ProcessReport.Lead;
+import obligo.sources.SourceStatus;
 import obligo.storage.Group;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
@@ -78,6 +79,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   final boolean isVouchedFor() {
     ControlWitness own = witness;
     return own != null && own.isSatisfied();
+  }
+
+  /** Present if it leads a node that has a source. */
+  Optional<SourceStatus> sourceStatus() {
+    return Optional.empty();
   }
 
   public String name() {
@@ -217,6 +223,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
                         cluster.offset().external(wait.answeredThrough()),
                         wait.instances()))
             .toList(),
-        monitor.costly());
+        monitor.costly(),
+        sourceStatus().orElse(null));
   }
 }

@@ -29,6 +29,7 @@ public final class Api {
 
   private final List<Operation> routes;
   private final Forwarding forwarding;
+  private final EventPosts events;
 
   public Api(Host host, Directory directory, Identity identity) {
     Peers peers = new Peers(directory, identity);
@@ -37,6 +38,13 @@ public final class Api {
     Schemas schemas = new Schemas(host, leaders);
     Ingest ingest = new Ingest(host, directory, schemas, metrics);
     forwarding = new Forwarding(peers);
+    events =
+        new EventPosts(
+            host,
+            directory,
+            ingest,
+            new SourceLeaders(host, directory, peers, forwarding),
+            metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
     Verdicts verdicts = new Verdicts(host, peers, new RuleNames(host, overviews));
@@ -47,6 +55,8 @@ public final class Api {
     routes =
         List.of(
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
+            post(
+                EventPosts.PATH, ANY_TOKEN, (request, path) -> events.post(request, path.group(1))),
             get(
                 "/v1/nodes/([^/]+)/position",
                 ANY_TOKEN,
@@ -106,6 +116,20 @@ public final class Api {
       }
       request.problem(problem);
     }
+  }
+
+  HttpPort.Handler handler() {
+    return new HttpPort.Handler() {
+      @Override
+      public void handle(Request request) throws IOException, InterruptedException {
+        Api.this.handle(request);
+      }
+
+      @Override
+      public void refusedUnread(String target, Request.Sender sender, Problem problem) {
+        events.refusedUnread(target, sender, problem);
+      }
+    };
   }
 
   private static void role(Request request) throws IOException {

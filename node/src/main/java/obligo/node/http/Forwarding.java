@@ -23,7 +23,11 @@ final class Forwarding {
     if (request.relayed() || request.header("Sec-Fetch-Mode").isEmpty()) {
       throw problem;
     }
-    URI target = problem.location().orElseThrow(() -> problem);
+    forward(request, problem.location().orElseThrow(() -> problem));
+  }
+
+  /** Gives any client the answer from there. */
+  void forward(Request request, URI target) throws IOException {
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, Ingest.TOO_LARGE);
     // The connection keeps a copy.
     request.memory().reserve(body.length);

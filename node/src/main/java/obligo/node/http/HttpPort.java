@@ -42,6 +42,9 @@ public final class HttpPort implements AutoCloseable {
   @FunctionalInterface
   interface Handler {
     void handle(Request request) throws IOException, InterruptedException;
+
+    /** Hears, on the event loop, of a request that was refused before it could be handled. */
+    default void refusedUnread(String target, Request.Sender sender, Problem problem) {}
   }
 
   private final HttpLimits limits;
@@ -97,7 +100,7 @@ public final class HttpPort implements AutoCloseable {
       Port port, Settings settings, Identity identity, Tokens tokens, Api api) {
     InetSocketAddress address = safeAddress(port, settings);
     SslContext tls = settings.clientTls() ? tls(identity) : null;
-    HttpPort http = new HttpPort(HttpLimits.DEFAULT, tokens, api::handle);
+    HttpPort http = new HttpPort(HttpLimits.DEFAULT, tokens, api.handler());
     ChannelFuture bound = http.listen(address, tls);
     if (!bound.isSuccess()) {
       http.close();
@@ -159,7 +162,13 @@ public final class HttpPort implements AutoCloseable {
 
   /** Checks a request's token and takes memory for it, or throws a {@link Problem}. */
   Request admit(HttpRequest head, RequestBody body, Response response) {
-    return new Request(head, body, response, tokens, memory);
+    try {
+      return new Request(head, body, response, tokens, memory);
+    } catch (Problem refusal) {
+      Request.senderOf(head, tokens)
+          .ifPresent(sender -> handler.refusedUnread(head.uri(), sender, refusal));
+      throw refusal;
+    }
   }
 
   /** Counts the request's connection for its token, and has a thread answer it. */

@@ -125,10 +125,16 @@ final class Ingest {
       }
     }
     requireGrant(grant, node);
+    if (host.cluster().sources().at(node).isPresent()) {
+      String name = vocabulary.nodeName(node);
+      throw Problem.badRequest(
+          "%s keeps its own epochs, since sources.json names it; post its events to /v1/nodes/%s/events"
+              .formatted(name, name));
+    }
     return requireLead(request, node);
   }
 
-  private JournalReplica requireLead(Request request, int node) {
+  JournalReplica requireLead(Request request, int node) {
     JournalReplica journal = journal(request, node);
     if (!journal.leading()) {
       // This throws the redirect or the refusal, unless the replica has only just come to lead.
@@ -206,21 +212,27 @@ final class Ingest {
 
   /** The position of a success. Any other outcome is thrown. */
   private Position positionIn(Request request, Outcome outcome) {
+    if (outcome instanceof Outcome.Saved(Position position)) {
+      return position;
+    }
+    throw problemOf(request, outcome);
+  }
+
+  Problem problemOf(Request request, Outcome outcome) {
     return switch (outcome) {
-      case Outcome.Saved(Position position) -> position;
-      case Outcome.Refused(String reason, Position position) ->
-          throw Problem.conflict(reason, position);
+      case Outcome.Saved _ -> throw new IllegalArgumentException("all is saved");
+      case Outcome.Refused(String reason, Position position) -> Problem.conflict(reason, position);
       case Outcome.OverLimit(String limit, String reason, Position position) ->
-          throw Problem.overLimit(limit, reason, position);
-      case Outcome.TooLarge(String reason) -> throw Problem.tooLarge(reason);
-      case Outcome.Busy(String reason) -> throw Problem.busy(reason);
-      case Outcome.Unavailable(String reason) -> throw Problem.unavailable(reason);
-      case Outcome.Moved(String process) -> throw moved(request, process);
+          Problem.overLimit(limit, reason, position);
+      case Outcome.TooLarge(String reason) -> Problem.tooLarge(reason);
+      case Outcome.Busy(String reason) -> Problem.busy(reason);
+      case Outcome.Unavailable(String reason) -> Problem.unavailable(reason);
+      case Outcome.Moved(String process) -> moved(request, process);
     };
   }
 
   private Problem moved(Request request, String process) {
     return Problem.moved(
-        process + " serves this node", directory.url(process).resolve(request.path()));
+        process + " serves this node", directory.url(process).resolve(request.target()));
   }
 }

@@ -30,6 +30,8 @@ import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Trouble;
+import obligo.sources.RecordCounts;
+import obligo.sources.SourceStatus;
 import obligo.storage.DiskHealth;
 
 /**
@@ -42,6 +44,9 @@ final class Metrics {
   private enum Counted {
     EVENTS("obligo_events", "Events acknowledged."),
     BATCHES("obligo_batches", "Batches acknowledged."),
+    RECORDS(
+        "obligo_source_records",
+        "Records posted since the cluster began. Late ones are saved too."),
     CENTRAL("obligo_estimated_central_bytes", "What forwarding them to a collector would cost."),
     BARE("obligo_bare_events", "Events whose payload that leaves out, since none had been seen."),
     LEAN(
@@ -83,6 +88,8 @@ final class Metrics {
     TERM("obligo_term", "This replica's term."),
     SAVED("obligo_saved_epoch", "The node's last whole epoch, as far as this replica knows."),
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
+    LATENESS("obligo_source_lateness_seconds", "How long the source waits now before it seals."),
+    UNSEALED("obligo_source_unsealed_events", "Saved events whose epochs are still open."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
     COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
@@ -111,7 +118,7 @@ final class Metrics {
   private final Histogram acknowledgements =
       Histogram.builder()
           .name("obligo_acknowledgement_seconds")
-          .help("From the start of a request of batches to its acknowledgement.")
+          .help("From the start of a request of batches or events to its acknowledgement.")
           .classicOnly()
           .classicUpperBounds(.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5)
           .withoutExemplars()
@@ -119,7 +126,7 @@ final class Metrics {
   private final Counter refusals =
       Counter.builder()
           .name("obligo_refused_requests")
-          .help("Requests of batches that were not acknowledged, by HTTP status.")
+          .help("Requests of batches or events that were not acknowledged, by HTTP status.")
           .labelNames("status")
           .withoutExemplars()
           .build();
@@ -235,6 +242,9 @@ final class Metrics {
       if (lead.position() != null) {
         add(Gauged.LAG, Math.max(0, lead.savedThrough() - lead.progressedThrough()), "node", name);
       }
+      if (lead.source() != null) {
+        source(name, lead.source());
+      }
       add(Gauged.COSTLY_RULES, lead.costly().size(), "owner", name);
       lead.costly()
           .forEach((rule, instances) -> add(Gauged.COSTLY, instances, "owner", name, "rule", rule));
@@ -242,6 +252,16 @@ final class Metrics {
         long instances = wait.instances().values().stream().mapToLong(Long::longValue).sum();
         add(Gauged.WAITING, instances, "owner", name, "node", wait.node());
       }
+    }
+
+    private void source(String node, SourceStatus source) {
+      RecordCounts records = source.records();
+      add(Counted.RECORDS, records.saved(), "node", node, "outcome", "saved");
+      add(Counted.RECORDS, records.late(), "node", node, "outcome", "late");
+      add(Counted.RECORDS, records.repeated(), "node", node, "outcome", "repeated");
+      add(Counted.RECORDS, records.passedOver(), "node", node, "outcome", "passed_over");
+      add(Gauged.LATENESS, source.latenessMs() / 1e3, "node", node);
+      add(Gauged.UNSEALED, source.unsealedEvents(), "node", node);
     }
 
     void disk(DiskHealth disk) {

@@ -43,7 +43,7 @@ final class Request implements AutoCloseable {
     this.body = body;
     this.response = response;
     this.tokens = tokens;
-    this.grant = bearer().flatMap(this::lookUp).orElse(null);
+    this.grant = senderOf(head, tokens).map(Sender::grant).orElse(null);
     this.memory = grant == null ? null : new RequestMemory(quota.capacity(), reserveFrom(quota));
   }
 
@@ -165,13 +165,25 @@ final class Request implements AutoCloseable {
     return grant;
   }
 
+  /** A known token, and what it allows. */
+  record Sender(String token, Grant grant) {}
+
+  static Optional<Sender> senderOf(HttpRequest head, Tokens tokens) {
+    return bearer(head)
+        .flatMap(token -> lookUp(token, tokens).map(grant -> new Sender(token, grant)));
+  }
+
   private Optional<String> bearer() {
-    return header("Authorization")
+    return bearer(head);
+  }
+
+  private static Optional<String> bearer(HttpRequest head) {
+    return Optional.ofNullable(head.headers().get("Authorization"))
         .filter(value -> value.regionMatches(true, 0, BEARER, 0, BEARER.length()))
         .map(value -> value.substring(BEARER.length()).strip());
   }
 
-  private Optional<Grant> lookUp(String token) {
+  private static Optional<Grant> lookUp(String token, Tokens tokens) {
     tokens.refresh();
     return tokens.check(token);
   }
@@ -267,7 +279,7 @@ final class Request implements AutoCloseable {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      var _ = lookUp(token()).orElseThrow(Request.this::unauthorized);
+      var _ = lookUp(token(), tokens).orElseThrow(Request.this::unauthorized);
       out.write(bytes, offset, length);
     }
 

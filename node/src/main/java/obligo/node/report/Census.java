@@ -169,13 +169,24 @@ public final class Census {
         lead.map(Lead::openInstances).orElse(null),
         lead.map(this::behindEpochs).orElse(null),
         lead.map(this::aheadEpochs).orElse(0L),
-        waiting.getOrDefault(name, Map.of()));
+        waiting.getOrDefault(name, Map.of()),
+        lead.map(Lead::source).orElse(null));
   }
 
   private long behindEpochs(Lead lead) {
     long saved = lead.savedThrough();
-    long due = lead.closed() ? saved : Math.max(saved, present);
-    return Math.max(0, (aheadEpochs(lead) > 0 ? present : due) - doneThrough(lead));
+    long expected = present - waitedEpochs(lead);
+    long due = lead.closed() ? saved : Math.max(saved, expected);
+    return Math.max(0, (aheadEpochs(lead) > 0 ? expected : due) - doneThrough(lead));
+  }
+
+  /** A source seals later than a ledger would, and is not behind for that. */
+  private static long waitedEpochs(Lead lead) {
+    return lead.source() == null ? 0 : lead.source().waitedEpochs();
+  }
+
+  private static long reached(Lead lead) {
+    return lead.savedThrough() + waitedEpochs(lead);
   }
 
   /** An epoch that has been started counts, unless the log is overdue in acknowledging it. */
@@ -184,7 +195,7 @@ public final class Census {
   }
 
   private long aheadEpochs(Lead lead) {
-    long ahead = lead.savedThrough() - present;
+    long ahead = reached(lead) - present;
     return ahead > JITTER_EPOCHS ? ahead : 0;
   }
 
@@ -200,12 +211,12 @@ public final class Census {
             .flatMap(node -> lead(node).stream())
             .filter(lead -> !lead.throttled())
             .toList();
-    long newest = nodes.stream().mapToLong(Lead::savedThrough).max().orElse(newestEnded);
+    long newest = nodes.stream().mapToLong(Census::reached).max().orElse(newestEnded);
     long oldestSending =
-        nodes.stream().filter(Lead::sending).mapToLong(Lead::savedThrough).min().orElse(newest);
+        nodes.stream().filter(Lead::sending).mapToLong(Census::reached).min().orElse(newest);
     long[] counted =
         nodes.stream()
-            .mapToLong(Lead::savedThrough)
+            .mapToLong(Census::reached)
             .filter(saved -> saved >= oldestSending)
             .sorted()
             .toArray();

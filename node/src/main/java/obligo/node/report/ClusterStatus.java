@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Position;
+import obligo.sources.SourceStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,8 @@ public record ClusterStatus(
       @Nullable Long openInstances,
       @Nullable Long behindEpochs,
       long aheadEpochs,
-      Map<String, Long> waiting) {}
+      Map<String, Long> waiting,
+      @Nullable SourceStatus source) {}
 
   /**
    * A partition of the verdict log.

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import obligo.node.deployment.Cluster;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble.Cause;
+import obligo.sources.SourceStatus;
 import obligo.storage.DiskHealth;
 
 /** Finds troubles in what one process knows by itself, so it works with every link cut. */
@@ -18,8 +20,10 @@ public final class Diagnosis {
   private static final int NODES_NAMED = 5;
 
   private final long stuckEpochs;
+  private final Cluster cluster;
 
-  public Diagnosis(int epochMs) {
+  public Diagnosis(int epochMs, Cluster cluster) {
+    this.cluster = cluster;
     this.stuckEpochs = Math.max(PROMISED_EPOCHS, STUCK_MS / epochMs);
   }
 
@@ -48,7 +52,7 @@ public final class Diagnosis {
     long due = Math.max(lead.savedThrough(), lead.progressedThrough()) - stuckEpochs;
     String awaited =
         lead.waits().stream()
-            .filter(wait -> wait.answeredThrough() < due)
+            .filter(wait -> wait.answeredThrough() < due - mostEpochsWaited(wait.node()))
             .map(ProcessReport.Wait::node)
             .limit(NODES_NAMED)
             .collect(joining(", "));
@@ -65,6 +69,31 @@ public final class Diagnosis {
       return Optional.of(Cause.BEHIND.of(name, "its monitor is far behind its ledger"));
     }
     return Optional.empty();
+  }
+
+  /** How late a node's source may seal by design. It reports for itself if it is stalled. */
+  private long mostEpochsWaited(String node) {
+    return cluster
+        .sources()
+        .at(cluster.vocabulary().topology().number(node).orElse(-1))
+        .map(it -> (it.timing().maxLatenessMs() + it.timing().recoveryMs()) / it.times().epochMs())
+        .orElse(0L);
+  }
+
+  public static List<Trouble> of(String node, SourceStatus source) {
+    List<Trouble> troubles = new ArrayList<>();
+    if (source.refused() != null) {
+      troubles.add(Cause.LEDGER_REFUSED.of(node, "a post was refused: " + source.refused()));
+    }
+    if (source.stalled()) {
+      String why = source.waiting() == null ? "" : ", since " + source.waiting();
+      troubles.add(
+          Cause.SOURCE_STALLED.of(node, "it has sealed only until " + source.sealedUntil() + why));
+    }
+    if (source.late() != null) {
+      troubles.add(Cause.LATE_EVENTS.of(node, source.late()));
+    }
+    return troubles;
   }
 
   public static List<Trouble> of(String process, DiskHealth disk) {

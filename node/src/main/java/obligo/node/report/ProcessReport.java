@@ -7,6 +7,7 @@ import java.util.Map;
 import obligo.model.Position;
 import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.link.Traffic;
+import obligo.sources.SourceStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,8 @@ public record ProcessReport(
       long openInstances,
       boolean logged,
       List<Wait> waits,
-      Map<String, Long> costly) {
+      Map<String, Long> costly,
+      @Nullable SourceStatus source) {
 
     /** Whether every instance through that epoch has its verdict in the log, and none is open. */
     public boolean settledThrough(long epoch) {

@@ -20,6 +20,8 @@ public record Trouble(String cause, String subject, String detail) {
     BEHIND,
     WAITING,
     LEDGER_REFUSED,
+    SOURCE_STALLED,
+    LATE_EVENTS,
     SLOW_DISK,
     FULL_DISK,
     NO_ALERTER;

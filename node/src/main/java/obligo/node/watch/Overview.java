@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.node.report.Activity.Percentiles;
 import obligo.node.report.ClusterStatus;
+import obligo.sources.SourceStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ public record Overview(
       @Nullable Long openInstances,
       double eventsPerS,
       long waiting,
-      Map<String, Long> waitingRules) {}
+      Map<String, Long> waitingRules,
+      @Nullable SourceStatus source) {}
 
   /** Instances of a node or a hub that wait for a node which is late. */
   public record Wait(String owner, String node, long instances) {}

@@ -49,7 +49,8 @@ class CensusTest {
             0,
             false,
             List.of(),
-            Map.of());
+            Map.of(),
+            null);
     var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);
     var report =

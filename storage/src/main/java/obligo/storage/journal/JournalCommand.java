@@ -8,6 +8,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.storage.SourceJournal;
 
 /**
  * The commands of a journal. Each carries the monitor's latest release, so that every replica
@@ -17,13 +18,19 @@ import obligo.model.Batch;
  * command = header released BATCHES through frontier batch*
  *         | header released CHECKPOINT total offset length bytes
  *         | header released RELEASE
+ *         | header released POST fromEpoch throughEpoch stamp length bytes
+ *         | header released SEAL keepFromStamp length position through frontier batch*
  * </pre>
+ *
+ * Only a {@link SourceJournal} writes the last two, which version 2 lacks.
  */
 final class JournalCommand {
   enum Kind {
     BATCHES,
     CHECKPOINT,
-    RELEASE;
+    RELEASE,
+    POST,
+    SEAL;
 
     static Kind read(ByteReader in) {
       return values()[in.readBelow(values().length)];
@@ -40,7 +47,41 @@ final class JournalCommand {
   private JournalCommand() {}
 
   static byte[] batches(long released, List<Batch> batches, BatchBytes codec) {
-    ByteWriter out = begin(released, Kind.BATCHES);
+    return endWithBatches(begin(released, Kind.BATCHES), batches, codec);
+  }
+
+  static byte[] seal(
+      long released, long keepFromStamp, byte[] position, List<Batch> batches, BatchBytes codec) {
+    ByteWriter out = begin(released, Kind.SEAL);
+    out.writeVarint(keepFromStamp);
+    out.writeBytes(position);
+    return endWithBatches(out, batches, codec);
+  }
+
+  static byte[] post(long released, SourceJournal.Extent extent, byte[] post) {
+    ByteWriter out = begin(released, Kind.POST);
+    out.writeVarint(extent.fromEpoch());
+    out.writeVarint(extent.throughEpoch());
+    out.writeVarint(extent.stamp());
+    out.writeBytes(post);
+    return out.toByteArray();
+  }
+
+  static SourceJournal.Extent readExtent(ByteReader in) {
+    return new SourceJournal.Extent(in.readVarint(), in.readVarint(), in.readVarint());
+  }
+
+  /** Empty unless it is the command of a post. */
+  static Optional<byte[]> postOf(byte[] command) {
+    ByteReader in = new ByteReader(command);
+    if (readKind(in) != Kind.POST) {
+      return Optional.empty();
+    }
+    var _ = readExtent(in);
+    return Optional.of(in.readBytes());
+  }
+
+  private static byte[] endWithBatches(ByteWriter out, List<Batch> batches, BatchBytes codec) {
     out.writeVarint(batches.getLast().through());
     Frontier.after(batches.getLast()).write(out);
     batches.forEach(batch -> codec.write(batch, out));
@@ -53,9 +94,20 @@ final class JournalCommand {
   }
 
   private static Optional<Reach> readHead(ByteReader in) {
+    Kind kind = readKind(in);
+    if (kind == Kind.SEAL) {
+      in.readVarint();
+      in.readBytes();
+    }
+    return kind == Kind.BATCHES || kind == Kind.SEAL
+        ? Optional.of(Reach.read(in))
+        : Optional.empty();
+  }
+
+  private static Kind readKind(ByteReader in) {
     Format.JOURNAL.readHeader(in);
     in.readVarint();
-    return Kind.read(in) == Kind.BATCHES ? Optional.of(Reach.read(in)) : Optional.empty();
+    return Kind.read(in);
   }
 
   static List<Batch> readBatches(byte[] command, BatchBytes codec) {

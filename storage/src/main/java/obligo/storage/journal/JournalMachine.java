@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
@@ -19,6 +20,7 @@ import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.storage.Settings;
+import obligo.storage.SourceJournal;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
@@ -87,6 +89,7 @@ final class JournalMachine implements Machine {
   private final Commands log;
   private final Runnable onEpochs;
   private final EpochIndex index;
+  private final PostIndex posts = new PostIndex();
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
   private Map<Entry, List<Batch>> lastDecoded = Map.of();
@@ -100,6 +103,9 @@ final class JournalMachine implements Machine {
   private boolean isCheckpointFromSnapshot;
   private byte @Nullable [] arriving;
   private int arrivedBytes;
+
+  /** A snapshot need not hold this, since the last batches are never trimmed. */
+  private byte @Nullable [] sourcePosition;
 
   JournalMachine(
       long firstEpoch,
@@ -163,6 +169,19 @@ final class JournalMachine implements Machine {
     return reader().batchesOf(epoch);
   }
 
+  synchronized Optional<byte[]> sourcePosition() {
+    return Optional.ofNullable(sourcePosition);
+  }
+
+  void readPosts(Predicate<SourceJournal.Extent> wanted, Consumer<byte[]> reader)
+      throws IOException {
+    for (Pieces.Span span : posts.spans(wanted)) {
+      for (Pieces.Command command : log.read(span)) {
+        JournalCommand.postOf(command.bytes()).ifPresent(reader);
+      }
+    }
+  }
+
   Reader reader() {
     return new Reader();
   }
@@ -212,8 +231,18 @@ final class JournalMachine implements Machine {
       case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in));
       case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
+      case POST ->
+          posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
+      case SEAL -> takeSeal(span, in);
     }
     return frontier;
+  }
+
+  private void takeSeal(Pieces.Span span, ByteReader in) {
+    long keepFromStamp = in.readVarint();
+    sourcePosition = in.readBytes();
+    takeBatches(span, JournalCommand.Reach.read(in));
+    posts.dropBefore(frontier.next().epoch(), keepFromStamp);
   }
 
   private void takeBatches(Pieces.Span span, JournalCommand.Reach reach) {
@@ -270,7 +299,8 @@ final class JournalMachine implements Machine {
 
   @Override
   public synchronized Optional<Cut> dueCut() {
-    long horizon = Math.min(released, frontier.next().epoch() - retention);
+    long horizon =
+        Math.min(Math.min(released, posts.trimLimit()), frontier.next().epoch() - retention);
     if (horizon - first <= retention / CUTS_IN_RETENTION || arriving != null) {
       return Optional.empty();
     }

@@ -22,6 +22,7 @@ import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Settings;
+import obligo.storage.SourceJournal;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
@@ -148,6 +149,13 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   public SavedEpochs epochs(Executor monitorThread, Runnable whenMore) {
     this.whenMore = whenMore;
     return new View(replica.tenure(), machine, monitorThread);
+  }
+
+  @Override
+  public Optional<SourceJournal> forSource() {
+    return replica
+        .tenure()
+        .map(tenure -> new SourceWriter(replica, tenure, machine, codec, () -> releasedIn(tenure)));
   }
 
   @Override

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.UnreadableData;
@@ -19,6 +22,8 @@ import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.storage.Settings;
+import obligo.storage.SourceJournal;
+import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -41,7 +46,7 @@ class GoldenJournalTest {
   private static final List<Batch> LATE =
       List.of(Batch.sealed(41, List.of(EVENT, EVENT)), Batch.closing(new Position(42, 0)));
 
-  private final List<byte[]> commands =
+  private List<byte[]> commands =
       List.of(
           JournalCommand.checkpointPart(0, CHECKPOINT, 0, 2),
           JournalCommand.checkpointPart(0, CHECKPOINT, 2, 1),
@@ -67,6 +72,36 @@ class GoldenJournalTest {
     assertThat(restored.frontier()).isEqualTo(machine.frontier());
     assertThat(restored.checkpoint().orElseThrow()).isEqualTo(CHECKPOINT);
     assertThat(restored.batchesOf(41)).containsExactly(LATE.getFirst());
+  }
+
+  @Test
+  void theCommandsAndTheSnapshotOfVersion2AreStillRead() throws IOException {
+    Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve("journal.2/commands")));
+    commands = commands.stream().map(_ -> stored.readBytes()).toList();
+    assertThat(replay(Snapshot.NONE).batchesOf(0)).isEqualTo(EARLY);
+
+    byte[] state = Files.readAllBytes(Golden.DATA.resolve("journal.2/snapshot"));
+    JournalMachine restored = replay(new Snapshot(ours.last(), Catalog.EMPTY, state));
+    assertThat(restored.checkpoint().orElseThrow()).isEqualTo(CHECKPOINT);
+    assertThat(restored.batchesOf(41)).containsExactly(LATE.getFirst());
+  }
+
+  @Test
+  void aSourcesCommandsAreWrittenAndReadAsTheyWere() throws IOException {
+    commands =
+        List.of(
+            JournalCommand.post(0, new SourceJournal.Extent(3, 50, 7), new byte[] {4}),
+            JournalCommand.seal(0, 8, new byte[] {5}, EARLY, CODEC));
+    GOLDEN.pin("post", commands.getFirst());
+    GOLDEN.pin("seal", commands.getLast());
+
+    JournalMachine machine = replay(Snapshot.NONE);
+    List<byte[]> posts = new ArrayList<>();
+    machine.readPosts(_ -> true, posts::add);
+    assertThat(posts).containsExactly(new byte[] {4});
+    assertThat(machine.sourcePosition().orElseThrow()).containsExactly(5);
+    assertThat(machine.batchesOf(0)).isEqualTo(EARLY);
   }
 
   @Test

@@ -1,0 +1,171 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import obligo.sources.LiveSource;
+import obligo.sources.RecordCounts;
+import obligo.sources.Source;
+import obligo.sources.SourceRecord;
+import obligo.sources.SourceStatus;
+import obligo.storage.Outcome;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the events that are posted to one node, while this process leads its journal. It has a
+ * thread of its own, so that reading the journal back holds up nobody else. Any thread may call it.
+ */
+public final class HttpSource implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpSource.class);
+  private static final int TICK_MS = 20;
+  private static final int FOLLOWERS_TICK_MS = 200;
+  private static final int ANSWER_WITHIN_S = 15;
+
+  /** What became of a post. */
+  public sealed interface Answer {}
+
+  /** All of it is saved. */
+  public record Saved(RecordCounts counts) implements Answer {}
+
+  /** It is not known to be saved, for a reason that a ledger could be given too. */
+  public record NotSaved(Outcome why) implements Answer {}
+
+  private final String name;
+  private final Source source;
+  private final Supplier<Optional<SourceTerm>> newTerm;
+  private final ScheduledThreadPoolExecutor thread;
+
+  /** In the order of arrival. */
+  private final SequencedSet<Arrival> unanswered = new LinkedHashSet<>();
+
+  private volatile @Nullable SourceTerm term;
+
+  /** {@code newTerm} gives nothing unless this process leads. */
+  HttpSource(String name, Source source, Supplier<Optional<SourceTerm>> newTerm) {
+    this.name = name;
+    this.source = source;
+    this.newTerm = newTerm;
+    thread =
+        new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().daemon().name("source-" + name).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    thread.execute(this::tick);
+  }
+
+  public Source source() {
+    return source;
+  }
+
+  /** Empty unless it leads. */
+  public Optional<SourceStatus> status() {
+    return Optional.ofNullable(term).filter(it -> !it.isOver()).flatMap(SourceTerm::status);
+  }
+
+  /** Notes that a post has begun. Until that is closed, the clock seals no later time. */
+  public synchronized Arrival arrive() {
+    unanswered.add(new Arrival());
+    return unanswered.getLast();
+  }
+
+  /** A post has got an answer other than 200, or none, and its writer may send it again. */
+  public void refused(String why) {
+    inTerm(leading -> leading.refused(why), () -> {});
+  }
+
+  /** One post, from its headers to its answer. */
+  public final class Arrival implements AutoCloseable {
+    private final long arrivedMs = System.currentTimeMillis();
+
+    /**
+     * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
+     */
+    public Answer save(String writer, List<SourceRecord> records, boolean declaresGap) {
+      var post = new LiveSource.Post(writer, records, arrivedMs, declaresGap);
+      var answer = new CompletableFuture<Answer>();
+      inTerm(
+          leading -> leading.save(post, answer),
+          () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
+      Answer tooSlow = unavailable("the journal is slow");
+      if (answer
+          .completeOnTimeout(tooSlow, ANSWER_WITHIN_S, TimeUnit.SECONDS)
+          .join()
+          .equals(tooSlow)) {
+        refused("the journal is slow");
+      }
+      return answer.join();
+    }
+
+    /** Takes effect on the source's thread, and so after any refusal. */
+    @Override
+    public void close() {
+      inTerm(leading -> leading.answered(arrivedMs), () -> {});
+      thread.execute(() -> forget(this));
+    }
+  }
+
+  static Answer unavailable(String why) {
+    return new NotSaved(new Outcome.Unavailable(why));
+  }
+
+  private synchronized void forget(Arrival answered) {
+    unanswered.remove(answered);
+  }
+
+  private synchronized long answeredUntilMs() {
+    long nowMs = System.currentTimeMillis();
+    return unanswered.isEmpty() ? nowMs : Math.min(nowMs, unanswered.getFirst().arrivedMs);
+  }
+
+  private void tick() {
+    boolean leads = run(leading -> leading.tick(answeredUntilMs()));
+    var _ = thread.schedule(this::tick, leads ? TICK_MS : FOLLOWERS_TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void inTerm(Consumer<SourceTerm> task, Runnable otherwise) {
+    thread.execute(
+        () -> {
+          if (!run(task)) {
+            otherwise.run();
+          }
+        });
+  }
+
+  /** Returns whether the task was done, which takes the lead. */
+  private boolean run(Consumer<SourceTerm> task) {
+    SourceTerm current = term;
+    try {
+      if (current == null || current.isOver()) {
+        term = current = newTerm.get().filter(it -> !it.isOver()).orElse(null);
+        if (current == null) {
+          return false;
+        }
+        current.begin();
+      }
+      task.accept(current);
+      return true;
+    } catch (IOException | RuntimeException e) {
+      // Its memory may no longer agree with the journal. A successor starts from the journal alone.
+      LOG.error("The source of {} failed, and gives up the lead", name, e);
+      if (current != null) {
+        current.end("its source failed");
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdown();
+  }
+}

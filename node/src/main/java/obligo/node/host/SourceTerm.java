@@ -1,0 +1,163 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import obligo.model.Batch;
+import obligo.node.host.HttpSource.Answer;
+import obligo.node.host.HttpSource.NotSaved;
+import obligo.sources.Batcher;
+import obligo.sources.LiveSource;
+import obligo.sources.NoRoomForRecords;
+import obligo.sources.SavedPosts;
+import obligo.sources.SourceContext;
+import obligo.sources.SourceStatus;
+import obligo.storage.Outcome;
+import obligo.storage.SourceJournal;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a {@link LiveSource} to the journal and the clock, for one term and on one thread. */
+final class SourceTerm {
+  /** Events wait in the journal for an overloaded monitor, but only for so long. */
+  private static final long OVERLOAD_PATIENCE_MS = 10_000;
+
+  /** The node's monitor, as far as sealing concerns it. */
+  interface Reader {
+    /** Why nothing may be sealed yet, though posts are taken, if that is so. */
+    Optional<String> whyNotReady();
+
+    /** Why it could not take these batches now, if that is so. */
+    Optional<String> whyOverloaded(List<Batch> batches);
+
+    void saved(List<Batch> batches, long submittedMs);
+  }
+
+  private record Overload(String why, long sinceMs) {}
+
+  private final SourceJournal journal;
+  private final Reader monitor;
+  private final LiveSource source;
+  private CompletableFuture<?> lastPost = CompletableFuture.completedFuture(null);
+  private @Nullable CompletableFuture<?> unsavedSeal;
+  private long sealedMs;
+  private @Nullable Overload overload;
+  private volatile @Nullable SourceStatus status;
+
+  SourceTerm(SourceJournal journal, Reader monitor, Function<SavedPosts, SourceContext> context) {
+    this.journal = journal;
+    this.monitor = monitor;
+    source = new LiveSource(context.apply(this::readBack), journal.frontier().next().epoch());
+  }
+
+  void begin() throws IOException {
+    journal.readAll(source::restore);
+    source.begin(journal.position(), System.currentTimeMillis());
+  }
+
+  boolean isOver() {
+    return journal.isOver();
+  }
+
+  void end(String reason) {
+    journal.end(reason);
+  }
+
+  /** Any thread may ask. */
+  Optional<SourceStatus> status() {
+    return Optional.ofNullable(status);
+  }
+
+  void refused(String why) {
+    source.refused(why, System.currentTimeMillis());
+  }
+
+  void answered(long arrivedMs) {
+    source.finishedSaving(arrivedMs, System.currentTimeMillis());
+  }
+
+  void save(LiveSource.Post post, CompletableFuture<Answer> answer) {
+    if (answer.isDone()) {
+      return;
+    }
+    long nowMs = System.currentTimeMillis();
+    // A post without events can only lead to seals, which are what makes room.
+    boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
+    Optional<String> full = journal.whyFull();
+    if (hasEvents && full.isPresent()) {
+      refused(full.get());
+      answer.complete(HttpSource.unavailable(full.get()));
+    } else if (hasEvents && overload != null && nowMs - overload.sinceMs > OVERLOAD_PATIENCE_MS) {
+      refused(overload.why);
+      answer.complete(new NotSaved(new Outcome.Busy(overload.why)));
+    } else {
+      take(post, nowMs, answer);
+    }
+  }
+
+  private void take(LiveSource.Post post, long nowMs, CompletableFuture<Answer> answer) {
+    Batcher.Placed placed;
+    try {
+      placed = source.take(post, nowMs);
+    } catch (NoRoomForRecords refusal) {
+      String why = String.valueOf(refusal.getMessage());
+      boolean isFinal = refusal.kind() == NoRoomForRecords.Kind.EPOCH;
+      answer.complete(new NotSaved(isFinal ? new Outcome.TooLarge(why) : new Outcome.Busy(why)));
+      return;
+    }
+    var extent =
+        new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
+    Answer saved = new HttpSource.Saved(placed.counts());
+    Answer inDoubt = HttpSource.unavailable("this process lost the lead while it saved the post");
+    lastPost =
+        journal
+            .savePost(extent, placed.entry())
+            .whenComplete((_, failure) -> answer.complete(failure == null ? saved : inDoubt));
+  }
+
+  /**
+   * One seal is under way at a time. So a leader that is cut off, from its writers too, does not go
+   * on sealing into a log that may be committed after all.
+   */
+  void tick(long answeredUntilMs) {
+    long nowMs = System.currentTimeMillis();
+    if (unsavedSeal != null && unsavedSeal.isDone()) {
+      unsavedSeal = null;
+      source.finishedSaving(sealedMs, nowMs);
+    }
+    Optional<String> notReady = monitor.whyNotReady();
+    if (unsavedSeal == null && notReady.isEmpty()) {
+      seal(source.due(answeredUntilMs, nowMs), nowMs);
+    }
+    status =
+        source.status(notReady.or(() -> Optional.ofNullable(overload).map(Overload::why)), nowMs);
+  }
+
+  private void readBack(long fromEpoch, long throughEpoch, Consumer<byte[]> posts) {
+    try {
+      lastPost.join();
+      journal.read(fromEpoch, throughEpoch, posts);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void seal(List<Batch> due, long nowMs) {
+    if (due.isEmpty()) {
+      return;
+    }
+    long sinceMs = overload == null ? nowMs : overload.sinceMs;
+    overload = monitor.whyOverloaded(due).map(why -> new Overload(why, sinceMs)).orElse(null);
+    if (overload == null) {
+      LiveSource.Seal seal = source.seal(due);
+      sealedMs = nowMs;
+      unsavedSeal =
+          journal
+              .saveSeal(due, seal.keepFromStampMs(), seal.position())
+              .thenRun(() -> monitor.saved(due, nowMs));
+    }
+  }
+}

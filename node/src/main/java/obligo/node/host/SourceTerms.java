@@ -1,0 +1,63 @@
+package obligo.node.host;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import obligo.formats.AddedTypes;
+import obligo.model.Batch;
+import obligo.model.Schema;
+import obligo.monitor.ProcessHeap;
+import obligo.node.deployment.Settings;
+import obligo.sources.SavedPosts;
+import obligo.sources.Source;
+import obligo.sources.SourceContext;
+import obligo.storage.Journal;
+
+/** Puts together what a node's source needs for each term in which this process leads it. */
+record SourceTerms(
+    JournalReplica replica, Journal journal, Source source, Settings settings, ProcessHeap heap)
+    implements Supplier<Optional<SourceTerm>> {
+  @Override
+  public Optional<SourceTerm> get() {
+    return journal.forSource().map(held -> new SourceTerm(held, new NodeReader(), this::context));
+  }
+
+  private SourceContext context(SavedPosts posts) {
+    return new SourceContext(
+        source,
+        replica.cluster.offset().firstEpoch(),
+        replica.cluster.vocabulary().schema(),
+        this::newestSchema,
+        replica.newQuota(settings),
+        posts,
+        heap::roomOfASource);
+  }
+
+  private Schema newestSchema() {
+    return replica.rulebook().versions().getLast().ruleSet().schema();
+  }
+
+  private final class NodeReader implements SourceTerm.Reader {
+    /** Only the log can say which events are declared, and how far the journal ought to reach. */
+    @Override
+    public Optional<String> whyNotReady() {
+      return replica.knowsTheRules()
+          ? Optional.empty()
+          : Optional.of("its monitor has not heard from the verdict log");
+    }
+
+    @Override
+    public Optional<String> whyOverloaded(List<Batch> batches) {
+      return replica.whyOverloaded(numbered(batches));
+    }
+
+    @Override
+    public void saved(List<Batch> batches, long submittedMs) {
+      replica.count(numbered(batches), batches.getLast().next(), submittedMs);
+    }
+
+    private List<Batch> numbered(List<Batch> stored) {
+      return stored.stream().map(new AddedTypes(SourceTerms.this::newestSchema)::numbered).toList();
+    }
+  }
+}

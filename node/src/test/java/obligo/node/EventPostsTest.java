@@ -1,0 +1,112 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.Trouble;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class EventPostsTest {
+  private LocalServers cluster;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    String sources =
+        """
+        {'from': 'http', 'at': 'a', 'time': '/ts', 'id': '/id', 'lateness': '200ms', 'writers': ['w'], 'retry': '500ms'},
+        {'from': 'http', 'at': 'b', 'time': 'arrival'}
+        """;
+    cluster = LocalServers.withSources(folder, sources).startAll();
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void eventsPostedAtAnyProcessAreSavedOnceAcrossAFailoverAndGetTheirVerdicts() {
+    String first = ask(1, Instant.now());
+    assertThat(post("log-0", "a/events?writer=w", first + "{'type': 'noise'}").body())
+        .isEqualToIgnoringWhitespace("{\"saved\":1,\"late\":0,\"repeated\":0,\"passed_over\":1}");
+
+    cluster.stop("a");
+    Await.until(
+        "a stand-in knows the repeat",
+        () -> post("log-0", "a/events?writer=w", first).body().contains("\"repeated\":1"));
+    Await.until(
+        "time moves by empty posts",
+        () -> post("c", "a/events?writer=w", "").statusCode() == 200 && verdicts().count() == 1);
+    cluster.start("a");
+    cluster.awaitFirstSeats();
+
+    assertThat(post("b", "a/events?writer=w", ask(2, Instant.now().minusSeconds(3600))).body())
+        .contains("\"late\":1");
+    Await.until(
+        "the late event is judged",
+        () -> post("a", "a/events?writer=w", "").statusCode() == 200 && verdicts().count() == 2);
+    assertThat(verdicts()).allMatch(line -> line.contains("\"broken\""));
+    ClusterStatus status = cluster.status("c");
+    assertThat(Objects.requireNonNull(status.nodes().getFirst().source()).records().saved())
+        .isEqualTo(2);
+    assertThat(status.troubles()).anyMatch(it -> it.has(Trouble.Cause.LATE_EVENTS));
+    assertThat(cluster.get("a", "/metrics").body())
+        .contains("obligo_source_records_total{node=\"a\",outcome=\"late\"} 1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a/events          | {}                | 400 | no type at /type
+          a/events?writer=x | []                | 400 | writers: w
+          b/events?writr=x  | []                | 400 | writr=x
+          c/events          | []                | 404 | c takes batches
+          d/events          | []                | 404 | no node d
+          """)
+  void aRefusalSaysWhyAtAnyProcess(String path, String body, int status, String why) {
+    for (String process : List.of("a", "b", "log-1")) {
+      HttpResponse<String> answer = post(process, path, body);
+      assertThat(answer.statusCode()).isEqualTo(status);
+      assertThat(answer.body()).contains(why);
+    }
+  }
+
+  @Test
+  void aNodeWithASourceTakesNoBatches() {
+    HttpResponse<String> answer = cluster.post("b", "{'node': 'b', 'epoch': 0}");
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains("/v1/nodes/b/events");
+  }
+
+  private Stream<String> verdicts() {
+    return cluster.get("c", "/v1/verdicts").body().lines();
+  }
+
+  private static String ask(int id, Instant time) {
+    return "{'type': 'ask', 'id': %d, 'ts': '%s'}\n".formatted(id, time);
+  }
+
+  private HttpResponse<String> post(String process, String path, String lines) {
+    var body = HttpRequest.BodyPublishers.ofString(lines.replace('\'', '"'));
+    return cluster.send(cluster.request(process, "/v1/nodes/" + path, cluster.token).POST(body));
+  }
+}

@@ -1,0 +1,276 @@
+package obligo.sources;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.formats.BatchBytes;
+import obligo.formats.BatchLimits;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Batch;
+import obligo.model.EpochTimes;
+import obligo.sources.EpochLimits.Usage;
+import obligo.sources.EpochPart.Content;
+import obligo.sources.EpochPart.Timed;
+import obligo.sources.NoRoomForRecords.Kind;
+
+/**
+ * The function from one node's records to its batches. It drops repeats, puts each event in the
+ * epoch of its time or else in the first open one, and orders an epoch's events by time, writer and
+ * arrival. Its caller says when to seal.
+ *
+ * <p>All that it knows of open epochs and ids comes from <b>entries</b>, one for each call of
+ * {@link #place}. So another instance that is given the saved entries makes the same batches.
+ *
+ * <pre>
+ * entry = count part* stamp count id*        see {@link EpochPart}
+ * </pre>
+ */
+public final class Batcher {
+  /** One call of {@link #batchesBefore} stops at an epoch's end once it has passed one of these. */
+  private static final int ENOUGH_BATCHES = 256;
+
+  private static final int ENOUGH_BYTES = 1 << 20;
+
+  /**
+   * Some records that have been given their epochs.
+   *
+   * @param fromEpoch with {@code throughEpoch}, bounds the epochs that they went to
+   */
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared.
+  public record Placed(byte[] entry, long fromEpoch, long throughEpoch, RecordCounts counts) {}
+
+  private final SourceContext context;
+  private final EpochTimes times;
+  private final BatchBytes codec;
+  private final OpenEpochs open;
+  private final RecentIds ids;
+  private long nextEpoch;
+
+  /** For a node whose epochs before {@code nextEpoch} have ended. */
+  public Batcher(SourceContext context, long nextEpoch) {
+    this.context = context;
+    this.times = context.source().times();
+    this.codec = BatchBytes.stored(context.first());
+    this.open = new OpenEpochs(context.journal(), context::roomForEvents);
+    this.ids = new RecentIds(context.source().timing().repeatsWithinMs());
+    this.nextEpoch = nextEpoch;
+  }
+
+  /** The first open epoch. */
+  public long nextEpoch() {
+    return nextEpoch;
+  }
+
+  long unsealedEvents() {
+    return open.events();
+  }
+
+  /** How much of the room for open epochs is used. */
+  long percentOfOpenEpochs() {
+    return 100L * open.size() / context.mostOpenEpochs();
+  }
+
+  boolean isRepeat(SourceRecord record) {
+    SourceRecord.Id id = record.id();
+    return id != null && ids.contains(id);
+  }
+
+  /** Forgets the ids that have expired by a stamp, and gives the oldest stamp that is left. */
+  long expireIds(long stampMs) {
+    ids.advanceTo(stampMs);
+    return ids.oldestStampMs();
+  }
+
+  /**
+   * Takes all of the records, or throws {@link NoRoomForRecords} and takes none.
+   *
+   * @param stampMs the time by which ids expire. It never goes back
+   * @param onFresh is told of each record that matters and is no repeat
+   */
+  public Placed place(
+      List<SourceRecord> records, int writer, long stampMs, Consumer<SourceRecord> onFresh) {
+    ids.advanceTo(stampMs);
+    Set<SourceRecord.Id> freshIds = LinkedHashSet.newLinkedHashSet(records.size());
+    SortedMap<Long, Content> onTime = new TreeMap<>();
+    List<SourceRecord> unplaced = new ArrayList<>();
+    boolean isByArrival = context.source().isByArrival();
+    long repeated = 0;
+    long passedOver = 0;
+    for (SourceRecord record : records) {
+      SourceRecord.Id id = record.id();
+      if (isRepeat(record) || (id != null && !freshIds.add(id))) {
+        repeated++;
+        continue;
+      }
+      if (record.matters()) {
+        onFresh.accept(record);
+      } else {
+        passedOver++;
+      }
+      long epoch = times.epochAt(record.timeMs());
+      if (record.matters() && (isByArrival || epoch < nextEpoch)) {
+        unplaced.add(record);
+      } else if (epoch >= nextEpoch) {
+        onTime
+            .computeIfAbsent(epoch, _ -> new Content())
+            .add(record, writer, startNs(epoch), false);
+      }
+    }
+    requireRoomForIds(freshIds.size(), repeated > 0);
+
+    List<EpochPart> parts = new ArrayList<>();
+    onTime.forEach((epoch, content) -> parts.add(part(epoch, content, writer)));
+    parts.forEach(part -> requireRoom(part, open.usage(part.epoch())));
+    long late = 0;
+    if (!unplaced.isEmpty()) {
+      parts.add(inFirstEpochWithRoom(unplaced, writer, parts));
+      late = isByArrival ? 0 : parts.getLast().usage().events();
+    }
+    long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
+    return take(parts, stampMs, freshIds, new RecordCounts(saved, late, repeated, passedOver));
+  }
+
+  private Placed take(
+      List<EpochPart> parts, long stampMs, Set<SourceRecord.Id> freshIds, RecordCounts counts) {
+    var out = new ByteWriter(64 + 48 * (int) counts.saved());
+    EpochPart.writeAll(parts, out);
+    out.writeVarint(stampMs);
+    RecentIds.write(freshIds, out);
+    byte[] entry = out.toByteArray();
+    add(new ByteReader(entry));
+    long through = parts.stream().mapToLong(EpochPart::epoch).max().orElse(0);
+    long from = parts.stream().mapToLong(EpochPart::epoch).min().orElse(nextEpoch);
+    return new Placed(entry, from, through, counts);
+  }
+
+  /** Takes in an entry, and leaves the reader at its end. */
+  void add(ByteReader entry) {
+    for (EpochPart part : EpochPart.readAll(entry)) {
+      if (part.epoch() >= nextEpoch) {
+        open.add(part);
+      }
+    }
+    ids.advanceTo(entry.readVarint());
+    ids.addAll(entry);
+  }
+
+  /**
+   * Ids go on expiring while records are refused for them. So a post that repeats something gets a
+   * little more room: were it refused until those ids had gone, its events would be saved twice.
+   */
+  private void requireRoomForIds(int fresh, boolean isRetry) {
+    long most = context.mostIds();
+    if (fresh > 0 && ids.size() >= most + (isRetry ? most / 4 : 0)) {
+      throw new NoRoomForRecords(
+          Kind.IDS,
+          "the source has room for %d ids, and keeps each for %s. Send more slowly, shorten the source's \"repeats_within\", or restart the processes with a larger -Xmx"
+              .formatted(most, Durations.text(context.source().timing().repeatsWithinMs())));
+    }
+  }
+
+  /** For records that have no epoch of their own: late ones, and those that happen on arrival. */
+  private EpochPart inFirstEpochWithRoom(
+      List<SourceRecord> records, int writer, List<EpochPart> beside) {
+    for (long epoch = Math.max(nextEpoch, times.epochAt(records.getFirst().timeMs())); ; epoch++) {
+      var content = new Content();
+      long startNs = startNs(epoch);
+      for (SourceRecord record : records) {
+        if (context.source().isByArrival()) {
+          content.add(record.at(Math.max(startNs, record.timeNs())), writer, startNs, false);
+        } else {
+          content.add(record, writer, startNs, true);
+        }
+      }
+      EpochPart part = part(epoch, content, writer);
+      requireRoom(part, Usage.NONE);
+      Usage all = open.usage(epoch).plus(part.usage());
+      for (EpochPart other : beside) {
+        all = other.epoch() == epoch ? all.plus(other.usage()) : all;
+      }
+      if (context.limits().excess(all).isEmpty()) {
+        return part;
+      }
+    }
+  }
+
+  private EpochPart part(long epoch, Content content, int writer) {
+    return new EpochPart(
+        epoch,
+        context.limits().measure(epoch, content.bareEvents()),
+        content.encode(writer, codec));
+  }
+
+  private void requireRoom(EpochPart part, Usage before) {
+    Optional<String> excess = context.limits().excess(before.plus(part.usage()));
+    if (excess.isPresent() && part.usage().events() > 0) {
+      throw new NoRoomForRecords(
+          Kind.EPOCH,
+          "the epoch that begins at %s %s. Nothing of this request is saved. If the times are rounded, give them more digits; or raise the limit, and the processes' heaps with it"
+              .formatted(times.start(part.epoch()), excess.get()));
+    }
+  }
+
+  private long startNs(long epoch) {
+    return times.startMs(epoch) * Timestamps.NANOS_IN_MS;
+  }
+
+  /**
+   * The next batches, which end some or all of the epochs before one. Nothing changes until {@link
+   * #sealed} is called.
+   *
+   * @param gapsBefore the epochs before this one may lack events, and end as gaps
+   */
+  public List<Batch> batchesBefore(long before, long gapsBefore) {
+    List<Batch> batches = new ArrayList<>();
+    long bytes = 0;
+    long epoch = nextEpoch;
+    while (epoch < before && batches.size() < ENOUGH_BATCHES && bytes < ENOUGH_BYTES) {
+      var content = new Content();
+      for (byte[] part : open.parts(epoch)) {
+        content.addEncoded(part, codec);
+        bytes += part.length;
+      }
+      batches.add(batch(epoch, content, Math.min(before, open.nextAfter(epoch)), gapsBefore));
+      epoch = batches.getLast().through() + 1;
+    }
+    return batches;
+  }
+
+  /** An epoch, with as many of the empty ones that follow it as end in the same way. */
+  private Batch batch(long epoch, Content content, long emptyBefore, long gapsBefore) {
+    // The sort is stable, so ties stay in the order of arrival.
+    content.events.sort(
+        Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
+    boolean isGap = epoch < gapsBefore || content.isGap || isAnyDeclaredNow(content.passedOver);
+    long alikeBefore = isGap ? Math.max(gapsBefore, epoch + 1) : Long.MAX_VALUE;
+    return new Batch(
+        epoch,
+        0,
+        content.bareEvents(),
+        isGap ? Batch.End.GAP : Batch.End.SEAL,
+        Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
+        content.restates || (epoch == context.firstEpoch() && context.source().statesBeginOff()),
+        false);
+  }
+
+  /** A seal would then prove the absence of events that were only passed over. */
+  private boolean isAnyDeclaredNow(Set<Integer> passedOver) {
+    return !passedOver.isEmpty()
+        && context.newest().get().types().stream()
+            .skip(context.first().types().size())
+            .anyMatch(type -> passedOver.contains(type.name().hashCode()));
+  }
+
+  /** It is an error to {@link #place} anything between {@link #batchesBefore} and this. */
+  public void sealed(List<Batch> batches) {
+    nextEpoch = batches.getLast().through() + 1;
+    open.dropBefore(nextEpoch);
+  }
+}

@@ -1,0 +1,102 @@
+package obligo.sources;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Event;
+import obligo.sources.EpochLimits.Usage;
+
+/**
+ * What one post adds to one epoch, encoded as it is in the journal. Its events are decoded only
+ * when the epoch is sealed. One whose time is before its epoch's start came late.
+ *
+ * <pre>
+ * part    = epoch events bytes instances length content
+ * content = writer isGap restates count passedOver* (time event)*
+ * time    = nanoseconds since the epoch's start, zigzag
+ * passedOver = {@link String#hashCode} of a type that was not declared, zigzag
+ * </pre>
+ */
+@SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+record EpochPart(long epoch, Usage usage, byte[] content) {
+  /** An event, with what orders it in its epoch. */
+  record Timed(long sinceStartNs, int writer, Event event) {}
+
+  /** The decoded parts of one epoch. */
+  static final class Content {
+    final List<Timed> events = new ArrayList<>();
+    final Set<Integer> passedOver = new TreeSet<>();
+    boolean isGap;
+    boolean restates;
+
+    void add(SourceRecord record, int writer, long startNs, boolean isLate) {
+      Event event = record.event();
+      if (event != null) {
+        events.add(new Timed(record.timeNs() - startNs, writer, event));
+      } else if (!record.restates()) {
+        passedOver.add(record.type().hashCode());
+      }
+      // Sealed epochs have the state wrong, and later events of its key may be saved already.
+      isGap |= isLate && (record.changesState() || record.restates());
+      restates |= record.restates() && !isLate;
+    }
+
+    List<Event> bareEvents() {
+      return events.stream().map(Timed::event).toList();
+    }
+
+    byte[] encode(int writer, BatchBytes codec) {
+      var out = new ByteWriter(16 + 40 * events.size());
+      out.writeVarint(writer);
+      out.writeBool(isGap);
+      out.writeBool(restates);
+      out.writeVarint(passedOver.size());
+      passedOver.forEach(out::writeZigzag);
+      for (Timed timed : events) {
+        out.writeZigzag(timed.sinceStartNs);
+        codec.writeEvent(timed.event, out);
+      }
+      return out.toByteArray();
+    }
+
+    void addEncoded(byte[] content, BatchBytes codec) {
+      var in = new ByteReader(content);
+      int writer = in.readInt();
+      isGap |= in.readBool();
+      restates |= in.readBool();
+      for (int count = in.readCount(); count > 0; count--) {
+        passedOver.add((int) in.readZigzag());
+      }
+      while (in.hasMore()) {
+        events.add(new Timed(in.readZigzag(), writer, codec.readEvent(in)));
+      }
+    }
+  }
+
+  static void writeAll(List<EpochPart> parts, ByteWriter out) {
+    out.writeVarint(parts.size());
+    for (EpochPart part : parts) {
+      out.writeVarint(part.epoch);
+      out.writeVarint(part.usage.events());
+      out.writeVarint(part.usage.bytes());
+      out.writeVarint(part.usage.instances());
+      out.writeBytes(part.content);
+    }
+  }
+
+  static List<EpochPart> readAll(ByteReader in) {
+    List<EpochPart> parts = new ArrayList<>();
+    for (int count = in.readCount(); count > 0; count--) {
+      parts.add(
+          new EpochPart(
+              in.readVarint(),
+              new Usage(in.readVarint(), in.readVarint(), in.readVarint()),
+              in.readBytes()));
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,110 @@
+package obligo.sources;
+
+import java.util.Optional;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * Stops a source's time while writers may have something to send again: after it had no leader,
+ * stood still or refused a post. Their silence then proves nothing, so it seals nothing and forgets
+ * no id.
+ */
+final class Hold {
+  /** Writers that double their pauses come back within an outage's length, and seldom pass this. */
+  private static final long LONGEST_BACKOFF_MS = 60_000;
+
+  private static final long SHORTEST_STALL_MS = 250;
+  private static final long LONGEST_UNNOTICED_STALL_MS = 1000;
+
+  private final long retryMs;
+  private final long stallMs;
+  private long lastMs;
+  private long sealsHeldUntilMs;
+  private long idsHeldUntilMs;
+  private long stampMs;
+  private String reason = "";
+  private String refusal = "";
+  private long refusedMs;
+
+  Hold(Source.Timing timing) {
+    retryMs = timing.retryMs();
+    stallMs = Math.clamp(timing.latenessMs() / 2, SHORTEST_STALL_MS, LONGEST_UNNOTICED_STALL_MS);
+  }
+
+  /** How long the source has served without a hold, over all its leaders. Ids expire by this. */
+  long stampMs() {
+    return stampMs;
+  }
+
+  /** Why it is on, if it is. */
+  Optional<String> reason() {
+    return lastMs < sealsHeldUntilMs ? Optional.of(reason) : Optional.empty();
+  }
+
+  /** Why it refused a post, unless the writer's time to send it again has passed. */
+  Optional<String> lastRefusal() {
+    return lastMs - refusedMs < retryMs ? Optional.of(refusal) : Optional.empty();
+  }
+
+  /** A leader begins, after all that its predecessors saved has been {@linkplain #read read}. */
+  void begin(long nowMs) {
+    long outageMs = lastMs == 0 ? 0 : nowMs - lastMs;
+    lastMs = nowMs;
+    holdAll(backoffMs(outageMs), "it has just begun to serve");
+  }
+
+  /** Must be called several times a second, since a longer silence is taken for a pause. */
+  void advanceTo(long nowMs) {
+    long elapsedMs = nowMs - lastMs;
+    lastMs = nowMs;
+    if (isStall(elapsedMs)) {
+      holdAll(
+          Math.min(2 * elapsedMs, backoffMs(elapsedMs)),
+          "its process stood still, or its clock leapt");
+    }
+    stampMs += nowMs < idsHeldUntilMs ? 0 : Math.clamp(elapsedMs, 0, stallMs);
+  }
+
+  /** Whether writers that had to wait so long for the source may be late through its fault. */
+  boolean isStall(long ms) {
+    return ms > stallMs;
+  }
+
+  void refused(String why) {
+    idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + retryMs);
+    refusedForItsIds(why);
+  }
+
+  /** This refusal lasts until ids expire, so they must go on expiring. */
+  void refusedForItsIds(String why) {
+    refusal = why;
+    refusedMs = lastMs;
+    holdSeals(retryMs, "it refused a post: " + why);
+  }
+
+  private long backoffMs(long outageMs) {
+    return Math.max(retryMs, Math.min(outageMs, LONGEST_BACKOFF_MS));
+  }
+
+  private void holdAll(long ms, String why) {
+    idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + ms);
+    holdSeals(ms, why);
+  }
+
+  private void holdSeals(long ms, String why) {
+    if (lastMs + ms >= sealsHeldUntilMs) {
+      sealsHeldUntilMs = lastMs + ms;
+      reason = why;
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(lastMs);
+    out.writeVarint(stampMs);
+  }
+
+  void read(ByteReader in) {
+    lastMs = in.readVarint();
+    stampMs = in.readVarint();
+  }
+}

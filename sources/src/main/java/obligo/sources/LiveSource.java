@@ -1,0 +1,283 @@
+package obligo.sources;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Batch;
+import obligo.model.EpochTimes;
+import obligo.sources.NoRoomForRecords.Kind;
+
+/**
+ * One node's source during one term of leadership. It says what to save for each post, and when an
+ * epoch may be sealed. Its caller must save all that it returns, in order, or else drop this
+ * instance. One thread at a time may use it.
+ *
+ * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
+ * on. A seal's has every writer, and an entry's only those that the post moved.
+ *
+ * <pre>
+ * entry    = (see {@link Batcher}) position
+ * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil
+ * </pre>
+ */
+public final class LiveSource {
+  /** The name of every writer of a source that lists none. */
+  public static final String ANY_WRITER = "";
+
+  private static final long LATE_IS_NEWS_FOR_MS = 300_000;
+
+  /**
+   * One request. With no records, it says that its writer had nothing more to send when it arrived.
+   *
+   * @param declaresGap whether events up to its arrival may be lost, of any writer
+   */
+  public record Post(
+      String writer, List<SourceRecord> records, long arrivedMs, boolean declaresGap) {}
+
+  /**
+   * What to save with some batches.
+   *
+   * @param keepFromStampMs the entries from this stamp on hold ids that a successor needs
+   */
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared.
+  public record Seal(long keepFromStampMs, byte[] position) {}
+
+  private final Source source;
+  private final EpochTimes times;
+  private final Batcher batcher;
+  private final Frontiers frontiers;
+  private final Lateness lateness;
+  private final Hold hold;
+  private RecordCounts counts = RecordCounts.NONE;
+  private long positions;
+  private long lastLateMs;
+  private long lostUntilMs;
+
+  /** The epochs before this one may be sealed. It never goes back, so a hold keeps none of them. */
+  private long dueBefore;
+
+  /** Next come {@link #restore} for each entry that the journal keeps, and then {@link #begin}. */
+  public LiveSource(SourceContext context, long nextEpoch) {
+    source = context.source();
+    times = source.times();
+    batcher = new Batcher(context, nextEpoch);
+    frontiers = new Frontiers(source.timing());
+    lateness = new Lateness(source.timing());
+    hold = new Hold(source.timing());
+  }
+
+  public void restore(byte[] entry) {
+    var in = new ByteReader(entry);
+    batcher.add(in);
+    readPosition(in);
+  }
+
+  /** Begins to serve, with the position of the journal's last seal if it has one. */
+  public void begin(Optional<byte[]> position, long nowMs) {
+    position.ifPresent(bytes -> readPosition(new ByteReader(bytes)));
+    lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
+    hold.begin(nowMs);
+  }
+
+  /** The stamp of the entry that {@link #take} has just returned. */
+  public long stampMs() {
+    return hold.stampMs();
+  }
+
+  /**
+   * Takes a post, which may be acknowledged once the entry is saved. Even one of repeats alone has
+   * an entry, since what it repeats may not be saved yet.
+   *
+   * @throws NoRoomForRecords which needs no call of {@link #refused}
+   */
+  public Batcher.Placed take(Post post, long nowMs) {
+    advanceTo(nowMs);
+    List<SourceRecord> records =
+        source.isByArrival()
+            ? post.records.stream().map(it -> it.at(nowMs * Timestamps.NANOS_IN_MS)).toList()
+            : post.records;
+    var delays = new Delays(post);
+    requireRoomForEpochs(post, nowMs);
+    Batcher.Placed placed = place(post, records, delays);
+    counts = counts.plus(placed.counts());
+    if (placed.counts().late() > 0) {
+      lastLateMs = nowMs;
+      lateness.missed(delays.worstMs);
+    } else if (hold.reason().isEmpty()) {
+      lateness.caught(delays.worstMs);
+    }
+
+    List<String> moved = post.declaresGap ? source.timing().writers() : List.of(post.writer);
+    if (post.declaresGap) {
+      lostUntilMs = Math.max(lostUntilMs, post.arrivedMs);
+      dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
+    }
+    if (post.declaresGap || records.isEmpty()) {
+      moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
+    }
+    long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
+    frontiers.wrote(post.writer, newestMs);
+    if (newestMs < post.arrivedMs - lateness.ms()
+        && times.epochAt(newestMs) >= batcher.nextEpoch()) {
+      frontiers.hasBacklog(newestMs, nowMs);
+    }
+
+    var entry = new ByteWriter(placed.entry().length + 128);
+    entry.writeRaw(placed.entry(), 0, placed.entry().length);
+    writePosition(moved, entry);
+    return new Batcher.Placed(
+        entry.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
+  }
+
+  /**
+   * Half the room is kept for the writer that the seals wait for, and for posts that are sent
+   * again. A writer that is refused for being ahead of it causes no hold, which would never end.
+   */
+  private void requireRoomForEpochs(Post post, long nowMs) {
+    long percent = batcher.percentOfOpenEpochs();
+    if (percent < 50 || post.records.isEmpty()) {
+      return;
+    }
+    String why =
+        "the source has sealed nothing since %s, and has no room for more open epochs. Mend what ./obligo status names; or restart the processes with a larger -Xmx; or give up the missing events with ?gap=true"
+            .formatted(times.start(batcher.nextEpoch()));
+    boolean isAhead = !frontiers.before(frontiers.claimedBy(post.writer, nowMs)).isEmpty();
+    if (percent >= 100) {
+      hold.refused(why);
+    } else if (!isAhead || post.records.stream().anyMatch(batcher::isRepeat)) {
+      return;
+    }
+    throw new NoRoomForRecords(Kind.OPEN_EPOCHS, why);
+  }
+
+  private Batcher.Placed place(Post post, List<SourceRecord> records, Delays delays) {
+    try {
+      int writer =
+          source.isByArrival() ? 0 : Math.max(0, source.timing().writers().indexOf(post.writer));
+      return batcher.place(records, writer, hold.stampMs(), delays);
+    } catch (NoRoomForRecords refusal) {
+      String why = String.valueOf(refusal.getMessage());
+      if (refusal.kind() == Kind.IDS) {
+        hold.refusedForItsIds(why);
+      } else {
+        hold.refused(why);
+      }
+      throw refusal;
+    }
+  }
+
+  /** A post did not get as far as {@link #take}, and its writer may send it again. */
+  public void refused(String why, long nowMs) {
+    advanceTo(nowMs);
+    hold.refused(why);
+  }
+
+  /** A post has been answered, or a seal saved. Writers that waited long for that were not idle. */
+  public void finishedSaving(long beganMs, long nowMs) {
+    advanceTo(nowMs);
+    if (hold.isStall(nowMs - beganMs) && !source.isByArrival()) {
+      frontiers.hasBacklog(beganMs, nowMs);
+    }
+  }
+
+  /**
+   * The batches that are due, if any. It must be called several times a second.
+   *
+   * @param takenUntilMs every post that arrived before this has been taken or refused
+   */
+  public List<Batch> due(long takenUntilMs, long nowMs) {
+    advanceTo(nowMs);
+    long reachedMs = frontiers.reachedByAll(source.isByArrival() ? nowMs : takenUntilMs);
+    long passed = times.epochAt(reachedMs - lateness.ms());
+    if (whyHeld().isEmpty()) {
+      dueBefore = Math.max(dueBefore, passed);
+    }
+    return batcher.batchesBefore(dueBefore, times.epochAt(lostUntilMs - 1) + 1);
+  }
+
+  /** Takes the batches that {@link #due} has just returned as sealed. */
+  public Seal seal(List<Batch> batches) {
+    batcher.sealed(batches);
+    var position = new ByteWriter();
+    writePosition(source.timing().writers(), position);
+    return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
+  }
+
+  /** How it is doing, given any reason for which its caller does not seal what is due. */
+  public SourceStatus status(Optional<String> whyNotSealed, long nowMs) {
+    advanceTo(nowMs);
+    long behindMs = Math.max(0, nowMs - times.startMs(batcher.nextEpoch()));
+    long patienceMs = lateness.ms() + source.timing().recoveryMs();
+    return new SourceStatus(
+        times.start(batcher.nextEpoch()).toString(),
+        Math.min(behindMs, patienceMs) / times.epochMs(),
+        lateness.ms(),
+        source.timing().latenessMs(),
+        batcher.unsealedEvents(),
+        counts,
+        nowMs - lastLateMs < LATE_IS_NEWS_FOR_MS ? aboutLateEvents() : null,
+        hold.lastRefusal().orElse(null),
+        whyNotSealed.or(this::whyHeld).or(() -> frontiers.whyBehind(nowMs)).orElse(null),
+        behindMs > patienceMs + times.epochMs());
+  }
+
+  private String aboutLateEvents() {
+    return "events came after their epochs were sealed, last at %s, and verdicts have missed them. It waits %s now. Raise \"lateness\" in sources.json, or find the slow writer"
+        .formatted(Instant.ofEpochMilli(lastLateMs), Durations.text(lateness.ms()));
+  }
+
+  /** What is sent again happens when it arrives again, so a source by arrival waits for none. */
+  private Optional<String> whyHeld() {
+    return source.isByArrival() ? Optional.empty() : hold.reason();
+  }
+
+  private void advanceTo(long nowMs) {
+    hold.advanceTo(nowMs);
+    frontiers.advanceTo(nowMs);
+    lateness.advanceTo(hold.stampMs());
+  }
+
+  private void writePosition(List<String> writers, ByteWriter out) {
+    frontiers.write(writers, out);
+    out.writeVarint(++positions);
+    hold.write(out);
+    lateness.write(out);
+    counts.write(out);
+    out.writeVarint(lastLateMs);
+    out.writeVarint(lostUntilMs);
+  }
+
+  private void readPosition(ByteReader in) {
+    frontiers.read(in);
+    long number = in.readVarint();
+    if (number > positions) {
+      positions = number;
+      hold.read(in);
+      lateness.read(in);
+      counts = RecordCounts.read(in);
+      lastLateMs = in.readVarint();
+      lostUntilMs = in.readVarint();
+    }
+  }
+
+  /** Finds how far a post's events are behind what their writer had claimed before each. */
+  private final class Delays implements Consumer<SourceRecord> {
+    private final long arrivedMs;
+    private long claimedMs;
+    long worstMs;
+
+    Delays(Post post) {
+      arrivedMs = post.arrivedMs;
+      claimedMs = frontiers.claimedBy(post.writer, arrivedMs);
+    }
+
+    @Override
+    public void accept(SourceRecord record) {
+      worstMs = Math.max(worstMs, claimedMs - record.timeMs());
+      claimedMs = Math.clamp(record.timeMs(), claimedMs, arrivedMs);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package obligo.sources;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.TreeMap;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * The ids that were saved lately. It is many small hash tables, so that growing one, or clearing it
+ * of expired ids, never stops the source for long.
+ */
+final class RecentIds {
+  /** What an id takes in a table that has just been rebuilt, which is the most. */
+  static final int BYTES_OF_AN_ID = 25;
+
+  private static final int TABLES = 256;
+
+  private final long keptSeconds;
+  private final Table[] tables = new Table[TABLES];
+  private final TreeMap<Long, Long> countBySecond = new TreeMap<>();
+  private long size;
+
+  /**
+   * By the source's {@linkplain Hold#stampMs stamp}. Seconds count from 1, and 0 is a free slot.
+   */
+  private long second = 1;
+
+  private int lastTidied;
+
+  RecentIds(long keptMs) {
+    keptSeconds = Math.ceilDiv(keptMs, 1000);
+    Arrays.setAll(tables, _ -> new Table());
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** The oldest stamp whose ids are still known. */
+  long oldestStampMs() {
+    return (oldestSecond() - 1) * 1000;
+  }
+
+  private long oldestSecond() {
+    return Math.max(1, second - keptSeconds);
+  }
+
+  void advanceTo(long stampMs) {
+    if (stampMs / 1000 + 1 > second) {
+      second = stampMs / 1000 + 1;
+      while (!countBySecond.isEmpty() && countBySecond.firstKey() < oldestSecond()) {
+        size -= countBySecond.pollFirstEntry().getValue();
+      }
+      // So a source that has gone quiet gives its memory back.
+      lastTidied = (lastTidied + 1) % TABLES;
+      tables[lastTidied].rebuild();
+    }
+  }
+
+  boolean contains(SourceRecord.Id id) {
+    Table table = tableOf(id.high());
+    return isKept(table.slots[table.find(id.high(), id.low()) + 1]);
+  }
+
+  static void write(Collection<SourceRecord.Id> ids, ByteWriter out) {
+    out.writeVarint(ids.size());
+    for (SourceRecord.Id id : ids) {
+      out.writeLong(id.high());
+      out.writeVarint(Integer.toUnsignedLong(id.low()));
+    }
+  }
+
+  /** Adds what {@link #write} wrote, with the present stamp. */
+  void addAll(ByteReader in) {
+    long count = in.readCount();
+    for (long i = 0; i < count; i++) {
+      long high = in.readLong();
+      tableOf(high).add(high, in.readVarint() << 32 | second);
+    }
+    if (count > 0) {
+      size += count;
+      countBySecond.merge(second, count, Long::sum);
+    }
+  }
+
+  private Table tableOf(long high) {
+    return tables[(int) high & (TABLES - 1)];
+  }
+
+  private boolean isKept(long lowAndSecond) {
+    return (lowAndSecond & 0xffffffffL) >= oldestSecond();
+  }
+
+  /** Open addressing. A slot is two words: an id's high bits, and its low bits with its second. */
+  private final class Table {
+    private static final int LEAST_SLOTS = 4;
+    private static final int PERCENT_FULL_AT_FIRST = 65;
+    private static final int PERCENT_FULL_AT_MOST = 85;
+
+    long[] slots = new long[2 * LEAST_SLOTS];
+    private int used;
+
+    /** Where that id is, or else the free slot where it belongs. */
+    int find(long high, int low) {
+      int at = 2 * (int) Math.unsignedMultiplyHigh(high, slots.length / 2);
+      while (slots[at + 1] != 0 && (slots[at] != high || (int) (slots[at + 1] >>> 32) != low)) {
+        at = at + 2 == slots.length ? 0 : at + 2;
+      }
+      return at;
+    }
+
+    void add(long high, long lowAndSecond) {
+      if (200L * (used + 1) > (long) PERCENT_FULL_AT_MOST * slots.length) {
+        rebuild();
+      }
+      put(high, lowAndSecond);
+    }
+
+    private void put(long high, long lowAndSecond) {
+      int at = find(high, (int) (lowAndSecond >>> 32));
+      used += slots[at + 1] == 0 ? 1 : 0;
+      slots[at] = high;
+      slots[at + 1] = lowAndSecond;
+    }
+
+    void rebuild() {
+      long[] old = slots;
+      long kept = 0;
+      for (int at = 0; at < old.length; at += 2) {
+        kept += isKept(old[at + 1]) ? 1 : 0;
+      }
+      slots = new long[2 * Math.toIntExact(LEAST_SLOTS + kept * 100 / PERCENT_FULL_AT_FIRST)];
+      used = 0;
+      for (int at = 0; at < old.length; at += 2) {
+        if (isKept(old[at + 1])) {
+          put(old[at], old[at + 1]);
+        }
+      }
+    }
+  }
+}

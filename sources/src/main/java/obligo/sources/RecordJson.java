@@ -1,0 +1,227 @@
+package obligo.sources;
+
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import obligo.formats.DecodedSize;
+import obligo.formats.Json;
+import obligo.formats.JsonLines;
+import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.model.EventType;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
+
+/**
+ * A source's records as JSON objects: one to a line, or in a list. An instance may be shared by
+ * threads.
+ *
+ * <p>A record's fields may come before its type, and no tree is built. So two parsers go through
+ * the same input: the first finds the type, the time and the id, and the second then reads the
+ * fields.
+ */
+public final class RecordJson {
+  private static final int PARTS = 4;
+
+  /** A record, its id and its places in lists, without its event's fields. */
+  private static final long RECORD_BYTES = 192;
+
+  /** One step of the source's pointers, with the parts whose pointers end there. */
+  private record Step(Map<String, Step> next, List<Integer> parts) {
+    Step() {
+      this(new HashMap<>(), new ArrayList<>());
+    }
+  }
+
+  private final RecordMaker maker;
+  private final Step root = new Step();
+
+  public RecordJson(RecordMaker maker) {
+    this.maker = maker;
+    Source.Shape shape = maker.shape();
+    add(0, shape.type());
+    add(1, shape.time());
+    add(2, shape.id());
+    add(3, shape.node());
+  }
+
+  private void add(int part, @Nullable JsonPointer pointer) {
+    if (pointer != null) {
+      Step step = root;
+      for (JsonPointer rest = pointer; !rest.matches(); rest = rest.tail()) {
+        step = step.next.computeIfAbsent(rest.getMatchingProperty(), _ -> new Step());
+      }
+      step.parts.add(part);
+    }
+  }
+
+  /**
+   * Every record of a body that was posted to a node.
+   *
+   * @param memory is told of the heap that they take, and may throw
+   */
+  public List<SourceRecord> read(byte[] body, int node, long nowMs, LongConsumer memory) {
+    memory.accept(2 * JsonLines.bufferBytes(body.length));
+    List<SourceRecord> records = new ArrayList<>();
+    try (var reader = new Reader(JsonLines.parser(body), JsonLines.parser(body), nowMs)) {
+      for (SourceRecord record = reader.next(); record != null; record = reader.next()) {
+        if (record.node() != SourceRecord.NO_NODE && record.node() != node) {
+          throw new BadInput(reader.where() + "this record is another node's; post it there");
+        }
+        Event event = record.event();
+        memory.accept(
+            RECORD_BYTES
+                + (event == null ? DecodedSize.of(record.type()) : DecodedSize.ofFields(event)));
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  /** Reads a file of any size, which must be opened twice. Closing the reader closes both. */
+  public RecordReader open(InputStream first, InputStream second) {
+    return new Reader(JsonLines.parser(first), JsonLines.parser(second), Long.MAX_VALUE);
+  }
+
+  private final class Reader implements RecordReader {
+    private final JsonParser ahead;
+    private final JsonParser behind;
+    private final long nowMs;
+    private final @Nullable String[] found = new String[PARTS];
+    private int line;
+
+    Reader(JsonParser ahead, JsonParser behind, long nowMs) {
+      this.ahead = ahead;
+      this.behind = behind;
+      this.nowMs = nowMs;
+    }
+
+    @Override
+    public @Nullable SourceRecord next() {
+      line = 0;
+      try {
+        return beginRecord() ? readRecord() : null;
+      } catch (JacksonException e) {
+        throw new BadInput(where() + Json.describe(e), e);
+      } catch (BadInput e) {
+        throw new BadInput(where() + e.getMessage(), e);
+      }
+    }
+
+    @Override
+    public long line() {
+      return line > 0 ? line : ahead.currentLocation().getLineNr();
+    }
+
+    /** Returns false at the end of the input. */
+    private boolean beginRecord() {
+      while (ahead.nextToken() != null) {
+        JsonToken token = behind.nextToken();
+        if (token == JsonToken.START_OBJECT) {
+          line = ahead.currentTokenLocation().getLineNr();
+          return true;
+        } else if (token.isScalarValue()) {
+          throw new BadInput("a record must be a JSON object");
+        }
+      }
+      return false;
+    }
+
+    private SourceRecord readRecord() {
+      Arrays.fill(found, null);
+      findParts(root);
+      SourceRecord record =
+          maker.make(
+              new RecordMaker.Parts(found[0], found[1], found[2], found[3]),
+              type -> readFields(type, maker.shape().fields()),
+              nowMs);
+      if (record.event() == null) {
+        behind.skipChildren();
+      }
+      return record;
+    }
+
+    /** Goes through the value that the first parser has just begun. */
+    private void findParts(Step step) {
+      JsonToken token = ahead.currentToken();
+      if (token.isStructStart()) {
+        for (String key = nextKey(ahead); key != null; key = nextKey(ahead)) {
+          Step next = step.next.get(key);
+          if (next == null) {
+            ahead.skipChildren();
+          } else {
+            findParts(next);
+          }
+        }
+      } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+        for (int part : step.parts) {
+          if (found[part] != null) {
+            throw new BadInput(ahead.streamReadContext().pathAsPointer() + " is given twice");
+          }
+          found[part] = ahead.getString();
+        }
+      }
+    }
+
+    /** Goes through the value that the second parser has just begun. */
+    private Event readFields(EventType type, JsonPointer rest) {
+      Event event = null;
+      if (rest.matches() && behind.currentToken() == JsonToken.START_OBJECT) {
+        event = maker.events().readFields(type, behind);
+      } else if (!rest.matches() && behind.currentToken().isStructStart()) {
+        for (String key = nextKey(behind); key != null; key = nextKey(behind)) {
+          if (!key.equals(rest.getMatchingProperty())) {
+            behind.skipChildren();
+          } else if (event == null) {
+            event = readFields(type, rest.tail());
+          } else {
+            throw new BadInput(behind.streamReadContext().pathAsPointer() + " is given twice");
+          }
+        }
+      } else {
+        behind.skipChildren();
+      }
+      return event != null ? event : withoutFields(type);
+    }
+
+    private Event withoutFields(EventType type) {
+      try {
+        return maker.events().ofTexts(type, _ -> null);
+      } catch (BadInput e) {
+        throw new BadInput(
+            "there is no object at "
+                + maker.shape().fields()
+                + ", where the source's \"fields\" points",
+            e);
+      }
+    }
+
+    /** Moves to the next value of an object or a list, and gives its name or its place. */
+    private static @Nullable String nextKey(JsonParser in) {
+      JsonToken token = in.nextToken();
+      if (token == JsonToken.PROPERTY_NAME) {
+        String name = in.currentName();
+        in.nextToken();
+        return name;
+      } else if (token.isStructEnd()) {
+        return null;
+      }
+      var context = in.streamReadContext();
+      return Integer.toString(
+          (token.isStructStart() ? context.getParent() : context).getCurrentIndex());
+    }
+
+    @Override
+    public void close() {
+      ahead.close();
+      behind.close();
+    }
+  }
+}

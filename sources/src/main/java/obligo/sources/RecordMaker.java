@@ -1,0 +1,187 @@
+package obligo.sources;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import obligo.formats.AddedTypes;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteWriter;
+import obligo.formats.EventJson;
+import obligo.formats.Json;
+import obligo.formats.Vocabulary;
+import obligo.language.State;
+import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Schema;
+import obligo.model.Topology;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * Makes a source's records from their parts, whichever form they came in. An instance may be shared
+ * by threads.
+ */
+public final class RecordMaker {
+  /** The texts that a source's pointers found in one record. */
+  record Parts(
+      @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
+
+  private record Declared(EventType type, int storedType, boolean changesState) {}
+
+  private final Source source;
+  private final Topology topology;
+  private final EventJson events;
+  private final BatchBytes codec;
+  private final Hasher128 hasher;
+  private final Map<String, Declared> declared = new HashMap<>();
+
+  /**
+   * For the events of a vocabulary.
+   *
+   * @param first the schema that the cluster began with
+   * @param secret chooses the digest of ids, so that nobody can make two collide
+   */
+  public RecordMaker(
+      Source source, Vocabulary vocabulary, List<State> states, Schema first, long secret) {
+    this.source = source;
+    this.topology = vocabulary.topology();
+    this.events = new EventJson(vocabulary);
+    this.codec = BatchBytes.stored(first);
+    this.hasher = Hashing.xxh3_128(secret);
+    Set<String> ofStates = new HashSet<>();
+    states.forEach(state -> ofStates.addAll(List.of(state.from().name(), state.to().name())));
+    for (EventType type : vocabulary.schema().types()) {
+      declared.put(
+          type.name(),
+          new Declared(type, AddedTypes.storedType(type, first), ofStates.contains(type.name())));
+    }
+  }
+
+  Source.Shape shape() {
+    return source.shape();
+  }
+
+  EventJson events() {
+    return events;
+  }
+
+  /**
+   * Throws {@link BadInput} if a part is missing or wrong. Nothing but a type is required of a
+   * record that is passed over.
+   *
+   * @param nowMs the node's clock, which the record's time may not be far ahead of
+   */
+  SourceRecord make(Parts parts, Function<EventType, Event> fields, long nowMs) {
+    String type = require("type", shape().type(), parts.type);
+    Declared known = declared.get(type);
+    boolean restates = type.equals(shape().restatingType());
+    if (known == null) {
+      return restates
+          ? new SourceRecord(
+              timeNs(parts, nowMs),
+              type,
+              null,
+              id(parts, Event.UNDECLARED),
+              false,
+              true,
+              node(parts))
+          : passedOver(type, parts, nowMs);
+    }
+    Event event = fields.apply(known.type);
+    if (known.storedType != event.type()) {
+      event = new Event(known.storedType, event.words(), event.texts());
+    }
+    return new SourceRecord(
+        timeNs(parts, nowMs),
+        known.type.name(),
+        event,
+        id(parts, event),
+        known.changesState,
+        restates,
+        node(parts));
+  }
+
+  /** If it has a good time, it still shows how far its writer has come. */
+  private SourceRecord passedOver(String type, Parts parts, long nowMs) {
+    long timeNs;
+    try {
+      timeNs = parts.time == null ? SourceRecord.NO_TIME : timeNs(parts, nowMs);
+    } catch (BadInput _) {
+      // No rule reads it, so it is no reason to refuse the records beside it.
+      timeNs = SourceRecord.NO_TIME;
+    }
+    return new SourceRecord(timeNs, type, null, null, false, false, SourceRecord.NO_NODE);
+  }
+
+  private long timeNs(Parts parts, long nowMs) {
+    JsonPointer pointer = shape().time();
+    if (pointer == null) {
+      return SourceRecord.NO_TIME;
+    }
+    String text = require("time", pointer, parts.time);
+    long ns;
+    try {
+      ns = Timestamps.parseNs(text, shape().unit());
+    } catch (BadInput e) {
+      throw new BadInput("the time at " + pointer + " " + e.getMessage(), e);
+    }
+    if (Timestamps.toMs(ns) - nowMs > source.timing().maxAheadMs()) {
+      throw new BadInput(
+          "the time %s is more than %s ahead of the node's clock, which says %s; mend the clock or the zone, or raise the source's \"max_ahead\""
+              .formatted(
+                  Instant.EPOCH.plusNanos(ns),
+                  Durations.text(source.timing().maxAheadMs()),
+                  Instant.ofEpochMilli(nowMs)));
+    }
+    return ns;
+  }
+
+  /**
+   * The event is part of the digest. So an id that is not unique, such as an order's or a count
+   * that each writer keeps, never makes a different event pass for a repeat.
+   */
+  private SourceRecord.@Nullable Id id(Parts parts, Event event) {
+    JsonPointer pointer = shape().id();
+    if (pointer == null) {
+      return null;
+    }
+    var bytes = new ByteWriter(96);
+    bytes.writeText(require("id", pointer, parts.id));
+    codec.writeEvent(event, bytes);
+    HashValue128 digest = hasher.hashBytesTo128Bits(bytes.toByteArray());
+    return new SourceRecord.Id(
+        digest.getMostSignificantBits(), (int) digest.getLeastSignificantBits());
+  }
+
+  private int node(Parts parts) {
+    JsonPointer pointer = shape().node();
+    if (pointer == null) {
+      return SourceRecord.NO_NODE;
+    }
+    String name = require("node", pointer, parts.node);
+    int node = topology.number(name).orElse(SourceRecord.NO_NODE);
+    if (Collections.binarySearch(source.nodes(), node) < 0) {
+      throw new BadInput(
+          "the node at %s is %s, which is not of %s"
+              .formatted(pointer, Json.quote(name), source.at()));
+    }
+    return node;
+  }
+
+  private static String require(String part, JsonPointer pointer, @Nullable String found) {
+    if (found == null || found.isEmpty()) {
+      throw new BadInput(
+          "there is no %s at %s, where the source's \"%s\" points".formatted(part, pointer, part));
+    }
+    return found;
+  }
+}

@@ -1,0 +1,10 @@
+package obligo.sources;
+
+import java.util.function.Consumer;
+
+/** Reads back the {@link Batcher.Placed#entry entries} that a source has had saved. */
+@FunctionalInterface
+public interface SavedPosts {
+  /** Gives at least those with events of these epochs, in the order in which they were made. */
+  void read(long fromEpoch, long throughEpoch, Consumer<byte[]> entries);
+}

@@ -1,0 +1,66 @@
+package obligo.sources;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import obligo.model.EpochTimes;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * One member of {@code sources.json}. Each of its nodes keeps its own epochs.
+ *
+ * @param at the name of the node or the group
+ * @param times the deployment's one timetable, which all its sources share
+ * @param statesBeginOff whether every state is off when the first epoch begins
+ */
+public record Source(
+    String at,
+    List<Integer> nodes,
+    Shape shape,
+    Timing timing,
+    EpochTimes times,
+    boolean statesBeginOff) {
+  /**
+   * Where a record has its parts.
+   *
+   * @param time null if an event happens when it arrives
+   * @param unit of Unix time, or null for ISO 8601
+   * @param restatingType the type of the records that restate the states
+   */
+  public record Shape(
+      JsonPointer type,
+      JsonPointer fields,
+      @Nullable JsonPointer time,
+      @Nullable TimeUnit unit,
+      @Nullable JsonPointer id,
+      @Nullable JsonPointer node,
+      @Nullable String restatingType) {}
+
+  /**
+   * Whom a node waits for, and how long.
+   *
+   * @param writers empty if anybody may write, and the node's clock seals
+   * @param maxLatenessMs how far the lateness may be widened
+   * @param retryMs the longest that a writer waits before it sends again
+   * @param repeatsWithinMs how long an id is remembered
+   * @param maxAheadMs how far a record's time may be ahead of the node's clock
+   * @param lostUntilMs epochs that begin before this time, and are still open, end as gaps
+   */
+  public record Timing(
+      List<String> writers,
+      long latenessMs,
+      long maxLatenessMs,
+      long retryMs,
+      long repeatsWithinMs,
+      long maxAheadMs,
+      long lostUntilMs) {
+    /** How far beyond its lateness a failover, the hold after it and the backlog may set a node. */
+    public long recoveryMs() {
+      return 2 * retryMs + 10_000;
+    }
+  }
+
+  public boolean isByArrival() {
+    return shape.time == null;
+  }
+}

@@ -1,0 +1,35 @@
+package obligo.sources;
+
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import obligo.model.Schema;
+
+/**
+ * What one node's source needs of its surroundings.
+ *
+ * @param first the schema that the cluster began with
+ * @param newest the schema as far as the node has heard
+ * @param roomBytes how much heap it may take now
+ */
+public record SourceContext(
+    Source source,
+    long firstEpoch,
+    Schema first,
+    Supplier<Schema> newest,
+    EpochLimits limits,
+    SavedPosts journal,
+    LongSupplier roomBytes) {
+
+  /** Ids get most of the room, since they alone cannot wait in the journal. */
+  long mostIds() {
+    return roomBytes.getAsLong() / 4 * 3 / RecentIds.BYTES_OF_AN_ID;
+  }
+
+  long roomForEvents() {
+    return roomBytes.getAsLong() / 8;
+  }
+
+  long mostOpenEpochs() {
+    return roomBytes.getAsLong() / 8 / OpenEpochs.BYTES_OF_AN_EPOCH;
+  }
+}

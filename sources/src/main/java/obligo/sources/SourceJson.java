@@ -1,0 +1,216 @@
+package obligo.sources;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import obligo.formats.Json;
+import obligo.language.RuleSet;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/** Reads and checks one member of {@code sources.json}. */
+record SourceJson(Json source, RuleSet rules) {
+  private static final List<String> MEMBERS =
+      List.of(
+          "from",
+          "at",
+          "type",
+          "fields",
+          "time",
+          "unit",
+          "id",
+          "node",
+          "lateness",
+          "max_lateness",
+          "writers",
+          "retry",
+          "repeats_within",
+          "max_ahead",
+          "states",
+          "lost_until");
+  private static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
+  private static final int MOST_WRITERS = 1000;
+  private static final long MINUTE_MS = 60_000;
+  private static final long USUAL_RETRY_MS = 10_000;
+  private static final long LONGEST_MS = TimeUnit.DAYS.toMillis(30);
+
+  Source read() {
+    if (!source.get("from").text().equals("http")) {
+      throw source.get("from").bad("must be \"http\", the only kind of source that there is");
+    }
+    requireOnly(source, MEMBERS);
+    Json at = source.get("at");
+    List<Integer> nodes =
+        rules
+            .topology()
+            .members(at.text())
+            .orElseThrow(
+                () -> at.bad("must name a node or a group, but is " + Json.quote(at.text())));
+    Optional<String> states = states();
+    Source.Shape shape = shape(states.filter(type -> !type.equals("off")).orElse(null));
+    return new Source(
+        at.text(),
+        nodes,
+        shape,
+        timing(shape),
+        Sources.timesOf(rules),
+        states.equals(Optional.of("off")));
+  }
+
+  /** Were it ignored, a misspelt "id" would let every repeat in. */
+  static void requireOnly(Json object, List<String> known) {
+    for (var member : object.members().entrySet()) {
+      if (!known.contains(member.getKey())) {
+        throw member
+            .getValue()
+            .bad("is not known; the members here are " + String.join(", ", known));
+      }
+    }
+  }
+
+  private Optional<String> states() {
+    if (!rules.states().isEmpty()) {
+      var _ =
+          require(
+              "states",
+              "since the rules have the state %s. Write \"off\" if every key is off when the cluster starts, or else the type of a record that restates them"
+                  .formatted(rules.states().getFirst().name()));
+    }
+    return source.find("states").map(Json::text);
+  }
+
+  private Source.Shape shape(@Nullable String restatingType) {
+    Json time =
+        require(
+            "time",
+            "which points to each record's time, as \"/ts\" does. Or write \"arrival\", if events happen when they are posted");
+    boolean isByArrival = time.text().equals("arrival");
+    if (isByArrival) {
+      List.of("unit", "max_lateness", "max_ahead")
+          .forEach(name -> refuse(name, "means nothing when the time is \"arrival\""));
+    }
+    return new Source.Shape(
+        optionalPointer("type").orElse(JsonPointer.compile("/type")),
+        source
+            .find("fields")
+            .filter(it -> !it.text().isEmpty())
+            .map(SourceJson::pointer)
+            .orElse(JsonPointer.empty()),
+        isByArrival ? null : pointer(time),
+        source.find("unit").map(SourceJson::unit).orElse(null),
+        optionalPointer("id").orElse(null),
+        optionalPointer("node").orElse(null),
+        restatingType);
+  }
+
+  private Source.Timing timing(Source.Shape shape) {
+    if (shape.time() != null) {
+      var _ =
+          require(
+              "lateness",
+              "which is how long to wait for an event, such as \"5s\". ./obligo backtest says what a sample needs");
+    }
+    if (shape.id() == null) {
+      refuse("repeats_within", "needs an \"id\" by which repeats are known");
+    }
+    long lateness = duration("lateness", 0);
+    long maxLateness = duration("max_lateness", Math.max(MINUTE_MS, 4 * lateness));
+    if (maxLateness < lateness) {
+      throw source.get("max_lateness").bad("must be at least the lateness");
+    }
+    long retry = duration("retry", USUAL_RETRY_MS);
+    return new Source.Timing(
+        writers(),
+        lateness,
+        maxLateness,
+        retry,
+        duration("repeats_within", Math.max(MINUTE_MS, 2 * (lateness + retry))),
+        duration("max_ahead", MINUTE_MS),
+        source.find("lost_until").map(SourceJson::timeMs).orElse(0L));
+  }
+
+  private List<String> writers() {
+    if (source.find("lateness").isEmpty() && source.find("writers").isEmpty()) {
+      return List.of();
+    }
+    String forms =
+        "a list of names, to wait for each of them; or \"any\", to go by the node's clock";
+    Json writers = require("writers", "which is " + forms);
+    if (writers.isText() && writers.text().equals("any")) {
+      return List.of();
+    } else if (writers.isText() || writers.elements().isEmpty()) {
+      throw writers.bad("must be " + forms);
+    } else if (writers.elements().size() > MOST_WRITERS) {
+      throw writers.bad("may have at most " + MOST_WRITERS + " names");
+    }
+    Set<String> names = new LinkedHashSet<>();
+    for (Json name : writers.elements()) {
+      if (!WRITER.matcher(name.text()).matches()) {
+        throw name.bad("must consist of letters, digits, '_', '.' and '-'");
+      } else if (!names.add(name.text())) {
+        throw name.bad("is given twice");
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  private Json require(String name, String explanation) {
+    return source
+        .find(name)
+        .orElseThrow(() -> source.bad("lacks \"" + name + "\", " + explanation));
+  }
+
+  private void refuse(String name, String problem) {
+    if (source.find(name).isPresent()) {
+      throw source.get(name).bad(problem);
+    }
+  }
+
+  private long duration(String name, long usualMs) {
+    if (source.find(name).isEmpty()) {
+      return usualMs;
+    }
+    Json given = source.get(name);
+    OptionalLong ms = given.isText() ? Durations.parseMs(given.text()) : OptionalLong.empty();
+    if (ms.isEmpty() || ms.getAsLong() > LONGEST_MS) {
+      throw given.bad("must be a whole number of ms, s, m, h or d, such as \"5s\", up to \"30d\"");
+    }
+    return ms.getAsLong();
+  }
+
+  private Optional<JsonPointer> optionalPointer(String name) {
+    return source.find(name).map(SourceJson::pointer);
+  }
+
+  private static JsonPointer pointer(Json given) {
+    if (!given.text().startsWith("/")) {
+      throw given.bad(
+          "must be a JSON pointer, such as " + Json.quote("/" + given.text().replace('.', '/')));
+    }
+    return JsonPointer.compile(given.text());
+  }
+
+  private static TimeUnit unit(Json given) {
+    return switch (given.text()) {
+      case "s" -> TimeUnit.SECONDS;
+      case "ms" -> TimeUnit.MILLISECONDS;
+      case "us" -> TimeUnit.MICROSECONDS;
+      case "ns" -> TimeUnit.NANOSECONDS;
+      default -> throw given.bad("must be \"s\", \"ms\", \"us\" or \"ns\"");
+    };
+  }
+
+  private static long timeMs(Json given) {
+    String text = given.text();
+    try {
+      return Timestamps.toMs(Timestamps.parseNs(text, null));
+    } catch (BadInput e) {
+      throw given.bad(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package obligo.sources;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node's source is doing. Times are ISO 8601, in UTC.
+ *
+ * @param sealedUntil when its first open epoch begins
+ * @param waitedEpochs how far that is behind the clock by design, which is no sign of trouble
+ * @param latenessMs how long it waits before sealing, which is more than {@code statedLatenessMs}
+ *     while it has widened that
+ * @param records all since the cluster's start
+ * @param late what to say if events have been late in the last minutes
+ * @param refused why it refused a post, if it has just done so
+ * @param waiting why it seals nothing or lags, if that is so
+ * @param stalled whether it has waited for longer than a failover explains
+ */
+public record SourceStatus(
+    String sealedUntil,
+    long waitedEpochs,
+    long latenessMs,
+    long statedLatenessMs,
+    long unsealedEvents,
+    RecordCounts records,
+    @Nullable String late,
+    @Nullable String refused,
+    @Nullable String waiting,
+    boolean stalled) {}

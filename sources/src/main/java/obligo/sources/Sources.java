@@ -1,0 +1,64 @@
+package obligo.sources;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import obligo.formats.Json;
+import obligo.language.RuleSet;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.EpochTimes;
+
+/** What {@code sources.json} says. A node that it does not name takes batches. */
+public record Sources(List<Source> all) {
+  public static final String FILE = "sources.json";
+  public static final Sources NONE = new Sources(List.of());
+
+  /** A folder's sources, if it has any. Complaints begin with the file's path. */
+  public static Sources of(WorkloadFolder folder) {
+    Optional<String> text = folder.sourcesJson();
+    try {
+      return text.map(json -> fromText(json, folder.ruleSet())).orElse(NONE);
+    } catch (BadInput e) {
+      throw new BadInput(folder.path().resolve(FILE) + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static Sources fromText(String text, RuleSet rules) {
+    Json document = Json.parse(text);
+    SourceJson.requireOnly(document, List.of("sources"));
+    List<Source> all = new ArrayList<>();
+    Set<Integer> served = new HashSet<>();
+    for (Json member : document.get("sources").elements()) {
+      all.add(new SourceJson(member, rules).read());
+      for (int node : all.getLast().nodes()) {
+        if (!served.add(node)) {
+          throw member.bad(
+              "is a second source for %s; a node has one"
+                  .formatted(rules.topology().nodes().get(node)));
+        }
+      }
+    }
+    return new Sources(List.copyOf(all));
+  }
+
+  /** The epochs of a deployment with sources count from 1970. */
+  public static EpochTimes timesOf(RuleSet rules) {
+    return new EpochTimes(0, rules.epochMillis());
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  public Optional<Source> at(int node) {
+    return all.stream().filter(source -> source.nodes().contains(node)).findAny();
+  }
+
+  /** The nodes that have a source, in ascending order. */
+  public List<Integer> nodes() {
+    return all.stream().flatMap(source -> source.nodes().stream()).sorted().toList();
+  }
+}

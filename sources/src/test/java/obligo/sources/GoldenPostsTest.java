@@ -1,0 +1,25 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+
+import obligo.formats.Format;
+import obligo.golden.Golden;
+import org.junit.jupiter.api.Test;
+
+class GoldenPostsTest {
+  private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
+
+  /** The digests of ids are part of it: a build with others would not know repeats. */
+  @Test
+  void aPostAndAPositionAreWrittenAsTheyWere() {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    node.runUntil(20_000);
+    node.post("a", "");
+    node.runUntil(20_100);
+    String lines = sale(1, 19_001) + record("opened", 2, 5) + record("noise", 3, 21_000);
+    GOLDEN.pin("source-post", node.take("a", lines, false).entry());
+    node.runUntil(22_000);
+    GOLDEN.pin("source-position", node.position.orElseThrow());
+  }
+}

@@ -1,0 +1,317 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Schema;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LiveSourceTest {
+  private static final String ANY = "'lateness': '2s', 'writers': 'any'";
+  private static final String NAMED = "'lateness': '2s', 'writers': ['a', 'b']";
+
+  @Test
+  void anEventGoesInTheEpochOfItsTimeAndTiesGoByWriter() {
+    var node = new TestNode(NAMED);
+    node.runUntil(20_000);
+    node.post("b", sale(1, 150) + sale(2, 120) + sale(3, 99) + record("tick", 0, 9_000));
+    node.post("a", sale(4, 150) + sale(5, 150) + sale(6, 5_050));
+    node.runUntil(21_000);
+    assertThat(node.sealedEvents()).containsExactly("3@0", "2@100", "4@100", "5@100", "1@100");
+    assertThat(node.sealedUntilMs()).isEqualTo(3_000);
+  }
+
+  @Test
+  void aSilentWriterIsWaitedForUntilItSaysThatItIsAlive() {
+    var node = new TestNode(NAMED);
+    node.runUntil(60_000);
+    node.post("a", "");
+    node.runUntil(61_000);
+    assertThat(node.batches).isEmpty();
+    assertThat(node.status().stalled()).isTrue();
+    assertThat(node.status().waiting()).contains("behind: b.");
+    node.post("b", "");
+    node.runUntil(62_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(58_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void aWritersFastClockSealsNothingEarly() {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    node.runUntil(20_000);
+    node.post("a", sale(1, 70_000));
+    node.runUntil(21_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(19_000);
+  }
+
+  @Test
+  void aDeclaredGapKeepsTheSavedEventsAndOutlastsAFailover() {
+    var node = new TestNode(NAMED);
+    node.post("a", sale(1, 100));
+    node.runUntil(5_000);
+    node.take("", "", true);
+    node.failOverFor(0);
+    node.runUntil(20_000);
+    node.post("a", "");
+    node.post("b", "");
+    node.runUntil(21_000);
+    assertThat(node.sealedEvents()).containsExactly("1@100");
+    assertThat(node.gaps()).hasSize(50).endsWith(4_900L);
+  }
+
+  @Test
+  void theTimeThatARestoreLostIsAGap() {
+    var node = new TestNode("'time': 'arrival', 'lost_until': '2030-01-31T12:00:00.250Z'");
+    node.runUntil(1_000);
+    assertThat(node.gaps()).containsExactly(0L, 100L, 200L);
+  }
+
+  @Test
+  void aLateEventGoesInTheFirstOpenEpochWhichIsAGapIfItChangesAState() {
+    var node = new TestNode(ANY + ", 'max_lateness': '2s'");
+    node.runUntil(20_000);
+    assertThat(node.post("", sale(1, 18_050) + sale(2, 500)))
+        .isEqualTo(new RecordCounts(2, 1, 0, 0));
+    node.runUntil(21_000);
+    node.post("", record("opened", 3, 500));
+    node.runUntil(25_000);
+    assertThat(node.sealedEvents()).containsExactly("2@18000", "1@18000", "3@19000");
+    assertThat(node.gaps()).containsExactly(19_000L);
+    assertThat(node.status().late()).contains("12:00:21Z");
+  }
+
+  @Test
+  void latenessWidensOnlyWhileEventsNeedIt() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.post("", sale(1, 12_000));
+    assertThat(node.status().latenessMs()).isEqualTo(2_000);
+    node.post("", sale(2, 15_000));
+    node.failOverFor(1_000);
+    for (int n = 3; n < 100; n++) {
+      node.runUntil(node.nowMs + 20_000);
+      assertThat(node.post("", sale(n, node.nowMs - 8_000)).late()).isZero();
+      assertThat(node.status().latenessMs()).isEqualTo(16_000);
+    }
+    node.post("", sale(100, 0));
+    assertThat(node.status().latenessMs()).as("the ceiling").isEqualTo(60_000);
+    node.runUntil(node.nowMs + 601_000);
+    assertThat(node.status().latenessMs()).isEqualTo(2_000);
+    assertThat(node.status().late()).isNull();
+  }
+
+  @Test
+  void anHourWithoutALeaderSealsNothingAndForgetsNoIdUntilTheBacklogIsIn() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.post("", sale(0, 20_000));
+    node.runUntil(23_000);
+    node.failOverFor(3_600_000);
+    node.runUntil(node.nowMs + 55_000);
+    assertThat(node.post("", sale(0, 20_000)).repeated()).isOne();
+    for (int minute = 1; minute <= 60; minute++) {
+      assertThat(node.post("", sale(minute, minute * 60_000L)).late()).isZero();
+      node.runUntil(node.nowMs + 3_000);
+    }
+    node.runUntil(node.nowMs + 11_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_000);
+    assertThat(node.gaps()).isEmpty();
+    assertThat(node.status().records()).isEqualTo(new RecordCounts(61, 0, 1, 0));
+  }
+
+  @Test
+  void whileItRefusesItSealsNothingAndForgetsNoId() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.post("", sale(1, 20_000));
+    while (node.nowMs < 200_000) {
+      node.refuse();
+      node.runUntil(node.nowMs + 9_000);
+    }
+    assertThat(node.sealedUntilMs()).isEqualTo(18_000);
+    assertThat(node.post("", sale(1, 20_000)).repeated()).isOne();
+    node.runUntil(node.nowMs + 59_000);
+    assertThat(node.post("", sale(1, 20_000)).repeated()).isOne();
+    node.runUntil(node.nowMs + 5_000);
+    assertThat(node.post("", sale(1, 20_000)).repeated()).as("after its stated time").isZero();
+  }
+
+  @Test
+  void aPauseIsNotTakenForSilence() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.nowMs += 5_000;
+    node.runUntil(30_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(18_000);
+  }
+
+  @Test
+  void aWriterThatWaitsForItsAnswerIsNotTakenForIdle() {
+    var node = new TestNode(ANY);
+    node.runUntil(28_000, 20_000);
+    node.answerAfter(8_000);
+    node.runUntil(29_000);
+    assertThat(node.post("", sale(1, 20_001)).late()).isZero();
+  }
+
+  @Test
+  void anIdIsARepeatOnlyWithTheSameEvent() {
+    var node = new TestNode("'time': 'arrival', 'id': '/uid'");
+    String lines =
+        "{'type':'sale','n':1,'uid':1} {'type':'sale','n':2,'uid':1} {'type':'opened','n':1,'uid':1} {'type':'sale','n':1,'uid':2} {'uid':1,'n':1,'type':'sale','try':2}";
+    assertThat(node.post("", lines)).isEqualTo(new RecordCounts(4, 0, 1, 0));
+    node.runUntil(100);
+    assertThat(node.sealedEvents()).containsExactly("1@0", "2@0", "1@0", "1@0");
+  }
+
+  @Test
+  void withNoRoomForIdsItTakesOnlyRetriesUntilSomeExpire() {
+    var node = new TestNode(ANY, 100_000, EpochLimits.NONE);
+    node.runUntil(20_000);
+    node.post(
+        "", IntStream.range(0, 3_000).mapToObj(n -> sale(n, 20_000)).collect(Collectors.joining()));
+    assertThat(node.post("", sale(0, 20_000) + sale(-1, 20_000)))
+        .isEqualTo(new RecordCounts(1, 0, 1, 0));
+    while (node.nowMs < 80_000) {
+      assertThatThrownBy(() -> node.post("", sale(-2, 20_000)))
+          .hasMessageContaining("repeats_within");
+      node.runUntil(node.nowMs + 7_000);
+    }
+    assertThat(node.post("", sale(-2, 20_000))).isEqualTo(new RecordCounts(1, 0, 0, 0));
+  }
+
+  @Test
+  void withTooManyOpenEpochsTheAwaitedWriterStillGetsInAndMakesRoom() {
+    var node = new TestNode(NAMED, 128_000, EpochLimits.NONE);
+    node.runUntil(60_000);
+    IntStream.range(0, 50).forEach(n -> node.post("a", sale(n, n * 1_000L)));
+    assertThatThrownBy(() -> node.post("a", sale(50, 50_000))).hasMessageContaining("?gap=true");
+    node.post("b", sale(51, 51_000));
+    node.runUntil(60_100);
+    assertThat(node.post("a", sale(50, 50_000))).isEqualTo(new RecordCounts(1, 0, 0, 0));
+  }
+
+  @Test
+  void aFullEpochRefusesItsOwnEventsAndPassesLateOnesOn() {
+    var twoEvents =
+        new EpochLimits() {
+          @Override
+          public Usage measure(long epoch, List<Event> events) {
+            return NONE.measure(epoch, events);
+          }
+
+          @Override
+          public Optional<String> excess(Usage usage) {
+            return Optional.of("is full").filter(_ -> usage.events() > 2);
+          }
+        };
+    var node = new TestNode(ANY, 1 << 24, twoEvents);
+    node.runUntil(20_000);
+    node.post("", sale(1, 18_000) + sale(2, 18_000));
+    node.failOverFor(0);
+    assertThatThrownBy(() -> node.post("", sale(3, 19_000) + sale(4, 18_000)))
+        .hasMessageContaining("12:00:18Z is full");
+    node.post("", sale(3, 19_000) + sale(5, 0));
+    node.runUntil(40_000);
+    assertThat(node.sealedEvents()).containsExactly("1@18000", "2@18000", "5@18100", "3@19000");
+  }
+
+  @Test
+  void statesBeginOffOrAreRestatedByARecord() {
+    var off = new TestNode(ANY);
+    off.runUntil(20_000);
+    assertThat(off.startsOf(Batch::restate)).containsExactly(0L);
+
+    var node = new TestNode(ANY + ", 'states': 'snapshot'");
+    node.post("", record("snapshot", 1, 700) + record("opened", 2, 700));
+    node.runUntil(20_000);
+    node.post("", record("snapshot", 3, 900));
+    node.runUntil(21_000);
+    assertThat(node.startsOf(Batch::restate)).containsExactly(700L);
+    assertThat(node.gaps()).containsExactly(18_000L);
+  }
+
+  @Test
+  void anEpochIsAGapIfATypeThatItPassedOverHasBeenDeclaredSince() {
+    var node = new TestNode(ANY);
+    assertThat(node.post("", record("refund", 1, 300) + record("noise", 2, 400)).passedOver())
+        .isEqualTo(2);
+    List<EventType> types = new ArrayList<>(node.newest.types());
+    types.add(EventType.of(types.size(), "refund", new LinkedHashMap<>()));
+    node.newest = new Schema(types);
+    node.runUntil(20_000);
+    assertThat(node.gaps()).containsExactly(300L);
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("sources.seeds", 10));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void delaysRepeatsAndFailoversInASmallHeapGiveTheBatchesOfTheSortedEvents(long seed) {
+    record Sent(int n, long timeMs, long dueMs) {}
+    var random = new Random(seed);
+    List<Sent> all = new ArrayList<>();
+    for (int n = 0; n < 20_000; n++) {
+      long delayMs = random.nextInt(50) == 0 ? random.nextInt(2_000) : 0;
+      all.add(new Sent(n, n, n + delayMs));
+    }
+    Deque<Sent> unsent =
+        all.stream()
+            .sorted(Comparator.comparingLong(Sent::dueMs))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    var node = new TestNode(seed % 2 == 0 ? ANY : NAMED, 700_000, EpochLimits.NONE);
+    while (!unsent.isEmpty()) {
+      var lines = new StringBuilder();
+      for (int i = random.nextInt(200);
+          i >= 0 && !unsent.isEmpty() && unsent.getFirst().dueMs <= node.nowMs;
+          i--) {
+        lines.append(sale(unsent.getFirst().n, unsent.removeFirst().timeMs));
+      }
+      String writer = seed % 2 == 0 ? "" : random.nextBoolean() ? "a" : "b";
+      RecordCounts counts = node.post(writer, lines.toString());
+      if (random.nextInt(100) == 0) {
+        node.failOverFor(random.nextInt(100_000));
+        assertThat(node.post(writer, lines.toString()).repeated()).isEqualTo(counts.saved());
+      }
+      node.runUntil(node.nowMs + random.nextInt(300));
+    }
+    node.runUntil(node.nowMs + 70_000);
+    List.of("a", "b").forEach(writer -> node.post(writer, ""));
+    node.runUntil(node.nowMs + 1_000);
+    assertThat(node.sealedEvents())
+        .isEqualTo(all.stream().map(it -> it.n + "@" + it.timeMs / 100 * 100).toList());
+  }
+
+  @Test
+  void eventsThatDoNotFitInTheHeapWaitInTheJournal() {
+    var node = new TestNode("'time': '/ts', 'unit': 'ms', " + NAMED, 100_000, EpochLimits.NONE);
+    node.runUntil(20_000);
+    IntStream.range(0, 3_000).forEach(n -> node.post("a", sale(n * 7 % 3_000, n * 7 % 3_000)));
+    List.of("a", "b").forEach(writer -> node.post(writer, ""));
+    node.runUntil(40_000);
+    assertThat(node.sealedEvents())
+        .isEqualTo(IntStream.range(0, 3_000).mapToObj(n -> n + "@" + n / 100 * 100).toList());
+    assertThat(node.timesReadBack).isGreaterThan(5);
+  }
+}

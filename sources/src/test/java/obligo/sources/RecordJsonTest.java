@@ -1,0 +1,79 @@
+package obligo.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.TimeUnit;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordJsonTest {
+  private static final Source FLAT =
+      Shop.source("'time': '/ts', 'id': '/uid', 'lateness': '1s', 'writers': 'any'");
+
+  @Test
+  void partsAreFoundInAnyOrderAndAtAnyDepth() {
+    Source nested = Shop.source("'type': '/meta/0/a~1b', 'fields': '/x/data', 'time': 'arrival'");
+    String lines =
+        """
+        {'n': 9, 'x': {'n': [8], 'data': {'type': 'card', 'n': 1}, 'y': {}}, 'meta': [{'a/b': 'sale'}, {'a/b': 'no'}]}
+
+        {'meta': [{'a/b': 'noise'}], 'x': {'data': {'n': 'text'}}}
+        [{'meta': [{'a/b': 'ping'}]}, {'meta': [{'a/b': 'opened'}], 'x': {'data': {'n': 2}}}]
+        """;
+    assertThat(Shop.read(nested, lines, Shop.NOON_MS))
+        .map(it -> it.type() + " " + it.event() + " " + it.changesState())
+        .containsExactly(
+            "sale Event0[1][] false",
+            "noise null false",
+            "ping Event3[][] false",
+            "opened Event1[2][] true");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2030-01-31T12:00:00.25Z,",
+    "2030-01-31t12:00:00.250000000z,",
+    "2030-01-31T13:00:00.25+01:00,",
+    "2030-01-31T06:30:00.25-0530,",
+    "2030-01-31 14:00:00.25+02,",
+    "2030-01-31 12:00:00.25 +0000,",
+    "1896091200.25, SECONDS",
+    "1.89609120025E9, SECONDS",
+    "1896091200250, MILLISECONDS",
+    "1896091200250000000, NANOSECONDS"
+  })
+  void aTimeIsReadExactlyInItsUsualForms(String text, @Nullable TimeUnit unit) {
+    assertThat(Timestamps.parseNs(text, unit)).isEqualTo((Shop.NOON_MS + 250) * 1_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type': 'sale', 'n': 1                                             | not JSON
+          17                                                                  | must be a JSON object
+          {'kind': 'sale'}                                                    | no type at /type
+          {'type': 'noise', 'type': 'sale'}                                   | /type is given twice
+          {'type': 'sale', 'uid': 1, 'ts': '2030-01-31T12:00:00Z'}            | field "n" of sale is missing
+          {'type': 'sale', 'n': 1, 'uid': 1}                                  | no time at /ts
+          {'type': 'sale', 'n': 1, 'uid': '', 'ts': '2030-01-31T12:00:00Z'}   | no id at /uid
+          {'type': 'sale', 'n': 1, 'uid': 1, 'ts': '2030-01-31T12:00:00'}     | ISO 8601 with a zone
+          {'type': 'sale', 'n': 1, 'uid': 1, 'ts': '2029-02-30T12:00:00Z'}    | ISO 8601 with a zone
+          {'type': 'sale', 'n': 1, 'uid': 1, 'ts': 1896091200}                | give the source a "unit"
+          {'type': 'sale', 'n': 1, 'uid': 1, 'ts': '9999-01-31T12:00:00Z'}    | not between 1971 and 2262
+          {'type': 'sale', 'n': 1, 'uid': 1, 'ts': '2030-01-31T12:01:01Z'}    | more than 1m ahead
+          """)
+  void aBadRecordIsNamedWithItsLine(String line, String complaint) {
+    assertThatThrownBy(
+            () -> Shop.read(FLAT, "{'type': 'noise', 'ts': 'never'}\r\n" + line, Shop.NOON_MS))
+        .isInstanceOf(BadInput.class)
+        .hasMessageStartingWith("line 2: ")
+        .hasMessageContaining(complaint);
+  }
+}

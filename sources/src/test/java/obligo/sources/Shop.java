@@ -1,0 +1,42 @@
+package obligo.sources;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Topology;
+
+/** Rules and sources for tests. JSON is written with single quotes. */
+final class Shop {
+  static final long NOON_MS = Instant.parse("2030-01-31T12:00:00Z").toEpochMilli();
+  static final Topology NODES = new Topology(List.of("till", "bank"), Map.of());
+  static final RuleSet RULES =
+      Rules.compile(
+          """
+          event sale(n: int)
+          event opened(n: int)
+          event closed(n: int)
+          event ping()
+          state open(n) from opened to closed
+          """,
+          NODES);
+
+  private Shop() {}
+
+  static Source source(String members) {
+    String states = members.contains("'states'") ? "" : "'states': 'off', ";
+    String text = "{'sources': [{'from': 'http', 'at': 'all', " + states + members + "}]}";
+    return Sources.fromText(text.replace('\'', '"'), RULES).all().getFirst();
+  }
+
+  static List<SourceRecord> read(Source source, String lines, long nowMs) {
+    var maker =
+        new RecordMaker(
+            source, new Vocabulary(RULES.schema(), NODES), RULES.states(), RULES.schema(), 7);
+    return new RecordJson(maker).read(lines.replace('\'', '"').getBytes(UTF_8), 0, nowMs, _ -> {});
+  }
+}

@@ -1,0 +1,163 @@
+package obligo.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import obligo.formats.BatchLimits;
+import obligo.model.Batch;
+import obligo.model.Schema;
+
+/** A source with a journal in memory and a clock of its own. Times are milliseconds after noon. */
+final class TestNode {
+  static final long FIRST_EPOCH = Shop.NOON_MS / 100;
+
+  private record Entry(Batcher.Placed placed, long stampMs) {}
+
+  final List<Batch> batches = new ArrayList<>();
+  Schema newest = Shop.RULES.schema();
+  long nowMs;
+  int timesReadBack;
+  Optional<byte[]> position = Optional.empty();
+
+  private final SourceContext context;
+  private final List<Entry> entries = new ArrayList<>();
+  private LiveSource live;
+
+  TestNode(String members) {
+    this(members, 1 << 24, EpochLimits.NONE);
+  }
+
+  TestNode(String members, long roomBytes, EpochLimits limits) {
+    Source source =
+        Shop.source(
+            members.contains("'time'")
+                ? members
+                : "'time': '/ts', 'unit': 'ms', 'id': '/n', " + members);
+    context =
+        new SourceContext(
+            source,
+            FIRST_EPOCH,
+            Shop.RULES.schema(),
+            () -> newest,
+            limits,
+            this::readBack,
+            () -> roomBytes);
+    live = successor();
+  }
+
+  static String record(String type, long n, long timeMs) {
+    return "{'type': '%s', 'n': %d, 'ts': %d}\n".formatted(type, n, Shop.NOON_MS + timeMs);
+  }
+
+  static String sale(long n, long timeMs) {
+    return record("sale", n, timeMs);
+  }
+
+  RecordCounts post(String writer, String lines) {
+    return take(writer, lines, false).counts();
+  }
+
+  Batcher.Placed take(String writer, String lines, boolean declaresGap) {
+    List<SourceRecord> records = Shop.read(context.source(), lines, clock());
+    Batcher.Placed placed =
+        live.take(new LiveSource.Post(writer, records, clock(), declaresGap), clock());
+    entries.add(new Entry(placed, live.stampMs()));
+    return placed;
+  }
+
+  void refuse() {
+    live.refused("no", clock());
+  }
+
+  void answerAfter(long ms) {
+    live.finishedSaving(clock() - ms, clock());
+  }
+
+  void runUntil(long timeMs) {
+    runUntil(timeMs, Integer.MAX_VALUE);
+  }
+
+  /** Keeps only the entries that a journal must. */
+  void runUntil(long timeMs, long unansweredSinceMs) {
+    while (nowMs < timeMs) {
+      nowMs = Math.min(timeMs, nowMs + 50);
+      List<Batch> due = live.due(Shop.NOON_MS + Math.min(nowMs, unansweredSinceMs), clock());
+      if (!due.isEmpty()) {
+        LiveSource.Seal seal = live.seal(due);
+        for (Batch batch : due) {
+          assertThat(BatchLimits.check(batch).epoch()).isEqualTo(nextEpoch());
+          batches.add(batch);
+        }
+        position = Optional.of(seal.position());
+        entries.removeIf(
+            it -> it.placed.throughEpoch() < nextEpoch() && it.stampMs < seal.keepFromStampMs());
+      }
+    }
+  }
+
+  void failOverFor(long outageMs) {
+    nowMs += outageMs;
+    live = successor();
+  }
+
+  private LiveSource successor() {
+    var next = new LiveSource(context, nextEpoch());
+    entries.forEach(entry -> next.restore(entry.placed.entry()));
+    next.begin(position, clock());
+    return next;
+  }
+
+  private void readBack(long from, long through, Consumer<byte[]> reader) {
+    timesReadBack++;
+    entries.stream()
+        .map(Entry::placed)
+        .filter(it -> it.fromEpoch() <= through && it.throughEpoch() >= from)
+        .forEach(it -> reader.accept(it.entry()));
+  }
+
+  SourceStatus status() {
+    return live.status(Optional.empty(), clock());
+  }
+
+  long sealedUntilMs() {
+    return (nextEpoch() - FIRST_EPOCH) * 100;
+  }
+
+  /** Each sealed event's number, and when its epoch begins, as in {@code 7@1200}. */
+  List<String> sealedEvents() {
+    return batches.stream()
+        .flatMap(batch -> batch.events().stream().map(it -> it.words()[0] + "@" + startMs(batch)))
+        .toList();
+  }
+
+  List<Long> gaps() {
+    return startsOf(batch -> batch.end() == Batch.End.GAP);
+  }
+
+  /** When the epochs of such batches begin. */
+  List<Long> startsOf(Predicate<Batch> such) {
+    return batches.stream()
+        .filter(such)
+        .flatMapToLong(
+            it -> LongStream.rangeClosed(it.epoch(), it.restate() ? it.epoch() : it.through()))
+        .mapToObj(epoch -> (epoch - FIRST_EPOCH) * 100)
+        .toList();
+  }
+
+  private static long startMs(Batch batch) {
+    return (batch.epoch() - FIRST_EPOCH) * 100;
+  }
+
+  private long nextEpoch() {
+    return batches.isEmpty() ? FIRST_EPOCH : batches.getLast().through() + 1;
+  }
+
+  private long clock() {
+    return Shop.NOON_MS + nowMs;
+  }
+}

@@ -1,0 +1,83 @@
+package obligo.testbed.sources;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+class PostsUnderFaultsTest {
+  @TempDir Path folder;
+
+  @Test
+  @Timeout(300)
+  void aLeaderThatIsKilledUnderLoadChangesNoVerdict() throws Exception {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '3s', 'retry': '4s'", Set.of())) {
+      var orders = new Orders(1, System.currentTimeMillis(), 2000, 9, 1, 1000);
+      List<Future<Long>> sending = cluster.send(orders);
+      while (Objects.requireNonNullElse(cluster.status().nodes().getFirst().openInstances(), 0L)
+          == 0) {
+        Thread.sleep(50);
+      }
+      cluster.kill("bank");
+      cluster.start("bank");
+      for (Future<Long> each : sending) {
+        each.get();
+      }
+      cluster.assertEveryVerdictIsRight(orders);
+    }
+  }
+
+  /** Run with {@code -Dposts.seconds=300}, and perhaps {@code -Dposts.seed=N}. */
+  @Test
+  @EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
+  void killsPausesAndRestartsOfEverythingChangeNoVerdict() throws Exception {
+    long seed = Long.getLong("posts.seed", 1);
+    System.out.println("seed " + seed);
+    var random = new Random(seed);
+    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'", Set.of())) {
+      var orders =
+          new Orders(
+              seed, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
+      List<Future<Long>> sending = cluster.send(orders);
+      for (int fault = 0; !sending.stream().allMatch(Future::isDone); fault++) {
+        Thread.sleep(random.nextLong(35_000));
+        String victim = Orders.SERVICES.get(random.nextInt(Orders.SERVICES.size()));
+        long ms = random.nextLong(20_000);
+        switch (fault % 3) {
+          case 0 -> killFor(cluster, List.of(victim), ms);
+          case 1 -> pauseFor(cluster, victim, ms);
+          default -> killFor(cluster, Orders.SERVICES, ms);
+        }
+      }
+      for (Future<Long> each : sending) {
+        each.get();
+      }
+      cluster.assertEveryVerdictIsRight(orders);
+    }
+  }
+
+  private static void killFor(OrdersCluster cluster, List<String> victims, long ms)
+      throws IOException, InterruptedException {
+    System.out.println("killing " + victims + " for " + ms + " ms");
+    victims.forEach(cluster::kill);
+    Thread.sleep(ms);
+    for (String victim : victims) {
+      cluster.start(victim);
+    }
+  }
+
+  private static void pauseFor(OrdersCluster cluster, String victim, long ms)
+      throws IOException, InterruptedException {
+    System.out.println("pausing " + victim + " for " + ms + " ms");
+    cluster.signal(victim, "-STOP");
+    Thread.sleep(ms);
+    cluster.signal(victim, "-CONT");
+  }
+}
