@@ -15,6 +15,7 @@
     <module>language</module>
     <module>logic</module>
     <module>planner</module>
+    <module>protocol</module>
     <module>control</module>
     <module>sources</module>
     <module>verdicts</module>
@@ -65,6 +66,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

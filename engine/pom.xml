@@ -19,5 +19,9 @@
       <groupId>dev.obligo</groupId>
       <artifactId>obligo-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-protocol</artifactId>
+    </dependency>
   </dependencies>
 </project>

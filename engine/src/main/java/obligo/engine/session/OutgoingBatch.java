@@ -1,0 +1,57 @@
+package obligo.engine.session;
+
+import obligo.model.BadInput;
+import obligo.protocol.Answers;
+import obligo.protocol.Frame;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+
+/** A batch that this monitor has asked of a peer. It outlives their sessions. */
+final class OutgoingBatch {
+  final int peer;
+
+  private final long id;
+  private final boolean isOfAHub;
+  private final Obligations obligations;
+  private final Peers.Listener listener;
+  private long answersTaken;
+  private long answeredThrough = -1;
+
+  OutgoingBatch(
+      long id, int peer, boolean isOfAHub, Obligations obligations, Peers.Listener listener) {
+    this.id = id;
+    this.peer = peer;
+    this.isOfAHub = isOfAHub;
+    this.obligations = obligations;
+    this.listener = listener;
+  }
+
+  /** What asks for all that is unanswered, at the start of a session. */
+  Frame ask() {
+    answersTaken = 0;
+    return new Frame.Ask(id, isOfAHub ? -1 : answeredThrough, obligations);
+  }
+
+  void noteRestart() {
+    if (isOfAHub) {
+      answeredThrough = -1;
+      listener.voided();
+    }
+  }
+
+  void take(Frame.Answer answer) {
+    Answers answers = answer.answers();
+    long through = answers.coverage().least();
+    if (answer.number() != answersTaken || through < answeredThrough) {
+      throw new BadInput("An answer does not follow the one before it");
+    }
+    for (int row = 0; row < answers.matches().size(); row++) {
+      if (answers.matches().obligation(row) >= obligations.size()) {
+        throw new BadInput("An answer has a match for no obligation");
+      }
+    }
+    answersTaken++;
+    answeredThrough = through;
+    listener.answered(answers);
+  }
+}

@@ -1,0 +1,200 @@
+package obligo.engine.session;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.protocol.Answerer;
+import obligo.protocol.Frame;
+import obligo.protocol.Notice;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.transport.Address;
+import obligo.transport.Transport;
+import obligo.transport.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One monitor's sessions with all participants. That with itself goes through a queue, with no
+ * codec. In each step, call {@link #deliver}, do the work, and call {@link #flush}.
+ */
+public final class Sessions implements Peers {
+  /** The monitor that the sessions serve. */
+  public interface Host extends Answerer {
+    void notice(int peer, Notice notice);
+
+    /** The peer has forgotten every notice. Obligations have been asked again already. */
+    void restarted(int peer);
+
+    void logMessage(Address from, byte[] message);
+
+    /** A packet is leaving for this peer, and can take messages for the verdict log along. */
+    void enclose(int peer, Consumer<byte[]> logMessages);
+  }
+
+  /** A cancellation decides nothing, so it waits this long for a packet to ride on. */
+  private static final int CANCEL_WAIT_MS = 300;
+
+  private final Layout layout;
+  private final int self;
+  private final Host host;
+  private final Transport transport;
+  private final @Nullable Session[] sessions;
+  private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
+  private final Queue<Frame> toSelf = new ArrayDeque<>();
+  private long nextBatch;
+  private long nowMs;
+
+  public Sessions(Layout layout, int self, Wire wire, Host host) {
+    this.layout = layout;
+    this.self = self;
+    this.host = host;
+    sessions = new Session[layout.participants()];
+    transport = new Transport(layout, self, wire, new Streams());
+  }
+
+  public Transport transport() {
+    return transport;
+  }
+
+  /** Acts on all that has arrived. */
+  public void deliver(long timeMs) {
+    nowMs = timeMs;
+    transport.deliver(nowMs);
+    deliverToSelf();
+  }
+
+  /** Acts on what this monitor has sent itself, and on whatever that makes it send. */
+  public void deliverToSelf() {
+    while (!toSelf.isEmpty()) {
+      take(self, toSelf.remove());
+    }
+  }
+
+  /** Sends what is due, and returns when to take the next step. */
+  public long flush() {
+    long dueMs = transport.flush(nowMs, nowMs);
+    return toSelf.isEmpty() ? dueMs : nowMs;
+  }
+
+  public void notify(int peer, Notice notice) {
+    send(peer, notice);
+  }
+
+  @Override
+  public Inquiry ask(int participant, Obligations batch, Listener listener) {
+    long id = nextBatch++;
+    var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
+    outgoing.put(id, asked);
+    send(participant, asked.ask());
+    return () -> {
+      if (outgoing.remove(id) != null) {
+        send(participant, new Frame.Cancel(id));
+      }
+    };
+  }
+
+  @Override
+  public boolean hasCredit(int participant) {
+    return with(participant).hasCredit();
+  }
+
+  Session with(int peer) {
+    Session session = sessions[peer];
+    if (session == null) {
+      session = new Session(layout);
+      sessions[peer] = session;
+    }
+    return session;
+  }
+
+  void send(int peer, Frame frame) {
+    if (peer == self) {
+      toSelf.add(frame);
+    } else {
+      with(peer).write(frame);
+      transport.sendBy(peer, frame instanceof Frame.Cancel ? nowMs + CANCEL_WAIT_MS : nowMs);
+    }
+  }
+
+  private void take(int peer, Frame frame) {
+    switch (frame) {
+      case Frame.Ask ask -> accept(peer, ask);
+      case Frame.Cancel cancel -> {
+        IncomingBatch cancelled = with(peer).incoming.remove(cancel.batch());
+        if (cancelled != null) {
+          cancelled.cancel();
+        }
+      }
+      case Frame.Answer answer -> {
+        OutgoingBatch asked = outgoing.get(answer.batch());
+        if (asked != null && asked.peer == peer) {
+          asked.take(answer);
+          if (answer.answers().isLast()) {
+            outgoing.remove(answer.batch());
+          }
+        }
+      }
+      case Notice notice -> host.notice(peer, notice);
+    }
+  }
+
+  private void accept(int peer, Frame.Ask ask) {
+    int[] nodes = ask.obligations().nodes();
+    boolean isForThis =
+        layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
+    var reply = new IncomingBatch(this, peer, ask.batch());
+    if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
+      throw new BadInput("A batch of obligations is repeated, or is about another place");
+    }
+    host.accept(ask.obligations(), ask.answeredThrough(), reply);
+  }
+
+  /** Where the transport reaches the sessions. */
+  private final class Streams implements Transport.Listener {
+    @Override
+    public boolean deliver(int peer, byte[] message) {
+      for (var in = new ByteReader(message); in.hasMore(); ) {
+        take(peer, with(peer).reader.read(in));
+      }
+      return true;
+    }
+
+    @Override
+    public boolean hasMessage(int peer) {
+      return with(peer).hasMessage();
+    }
+
+    @Override
+    public byte[] takeMessage(int peer) {
+      return with(peer).takeMessage();
+    }
+
+    @Override
+    public void restarted(int peer) {
+      Session lost = with(peer);
+      sessions[peer] = null;
+      List<OutgoingBatch> open =
+          outgoing.values().stream().filter(each -> each.peer == peer).toList();
+      open.forEach(each -> send(peer, each.ask()));
+      open.forEach(OutgoingBatch::noteRestart);
+      lost.incoming.values().forEach(IncomingBatch::cancel);
+      host.restarted(peer);
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      host.logMessage(from, message);
+    }
+
+    @Override
+    public void enclose(int peer, Consumer<byte[]> logMessages) {
+      host.enclose(peer, logMessages);
+    }
+  }
+}

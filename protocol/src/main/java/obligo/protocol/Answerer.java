@@ -1,0 +1,32 @@
+package obligo.protocol;
+
+/** What turns obligations into answers: a node's settler, or a hub's router. */
+public interface Answerer {
+  /** The way back to whoever asked one batch. */
+  interface Reply {
+    void send(Answers answers);
+
+    /** False while too many bytes wait to leave for the asker. Put off what can wait. */
+    boolean hasCredit();
+
+    /** Once true, the asker has cancelled the batch or is lost, and what is sent is dropped. */
+    boolean isCancelled();
+
+    /** Sets the one action that runs when the batch is cancelled. */
+    void onCancel(Runnable action);
+  }
+
+  /**
+   * Takes a batch, and answers it until its {@linkplain Answers#isLast last answer}. A batch with a
+   * query that no known version of the rules has waits for that version.
+   *
+   * <p>An answer is due when there is a new match or gap, and when silence may decide something:
+   * coverage has reached the end of a window of {@link obligo.planner.Need#ANY} that has no match,
+   * or has moved within any other window.
+   *
+   * @param answeredThrough -1, or the epoch through which a node has answered this batch in an
+   *     earlier session. Only later epochs are answered, and each state's value is told anew in the
+   *     first of them that its window has, even if it is off
+   */
+  void accept(Obligations batch, long answeredThrough, Reply reply);
+}

@@ -1,0 +1,32 @@
+package obligo.protocol;
+
+import java.util.List;
+import obligo.model.Epochs;
+
+/**
+ * How far each node of a batch's place has answered. No node's epoch ever goes back. That of a node
+ * which has nothing more to say is {@link Epochs#FOREVER}.
+ *
+ * @param through the epoch of every node that is not listed as late
+ * @param late nodes with lower epochs, each once
+ */
+public record Coverage(long through, List<Late> late) {
+  public static final Coverage NOTHING = of(-1);
+  public static final Coverage EVERYTHING = of(Epochs.FOREVER);
+
+  /** A node that has answered only through this epoch. */
+  public record Late(int node, long through) {}
+
+  public static Coverage of(long through) {
+    return new Coverage(through, List.of());
+  }
+
+  /** The epoch through which all nodes have answered. */
+  public long least() {
+    long least = through;
+    for (int i = 0; i < late.size(); i++) {
+      least = Math.min(least, late.get(i).through());
+    }
+    return least;
+  }
+}

@@ -1,0 +1,13 @@
+package obligo.protocol;
+
+/** What nodes and hubs tell each other besides obligations. Each is told again in a new session. */
+public sealed interface Notice extends Frame {
+  /** Which monitor serves a participant now. */
+  record Lease(int participant, long fencingToken, int replica) implements Notice {}
+
+  /** The last epoch that any of the sender's nodes has ended, or -1, and whether one has closed. */
+  record Ended(long epoch, boolean anyClosed) implements Notice {}
+
+  /** The first epoch that the owners whom the sender speaks for can still ask about. */
+  record LowWatermark(long epoch) implements Notice {}
+}

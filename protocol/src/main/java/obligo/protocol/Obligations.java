@@ -1,0 +1,111 @@
+package obligo.protocol;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import obligo.model.Epochs;
+import obligo.planner.Need;
+import obligo.planner.Values;
+
+/**
+ * A batch of obligations about one place, as rows of primitive arrays. Each row asks a question
+ * about a key in a window of epochs. Nobody changes a batch once it has been asked.
+ */
+public final class Obligations {
+  private static final int WIDTH = 5;
+
+  private final int[] nodes;
+  private final List<Question> questions = new ArrayList<>();
+  private final Map<Question, Integer> questionNumbers = new HashMap<>();
+  private final LongArrayList words = new LongArrayList();
+  private final List<Values> arguments = new ArrayList<>();
+
+  /** For the place that has these nodes, in ascending order. */
+  public Obligations(int[] nodes) {
+    this.nodes = nodes;
+  }
+
+  /** The number of a question in this batch. It is added if it is new. */
+  public int number(Question question) {
+    return questionNumbers.computeIfAbsent(
+        question,
+        added -> {
+          questions.add(added);
+          return questions.size() - 1;
+        });
+  }
+
+  /**
+   * Adds a row and returns its number. The window has {@code 0 <= from <= to}, and {@code to} may
+   * be {@link obligo.model.Epochs#FOREVER}.
+   */
+  public int add(int question, long keyHigh, long keyLow, Values values, long from, long to) {
+    words.add(question);
+    words.add(keyHigh);
+    words.add(keyLow);
+    words.add(from);
+    words.add(to);
+    arguments.add(values);
+    return size() - 1;
+  }
+
+  /** Makes a row's window include another, so that one obligation serves a key that repeats. */
+  public void widen(int row, long from, long to) {
+    words.set(row * WIDTH + 3, Math.min(from(row), from));
+    words.set(row * WIDTH + 4, Math.max(to(row), to));
+  }
+
+  public int[] nodes() {
+    return nodes;
+  }
+
+  public List<Question> questions() {
+    return questions;
+  }
+
+  public int size() {
+    return arguments.size();
+  }
+
+  /** The place of a row's question in {@link #questions}. */
+  public int question(int row) {
+    return (int) words.getLong(row * WIDTH);
+  }
+
+  public Need need(int row) {
+    return questions.get(question(row)).need();
+  }
+
+  public long keyHigh(int row) {
+    return words.getLong(row * WIDTH + 1);
+  }
+
+  public long keyLow(int row) {
+    return words.getLong(row * WIDTH + 2);
+  }
+
+  public long from(int row) {
+    return words.getLong(row * WIDTH + 3);
+  }
+
+  public long to(int row) {
+    return words.getLong(row * WIDTH + 4);
+  }
+
+  public Values arguments(int row) {
+    return arguments.get(row);
+  }
+
+  /** The first epoch that any row reads. */
+  public long firstEpoch() {
+    return IntStream.range(0, size()).mapToLong(this::from).min().orElse(Epochs.FOREVER);
+  }
+
+  /** The last epoch that any row reads. */
+  public long lastEpoch() {
+    return IntStream.range(0, size()).mapToLong(this::to).max().orElse(-1);
+  }
+}

@@ -1,0 +1,27 @@
+package obligo.protocol;
+
+/** How an owner or a hub asks any participant, itself included. Nothing calls back at once. */
+public interface Peers {
+  /** Takes the answers to one batch, in order. */
+  interface Listener {
+    void answered(Answers answers);
+
+    /**
+     * The hub that was asked is lost. Forget all that it answered: the batch is being asked again
+     * from its start. It is never called for a batch that was asked of a node.
+     */
+    void voided();
+  }
+
+  /** A batch that has been asked. It is asked again after any restart, until its last answer. */
+  interface Inquiry {
+    /** No more answers are wanted, and none will be given to the listener. */
+    void cancel();
+  }
+
+  /** Asks a node about itself, or a hub about any nodes. It never refuses. */
+  Inquiry ask(int participant, Obligations batch, Listener listener);
+
+  /** False while too many bytes wait to leave for a participant. Put off what can wait. */
+  boolean hasCredit(int participant);
+}
