@@ -213,6 +213,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/evidence:
+    post:
+      operationId: inquireEvidence
+      tags: [internal]
+      summary: A step of `instances`, for the logged verdicts whose triggering event has a value. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [nodes, key, from, to, limit, forward]}
+            example: {nodes: [a], key: "2", from: 0, to: 9, limit: 5, forward: false}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [events, stopped_near]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/instances:
     post:
       operationId: inquireInstances
@@ -599,6 +617,11 @@ components:
         from: {type: integer, format: int64}
         to: {type: [integer, "null"], format: int64, description: Null if there is no deadline.}
         answered_through: {type: [integer, "null"], format: int64, description: Null if the node did not answer.}
+        unread:
+          description: Epochs at the start of the window that were not read, as after the journal's retention. They may hold matches.
+          type: [object, "null"]
+          required: [from, to]
+          properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
         gaps:
           type: array
           items: {type: object, required: [from, to], properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}}

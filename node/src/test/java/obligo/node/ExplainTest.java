@@ -108,6 +108,7 @@ class ExplainTest {
                 0,
                 5L,
                 3L,
+                null,
                 List.of(),
                 List.of(
                     new InstanceHistory.Match(3, 1, 0, Map.of("type", "reply", "id", 1), null))));
@@ -223,6 +224,17 @@ class ExplainTest {
         .isEqualTo(
             new Explanation.Logged(
                 "answered", "broken", "no reply", Map.of("type", "ask", "id", 2, "tag", "tag 2")));
+    assertThat(broken.obligations().getFirst().unread())
+        .isNotNull()
+        .extracting("from")
+        .isEqualTo(0L);
+    for (String query : List.of("key=tag+2", "key=2&from=0&node=a")) {
+      assertThat(find(query).events())
+          .singleElement()
+          .extracting(Findings.Event::instances)
+          .isEqualTo(List.of(new Findings.Instance("answered", "broken", "no reply")));
+    }
+    assertThat(find("key=2&from=1").events()).isEmpty();
     assertThat(explain(MET).logged()).extracting("verdict").isEqualTo("met");
     assertThat(recent.outcome()).isEqualTo("met");
     assertThat(recent.steps().getFirst().news()).containsExactly("b: live on");

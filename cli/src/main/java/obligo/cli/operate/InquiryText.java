@@ -13,6 +13,7 @@ import java.util.Map;
 import obligo.formats.Json;
 import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.InstanceHistory;
+import obligo.monitor.explain.JournalAnswer;
 import obligo.monitor.explain.Travel;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
@@ -130,12 +131,21 @@ final class InquiryText {
         .forEach(each -> answers.add(match(each)));
     asked.gaps().forEach(gap -> answers.add(epochs(gap.from(), gap.to()) + ": a gap, or closed"));
     Long through = asked.answeredThrough();
+    JournalAnswer.Span unread = asked.unread();
+    long firstRead = unread == null ? asked.from() : unread.to() + 1;
     if (through == null) {
       answers.add("no answer");
-    } else if (through >= asked.from()) {
-      answers.add((answers.isEmpty() ? "no match" : "nothing else") + " through " + through);
-    } else if (answers.isEmpty()) {
+    } else if (through >= firstRead) {
+      answers.add(
+          (answers.isEmpty() ? "no match" : "nothing else")
+              + (unread == null ? "" : " from " + firstRead)
+              + " through "
+              + through);
+    } else if (answers.isEmpty() && unread == null) {
       answers.add("nothing yet");
+    }
+    if (unread != null) {
+      answers.addFirst(epochs(unread.from(), unread.to()) + ": not read");
     }
     String window =
         asked.to() == null

@@ -70,4 +70,27 @@ class InquiryTextTest {
               no verdict  s
             """);
   }
+
+  @Test
+  void epochsThatWereNotReadAreNotShownAsEmpty() {
+    String json =
+        """
+        {"rule": "r", "description": "", "version": 1, "epoch": 4, "owner": "partition 0",
+         "on": "epoch", "formula": "f", "outcome": "unknown", "subformulas": [],
+         "obligations": [
+           {"node": "a", "atom": "up", "from": 4, "to": 9, "answered_through": 9, "unread": {"from": 4, "to": 9}, "gaps": [], "matches": []},
+           {"node": "b", "atom": "up", "from": 4, "to": 9, "answered_through": 9, "unread": {"from": 4, "to": 6}, "gaps": [], "matches": []}],
+         "steps": [], "steps_left_out": 0, "notes": []}
+        """;
+
+    assertThat(InquiryText.of(ReportJson.read(json, Explanation.class)))
+        .endsWith(
+            """
+            Asked a about up in 4..9
+              4..9: not read
+            Asked b about up in 4..9
+              4..6: not read
+              no match from 7 through 9
+            """);
+  }
 }

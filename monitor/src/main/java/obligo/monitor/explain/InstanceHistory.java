@@ -30,6 +30,7 @@ public record InstanceHistory(
    *
    * @param to null if there is no deadline
    * @param answeredThrough null if the node did not answer
+   * @param unread epochs that were not read, of which it says nothing, or null if there are none
    * @param matches the last hundred at most
    */
   public record Obligation(
@@ -38,6 +39,7 @@ public record InstanceHistory(
       long from,
       @Nullable Long to,
       @Nullable Long answeredThrough,
+      JournalAnswer.@Nullable Span unread,
       List<JournalAnswer.Span> gaps,
       List<Match> matches) {}
 

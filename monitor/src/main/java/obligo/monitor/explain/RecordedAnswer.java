@@ -24,6 +24,7 @@ final class RecordedAnswer implements NodeAnswer {
   private final boolean silent;
   private final long watermark;
   private final long closedFrom;
+  private final long firstRead;
   private final List<Match> all;
   private final EpochSet declaredGaps;
   private final EpochSet gaps;
@@ -51,7 +52,8 @@ final class RecordedAnswer implements NodeAnswer {
     told.gaps().forEach(gap -> declared.add(gap.from(), gap.to() + 1));
     declaredGaps = declared.add(closedFrom, FOREVER).build();
     // Silence proves nothing about what was not read, just as for a gap.
-    gaps = declaredGaps.union(EpochSet.of(0, Math.max(from, told.firstKept())));
+    firstRead = Math.max(from, told.firstKept());
+    gaps = declaredGaps.union(EpochSet.of(0, firstRead));
   }
 
   @Override
@@ -119,6 +121,7 @@ final class RecordedAnswer implements NodeAnswer {
         subject.shown(subject.first(query)),
         last < FOREVER ? subject.shown(last) : null,
         silent ? null : subject.shown(Math.min(Math.min(now, last), end())),
+        unread(),
         LongStream.range(0, shown.runs())
             .mapToObj(
                 run ->
@@ -129,6 +132,14 @@ final class RecordedAnswer implements NodeAnswer {
         all.subList(Math.max(0, revealed - MATCHES_SHOWN), revealed).stream()
             .map(this::shown)
             .toList());
+  }
+
+  private JournalAnswer.@Nullable Span unread() {
+    long first = subject.first(query);
+    long last = Math.min(firstRead - 1, subject.last(query));
+    return silent || last < first
+        ? null
+        : new JournalAnswer.Span(subject.shown(first), subject.shown(last));
   }
 
   private InstanceHistory.Match shown(Match each) {

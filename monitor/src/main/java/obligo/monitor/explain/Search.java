@@ -1,6 +1,7 @@
 package obligo.monitor.explain;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -48,12 +49,14 @@ public final class Search {
 
   private record Wanted(Field field, Literal value) {}
 
+  private final String key;
   private final EventJson json;
   private final BytePatterns stored;
   private final List<List<Wanted>> byType = new ArrayList<>();
 
   /** The key is taken as a value of each type that it can be read as. */
   public Search(Vocabulary vocabulary, String key) {
+    this.key = key;
     json = new EventJson(vocabulary);
     List<byte[]> forms = new ArrayList<>();
     for (EventType type : vocabulary.schema().types()) {
@@ -130,6 +133,16 @@ public final class Search {
       }
     }
     return new Result(journal.first(), -1, hits);
+  }
+
+  /** Whether an event from the verdict log has the value, though its long texts are cut. */
+  public boolean matchesEvidence(Event trigger) {
+    String cut = EvidenceTexts.cut(key, trigger);
+    String[] texts =
+        Arrays.stream(trigger.texts())
+            .map(text -> text.equals(cut) ? key : text)
+            .toArray(String[]::new);
+    return matches(new Event(trigger.type(), trigger.words(), texts));
   }
 
   private boolean matches(Event event) {

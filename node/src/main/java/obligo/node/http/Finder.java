@@ -1,6 +1,10 @@
 package obligo.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -21,12 +25,16 @@ import obligo.model.Epochs;
 import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.Search;
 import obligo.node.deployment.Cluster;
+import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ReportJson;
 
-/** Answers {@code GET /v1/instances}: asks the journals for events, then the log for verdicts. */
+/**
+ * Answers {@code GET /v1/instances}: asks the journals for events, and the log for those that they
+ * lack. It then asks the log for their verdicts.
+ */
 final class Finder {
   private static final int AT_ONCE = 4;
   private static final long USUAL_LIMIT = 20;
@@ -38,7 +46,8 @@ final class Finder {
   /** No explanation is waited for once a search has taken this long. The console waits 15 s. */
   private static final Duration TIME_TO_EXPLAIN = Duration.ofSeconds(10);
 
-  private record Found(int node, Search.Hit hit) {}
+  /** {@code logged} has the verdicts that led to the event, if it was found in the log. */
+  private record Found(int node, Search.Hit hit, List<Findings.Instance> logged) {}
 
   private static final Comparator<Found> OLDEST_FIRST =
       Comparator.<Found>comparingLong(each -> each.hit.epoch())
@@ -69,6 +78,7 @@ final class Finder {
     private final long from;
     private final long to;
     private final int limit;
+    private final boolean hasFrom;
     private final List<String> notes = new ArrayList<>();
     private final SortedSet<Found> newest = new TreeSet<>(OLDEST_FIRST);
     private long bytes;
@@ -87,6 +97,7 @@ final class Finder {
               .toList();
       from =
           Math.max(cluster.offset().firstEpoch(), query.number("from", 0, Epochs.MAX).orElse(0L));
+      hasFrom = query.text("from").isPresent();
       to = query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX);
       limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
     }
@@ -95,6 +106,7 @@ final class Finder {
       Map<Integer, Search.Result> results = search(nodes, _ -> to, from);
       searchNearTheNewest(results);
       noteWhatIsLeft(results);
+      searchTheLog(results);
       if (hasMore) {
         notes.add("There are more events; these are the newest " + newest.size() + ".");
       }
@@ -114,6 +126,45 @@ final class Finder {
           first);
     }
 
+    /** For each node whose journal was not searched in full, the log may have the event. */
+    private void searchTheLog(Map<Integer, Search.Result> results) {
+      List<Integer> done =
+          where(results, result -> result.leftThrough() < 0 && result.firstKept() <= from);
+      Map<Integer, List<String>> byHub =
+          nodes.stream()
+              .filter(node -> !done.contains(node) && newest.size() < limit)
+              .collect(
+                  groupingBy(
+                      cluster.layout()::hubOf, TreeMap::new, mapping(cluster::nameOf, toList())));
+      Map<Integer, Long> stoppedNear =
+          leaders.askEach(
+              List.copyOf(byHub.keySet()),
+              hub -> {
+                // One more than the limit shows that there are more.
+                var inquiry =
+                    new Inquiry.Evidence(
+                        byHub.getOrDefault(hub, List.of()), key, from, to, limit + 1, hasFrom);
+                return leaders
+                    .ask(
+                        hub,
+                        Inquiry.Evidence.PATH,
+                        inquiry,
+                        request.token(),
+                        EvidenceSearch.Result.class)
+                    .map(this::keepLogged);
+              });
+      for (int hub : byHub.keySet()) {
+        Long epoch = stoppedNear.get(hub);
+        if (epoch == null) {
+          notes.add("No answer came from " + cluster.nameOf(hub) + " of the verdict log.");
+        } else if (epoch >= 0) {
+          notes.add(
+              "The search of %s of the verdict log stopped near epoch %d. To read another part, give the epoch to search from."
+                  .formatted(cluster.nameOf(hub), epoch));
+        }
+      }
+    }
+
     private Map<Integer, Search.Result> search(
         List<Integer> asked, Function<Integer, Long> last, long first) {
       return new TreeMap<>(
@@ -130,14 +181,24 @@ final class Finder {
 
     /** Takes the hits out of a result as it comes, so that those of all nodes are never held. */
     private synchronized Search.Result keepNewest(int node, Search.Result result) {
-      for (Search.Hit hit : result.hits()) {
-        bytes += newest.add(new Found(node, hit)) ? hit.bytes() : 0;
+      result.hits().forEach(hit -> keep(new Found(node, hit, List.of())));
+      return new Search.Result(result.firstKept(), result.leftThrough(), List.of());
+    }
+
+    private long keepLogged(EvidenceSearch.Result result) {
+      for (Findings.Event each : result.events()) {
+        var hit = new Search.Hit(each.epoch(), each.index(), each.event());
+        keep(new Found(numberOf(each.node()), hit, each.instances()));
       }
+      return result.stoppedNear();
+    }
+
+    private synchronized void keep(Found found) {
+      bytes += newest.add(found) ? found.hit.bytes() : 0;
       while (newest.size() > limit || (bytes > MAX_BYTES && newest.size() > 1)) {
         bytes -= newest.removeFirst().hit.bytes();
         hasMore = true;
       }
-      return new Search.Result(result.firstKept(), result.leftThrough(), List.of());
     }
 
     private List<Findings.Event> withInstances(List<Found> found) {
@@ -150,8 +211,19 @@ final class Finder {
               each ->
                   answers
                       .getOrDefault(each, bare(each))
-                      .withLateVerdicts(rule -> explainedVerdict(each, rule)))
+                      .withLateVerdicts(
+                          rule -> loggedVerdict(each, rule).or(() -> explainedVerdict(each, rule))))
           .toList();
+    }
+
+    private static Optional<Explanation.Logged> loggedVerdict(Found found, String rule) {
+      return found.logged.stream()
+          .filter(each -> each.rule().equals(rule))
+          .findFirst()
+          .map(
+              each ->
+                  new Explanation.Logged(
+                      rule, requireNonNull(each.verdict()), each.reason(), null));
     }
 
     /** These are asked for one at a time, since a partition makes only a few at once. */
@@ -189,7 +261,7 @@ final class Finder {
     private Findings.Event bare(Found found) {
       Search.Hit hit = found.hit;
       return new Findings.Event(
-          cluster.nameOf(found.node), hit.epoch(), hit.index(), hit.event(), List.of());
+          cluster.nameOf(found.node), hit.epoch(), hit.index(), hit.event(), found.logged);
     }
 
     private void noteWhatIsLeft(Map<Integer, Search.Result> results) {

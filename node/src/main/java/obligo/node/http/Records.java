@@ -28,6 +28,7 @@ import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.PartitionReplica;
+import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.LogSearch;
@@ -126,6 +127,25 @@ final class Records {
       leaders.passOn(
           request, cluster.layout().hubOf(node), ReportJson.write(asked), Leaders.INQUIRY_MS);
     }
+  }
+
+  void evidence(Request request) throws IOException {
+    Inquiry.Evidence asked = parse(request, Inquiry.Evidence.class);
+    int node = numberOf(cluster, asked.node());
+    Optional<LogPartition> log = logOf(node);
+    if (log.isEmpty()) {
+      leaders.passOn(
+          request, cluster.layout().hubOf(node), ReportJson.write(asked), Leaders.INQUIRY_MS);
+      return;
+    }
+    var nodes = Set.copyOf(asked.nodes().stream().map(name -> numberOf(cluster, name)).toList());
+    var search = new EvidenceSearch(log.get(), vocabulary(), cluster.offset(), nodes, asked);
+    int limit = Math.clamp(asked.limit(), 1, MOST_HITS + 1);
+    read(mayGoOn -> {
+          InquiryQueue.refuseIfLate(mayGoOn);
+          return request.prepareJson(ReportJson.write(search.run(limit, mayGoOn)));
+        })
+        .send();
   }
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {

@@ -1,6 +1,7 @@
 package obligo.node.inquiry;
 
 import java.util.List;
+import obligo.model.BadInput;
 import obligo.monitor.explain.Lookup;
 import obligo.monitor.explain.Search;
 
@@ -39,5 +40,21 @@ public sealed interface Inquiry {
    */
   record Instances(String node, Search.Hit hit) implements Inquiry {
     public static final String PATH = "/v1/inquiries/instances";
+  }
+
+  /**
+   * To the partition of some nodes, for the verdicts whose evidence has a value. The answer is an
+   * {@link EvidenceSearch.Result}.
+   *
+   * @param forward whether to read on from {@code from}, and not back from the log's end
+   */
+  record Evidence(List<String> nodes, String key, long from, long to, int limit, boolean forward)
+      implements Inquiry {
+    public static final String PATH = "/v1/inquiries/evidence";
+
+    @Override
+    public String node() {
+      return nodes.stream().findFirst().orElseThrow(() -> new BadInput("name at least one node"));
+    }
   }
 }

@@ -49,13 +49,18 @@ public final class LogSearch {
   /** The verdicts of these rules, by their numbers, which were decided at that epoch or later. */
   public Map<Integer, Entry> find(Set<Integer> rules, long decidedFrom) {
     if (!rules.isEmpty()) {
-      long start = Math.max(log.first(), firstReaching(decidedFrom) - MARGIN_VERDICTS);
+      long start = startFor(decidedFrom);
       long end = log.end();
       long earlier = Math.max(log.first(), start - MOST_VERDICTS / 4);
       long reached = scan(rules, start, Math.min(end, start + MOST_VERDICTS));
       hasReadAll = scan(rules, earlier, start) >= start && earlier == 0 && reached >= end;
     }
     return found;
+  }
+
+  /** The number of a verdict somewhat before those that were decided at an epoch. */
+  long startFor(long decidedFrom) {
+    return Math.max(log.first(), firstReaching(decidedFrom) - MARGIN_VERDICTS);
   }
 
   /** Whether the search has met every verdict ever logged, so that what it lacks does not exist. */

@@ -41,14 +41,21 @@ function matches(obligation, span) {
 }
 
 function lane(obligation, span, decided) {
-  const { node, atom, from, to, answered_through: answered, gaps } = obligation;
+  const { node, atom, from, to, answered_through: answered, unread, gaps } = obligation;
   return html(
     "div.lane",
-    html("div", html("b", link("node", node)), answered === null && html("span.complaint", " silent"), html("code", atom)),
+    html(
+      "div",
+      html("b", link("node", node)),
+      answered === null && html("span.complaint", " silent"),
+      Boolean(unread) && html("span.complaint", ` not read through ${whole(unread.to)}`),
+      html("code", atom),
+    ),
     html(
       "div.track",
       span("div.asked", from, to),
-      answered !== null && span("div.answered", from, Math.min(answered, to ?? answered)),
+      answered !== null &&
+        span("div.answered", unread ? unread.to + 1 : from, Math.min(answered, to ?? answered)),
       gaps.map((gap) => span("div.gap", gap.from, gap.to)),
       decided(),
       matches(obligation, span),
