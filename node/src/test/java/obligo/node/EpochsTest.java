@@ -103,6 +103,22 @@ class EpochsTest {
     Await.until("a's instance is judged", () -> verdicts("answered").contains("100000 broken"));
   }
 
+  @Test
+  void aChangeThatCannotStartSoonAbandonsNothing() {
+    String far = "rule known on r: reply at b expect once[0,77760000] ask(id == r.id) at a\n";
+    String mended = RULES.replace("[0,2]", "[0,3]");
+    List.of("a", "b", "c").forEach(node -> send(node, FIRST, FIRST + 99, ""));
+    Await.until("all is settled", () -> status().settled());
+
+    assertThat(change(1, mended + far, "\"answered\"").body()).contains("would be undecided");
+    assertThat(apply(RULES + far)).isGreaterThan(FIRST + 77_000_000);
+    assertThat(change(2, mended, "\"answered\"").body()).contains("would be undecided");
+
+    send("b", FIRST + 100, FIRST + 100, "{'type':'ask','id':1},{'type':'reply','id':1}");
+    Await.until("it is judged", () -> !verdicts("answered").isEmpty());
+    assertThat(verdicts("answered")).containsExactly("100 met");
+  }
+
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     Settings settings =
@@ -128,16 +144,19 @@ class EpochsTest {
 
   /** Returns the first epoch of the new version. */
   private long apply(String rules) {
-    String change =
-        "{\"base\":1,\"topology\":{\"nodes\":[\"a\",\"b\",\"c\"]},\"files\":[{\"name\":\"rules.obl\",\"text\":%s}]}"
-            .formatted(Json.write(out -> out.writeString(rules)));
-    HttpResponse<String> answer =
-        cluster.send(
-            cluster
-                .request("log-0", "/v1/rules", cluster.token)
-                .POST(HttpRequest.BodyPublishers.ofString(change)));
+    HttpResponse<String> answer = change(1, rules, "");
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
     return Json.parse(answer.body()).get("start").integer();
+  }
+
+  private HttpResponse<String> change(int base, String rules, String abandoned) {
+    String change =
+        "{\"base\":%d,\"abandon\":[%s],\"topology\":{\"nodes\":[\"a\",\"b\",\"c\"]},\"files\":[{\"name\":\"rules.obl\",\"text\":%s}]}"
+            .formatted(base, abandoned, Json.write(out -> out.writeString(rules)));
+    return cluster.send(
+        cluster
+            .request("log-0", "/v1/rules", cluster.token)
+            .POST(HttpRequest.BodyPublishers.ofString(change)));
   }
 
   /** Each as its epoch, counted from the first, and its verdict. */

@@ -18,6 +18,8 @@ import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
@@ -56,8 +58,6 @@ public final class RulesCommand implements Subcommand {
       description = "Show what would change, and change all of it or none, from one epoch on.",
       footer = {"", "Example:", "  ./obligo rules apply my-rules --data /tmp/obligo --dry-run"})
   static final class Apply implements Callable<Integer> {
-    /** A minute, at the usual pace. Until a version starts, no later one can. */
-    private static final long LONG_WAIT_EPOCHS = 600;
 
     @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and all the rules.")
     Path folder = Path.of("");
@@ -107,11 +107,12 @@ public final class RulesCommand implements Subcommand {
         return 0;
       }
       describe(planned);
+      sayIfQueued(operator);
       if (dryRun) {
         System.out.println("nothing was applied; the rules stay at version " + from);
         return 0;
       }
-      if (planned.extraLookBack() > LONG_WAIT_EPOCHS && !allowLateStart) {
+      if (planned.extraLookBack() > LateStart.LONG_WAIT_EPOCHS && !allowLateStart) {
         throw new BadInput(
             "no other change could start before this one does; if that is fine, add --allow-late-start");
       }
@@ -119,6 +120,17 @@ public final class RulesCommand implements Subcommand {
       RuleChange made = post(operator, from, rules, false);
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
       return 0;
+    }
+
+    private static void sayIfQueued(Operator operator) {
+      List<RuleVersions.Version> all = versions(operator).versions();
+      var status = ReportJson.read(operator.get("/v1/status"), ClusterStatus.class);
+      long epochs = LateStart.epochsUntil(all.getLast().start(), all.getFirst().start(), status);
+      if (epochs > LateStart.LONG_WAIT_EPOCHS) {
+        System.out.printf(
+            "this change cannot start before version %d does, in about %d epochs; until then the present rules stay in force%n",
+            all.getLast().version(), epochs);
+      }
     }
 
     private RuleChange post(Operator operator, int base, RuleSet rules, boolean dryRun) {

@@ -51,7 +51,7 @@ public final class Api {
     Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
-    Rulebooks rules = new Rulebooks(host, peers);
+    Rulebooks rules = new Rulebooks(host, peers, status);
     routes =
         List.of(
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
@@ -87,7 +87,7 @@ public final class Api {
             post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),
             post(Inquiry.Subformulas.PATH, READER, (request, _) -> records.subformulas(request)),
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),
-post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
+            post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
             get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),

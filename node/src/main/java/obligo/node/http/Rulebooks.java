@@ -3,6 +3,7 @@ package obligo.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import obligo.control.Proposal;
@@ -12,9 +13,11 @@ import obligo.language.Amendment;
 import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
 import obligo.monitor.plan.Plans;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
+import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
@@ -38,10 +41,12 @@ final class Rulebooks {
 
   private final Host host;
   private final Peers peers;
+  private final Status status;
   private final Semaphore changing = new Semaphore(2);
   private final AnswerLimit showing = AnswerLimit.of("the text of the rules");
 
-  Rulebooks(Host host, Peers peers) {
+  Rulebooks(Host host, Peers peers, Status status) {
+    this.status = status;
     this.host = host;
     this.peers = peers;
   }
@@ -73,7 +78,11 @@ final class Rulebooks {
           text,
           rulebook ->
               request.json(
-                  ReportJson.write(change(rulebook, Json.parse(text, request.memory()::reserve)))));
+                  ReportJson.write(
+                      change(
+                          rulebook,
+                          Json.parse(text, request.memory()::reserve),
+                          request.token()))));
     } finally {
       changing.release();
     }
@@ -125,8 +134,7 @@ final class Rulebooks {
         });
   }
 
-  private RuleChange change(Rulebook rulebook, Json body) {
-
+  private RuleChange change(Rulebook rulebook, Json body, String token) {
     long wanted = body.get("base").integer();
     if (wanted < 1 || wanted > rulebook.version()) {
       throw stale(rulebook.version());
@@ -146,6 +154,7 @@ final class Rulebooks {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
     Proposal proposal = Plans.propose(base, amendment);
+    refuseLateAbandonment(rulebook, difference.abandoned(), proposal.extraLookBack(), token);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
@@ -180,5 +189,35 @@ final class Rulebooks {
   private static Problem unknown() {
     return Problem.unavailable(
         "the change may or may not have been made; send it again to find out");
+  }
+
+  /** Until a change starts, each new instance of a rule that it abandons would be undecided. */
+  private void refuseLateAbandonment(
+      Rulebook rulebook, List<String> abandoned, long extraLookBack, String token) {
+    long putOffUntil =
+        rulebook.versions().stream()
+            .filter(each -> each.start() > each.notice())
+            .mapToLong(Rulebook.Version::start)
+            .max()
+            .orElse(0);
+    if (abandoned.isEmpty() || putOffUntil + extraLookBack <= LateStart.LONG_WAIT_EPOCHS) {
+      return;
+    }
+    EpochOffset offset = host.cluster().offset();
+    long queued =
+        LateStart.epochsUntil(
+            offset.external(putOffUntil), offset.firstEpoch(), status.glance(token));
+    if (queued + extraLookBack > LateStart.LONG_WAIT_EPOCHS) {
+      throw Problem.badRequest(
+          ("nothing was changed: this change could start only in %d epochs, because %s looks further back,"
+                  + " and until then every new instance of %s would be undecided; %s")
+              .formatted(
+                  queued + extraLookBack,
+                  queued > 0 ? "an earlier one" : "it",
+                  String.join(", ", abandoned),
+                  queued > 0
+                      ? "abandon nothing until then"
+                      : "abandon in a change of its own first"));
+    }
   }
 }

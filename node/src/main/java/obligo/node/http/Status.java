@@ -78,6 +78,11 @@ final class Status {
         () -> ReportJson.write(of(deployment, reports(deployment, Depth.PROOF, request.token()))));
   }
 
+  ClusterStatus glance(String token) {
+    Deployment deployment = directory.deployment();
+    return of(deployment, reports(deployment, Depth.GLANCE, token));
+  }
+
   void alerterDelivers(Request request) throws IOException {
     host.alerter().note();
     request.json("{}");
