@@ -43,7 +43,7 @@ record Assumptions(long gap, long[] barriers) {
   /** The same for all of a window that matters, at each epoch from first to last. */
   Signal answered(SlotFacts facts, long heard, long from, long to, long first, long last) {
     Signal whole = answered(heard, to, first, last);
-    if (facts.relevant().equals(SlotFacts.ALL_EPOCHS)) {
+    if (!facts.isNarrowed()) {
       return whole;
     }
     Signal result = Signal.constant(first, last, TRUE);

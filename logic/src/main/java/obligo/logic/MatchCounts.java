@@ -27,7 +27,8 @@ final class MatchCounts {
   static Signal over(Count count, long first, long last, SlotFacts facts, Assumptions assumed) {
     Signal silent =
         assumed.answered(facts, facts.heardFromAll(), count.from(), count.to(), first, last).not();
-    Signal result = silent.or(enough(count, first, last, facts.rows()));
+    boolean tooFew = facts.rows().total(first + count.from(), last + count.to()) < count.atLeast();
+    Signal result = tooFew ? silent : silent.or(enough(count, first, last, facts.rows()));
     return facts.hasGap(first + count.from(), last + count.to())
         ? result.or(gaps(facts, count.from(), count.to(), first, last, assumed))
         : result;

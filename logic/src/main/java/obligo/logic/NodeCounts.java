@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import obligo.language.NumberRange;
+import obligo.logic.Formula.Nodes;
 import obligo.logic.SlotFacts.Late;
 
 /**
@@ -63,7 +64,20 @@ final class NodeCounts {
     unknown = new long[ranking.size()];
   }
 
-  Signal atLeast(int nodes, Assumptions assumed) {
+  static Signal over(Nodes nodes, long first, long last, SlotFacts facts, Assumptions assumed) {
+    boolean plainlyTooFew =
+        !nodes.ofState()
+            && facts.late().isEmpty()
+            && !facts.isNarrowed()
+            && !facts.hasGap(first, last)
+            && facts.rows().total(first, last) < nodes.atLeast();
+    return plainlyTooFew
+        ? assumed.answered(facts, facts.heard(), 0, 0, first, last).not()
+        : new NodeCounts(facts, nodes.ofState(), nodes.among(), first, last)
+            .atLeast(nodes.atLeast(), assumed);
+  }
+
+  private Signal atLeast(int nodes, Assumptions assumed) {
     Signal signal = new Signal(first, last);
     for (long epoch = first; epoch <= last; ) {
       long end = moveTo(epoch);

@@ -119,6 +119,10 @@ final class SlotFacts {
     return late;
   }
 
+  boolean isNarrowed() {
+    return relevant != null;
+  }
+
   /** Where an event could match, in ascending order. No other epoch is waited for. */
   List<Stretch> relevant() {
     return relevant == null ? ALL_EPOCHS : relevant;

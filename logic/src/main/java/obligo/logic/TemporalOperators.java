@@ -78,6 +78,22 @@ final class TemporalOperators {
     return since(hold.mirrored(), goal.mirrored(), beyond).mirrored();
   }
 
+  /** "Until" at the first epoch alone, over all the epochs. Only the ends of each piece matter. */
+  static long untilAtFirst(Signal hold, Signal goal) {
+    long value = FALSE;
+    int i = hold.size() - 1;
+    int j = goal.size() - 1;
+    for (long end = goal.last(); end >= goal.first(); ) {
+      long start = Math.max(hold.start(i), goal.start(j));
+      value = Math.max(goal.value(j, end), Math.min(hold.value(i, end), value));
+      value = Math.max(goal.value(j, start), Math.min(hold.value(i, start), value));
+      end = start - 1;
+      i -= start == hold.start(i) ? 1 : 0;
+      j -= start == goal.start(j) ? 1 : 0;
+    }
+    return value;
+  }
+
   static Signal since(Signal hold, long from, long to, Signal goal, long first, long last) {
     return until(hold.mirrored(), from, to, goal.mirrored(), -last, -first).mirrored();
   }

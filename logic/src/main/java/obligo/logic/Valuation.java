@@ -98,7 +98,13 @@ final class Valuation {
             case UNDECIDED -> assumed.gap();
             case null -> -Certainty.trueAt(HORIZON);
           };
-      case Nodes _, Sometime _, Until _, Unless _, Since _ ->
+      case Sometime(long from, long to, var operand) ->
+          over(operand, epoch + from, end(epoch, from, to), assumed).highest();
+      case Until(var hold, long from, long to, var goal) when from == 0 -> {
+        Signal holds = over(hold, epoch, end(epoch, 0, to), assumed);
+        yield TemporalOperators.untilAtFirst(holds, over(goal, epoch, holds.last(), assumed));
+      }
+      case Nodes _, Until _, Unless _, Since _ ->
           over(formula, epoch, epoch, assumed).value(0, epoch);
     };
   }
@@ -118,8 +124,7 @@ final class Valuation {
   private Signal overExisting(Formula formula, long first, long last, Assumptions assumed) {
     return switch (formula) {
       case Count count -> MatchCounts.over(count, first, last, slot(count.slot()), assumed);
-      case Nodes(int slot, boolean ofState, int among, int atLeast) ->
-          new NodeCounts(slot(slot), ofState, among, first, last).atLeast(atLeast, assumed);
+      case Nodes nodes -> NodeCounts.over(nodes, first, last, slot(nodes.slot()), assumed);
       case Holds holds -> new ConditionJudge(holds, scope(), assumed).over(first, last);
       case Some some -> {
         Signal best =

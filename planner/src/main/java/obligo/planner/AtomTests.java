@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import obligo.language.Comparison;
 import obligo.language.Condition;
 import obligo.language.FieldTest;
@@ -35,7 +36,7 @@ final class AtomTests {
   private final List<FieldTest> filter = new ArrayList<>();
   private final List<Condition> ownersTests = new ArrayList<>();
 
-  AtomTests(Atom atom) {
+  AtomTests(Atom atom, UnaryOperator<List<Field>> shorten) {
     this.atom = atom;
     List<Equality> equalities = new ArrayList<>();
     for (FieldTest test : atom.tests()) {
@@ -44,7 +45,10 @@ final class AtomTests {
         equalities.add(found);
       }
     }
-    key = atom instanceof StateAtom ? equalities : chooseKey(equalities, atom.place());
+    key =
+        atom instanceof StateAtom
+            ? equalities
+            : shortened(chooseKey(equalities, atom.place()), shorten);
     for (FieldTest test : atom.tests()) {
       if (key.stream().anyMatch(part -> part.test().equals(test))) {
         continue;
@@ -78,6 +82,14 @@ final class AtomTests {
       }
     }
     return List.copyOf(byField.values());
+  }
+
+  private static List<Equality> shortened(List<Equality> key, UnaryOperator<List<Field>> shorten) {
+    if (key.stream().anyMatch(part -> part.source() == Source.INNER_EVENT)) {
+      return key;
+    }
+    List<Field> kept = shorten.apply(key.stream().map(Equality::field).toList());
+    return key.stream().filter(part -> kept.contains(part.field())).toList();
   }
 
   private static @Nullable Equality equality(FieldTest test) {

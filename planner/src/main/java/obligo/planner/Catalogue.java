@@ -23,6 +23,12 @@ final class Catalogue {
   private final Map<QueryName, Index> indexes = new LinkedHashMap<>();
   private final Map<Wanted, Request> requests = new HashMap<>();
 
+  private final KeySets keySets;
+
+  Catalogue(KeySets keySets) {
+    this.keySets = keySets;
+  }
+
   List<Query> queries() {
     return List.copyOf(queries.values());
   }
@@ -48,7 +54,7 @@ final class Catalogue {
 
   private Request ofState(StateAtom atom, EventType trigger) {
     State state = atom.state();
-    AtomTests tests = new AtomTests(atom);
+    AtomTests tests = new AtomTests(atom, key -> key);
     QueryName name = new Naming("state").with(state.name()).fields(state.fromKey()).name();
     Query query = query(name, id -> new Query.States(id, name, state));
     var none = new Parameters(Projection.of(trigger, Stream.empty()), false);
@@ -56,7 +62,7 @@ final class Catalogue {
   }
 
   private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Projection reported) {
-    AtomTests tests = new AtomTests(atom);
+    AtomTests tests = new AtomTests(atom, key -> keySets.shorten(atom.type(), key));
     Index index = index(atom.type(), tests.keyFields());
     var parameters =
         Parameters.of(trigger, new EventAtom(atom.type(), tests.filter(), new Place.Here()));

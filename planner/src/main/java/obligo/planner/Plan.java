@@ -52,7 +52,7 @@ public final class Plan {
 
   /** Throws {@link BadInput} if a rule cannot be monitored with these abilities. */
   public static Plan of(RuleSet ruleSet, Set<Ability> abilities) {
-    Catalogue catalogue = new Catalogue();
+    Catalogue catalogue = new Catalogue(new KeySets(ruleSet.rules()));
     Map<Shape, RulePlan> compiled = new HashMap<>();
     List<RulePlan> rules = new ArrayList<>();
     for (Rule rule : ruleSet.rules()) {

@@ -98,7 +98,7 @@ final class RuleCompiler implements Lowering.Numbering {
     List<Condition> tests =
         Mentions.conditions(atom).findAny().isEmpty()
             ? List.of()
-            : new AtomTests(atom).entry().ownersTests();
+            : new AtomTests(atom, key -> key).entry().ownersTests();
     if (tests.isEmpty() && !reportedFields.containsKey(atom)) {
       return null;
     }

@@ -76,4 +76,13 @@ class PlanTest {
         .isInstanceOf(BadInput.class)
         .hasMessageContainingAll("the rule 'r'", "a key or a place");
   }
+
+  @Test
+  void manyCombinationsOfKeyFieldsShareTheIndexOfTheCommonest() {
+    String byId = "not hold(id == h.id) at a and not hold(id == h.id) at b";
+    String longer = " and not hold(id == h.id, %1$s == h.%1$s) at a";
+    String few = byId + longer.formatted("amount") + longer.formatted("settle");
+    assertThat(Plans.expecting(few).indexes()).hasSize(3);
+    assertThat(Plans.expecting(few + longer.formatted("currency")).indexes()).hasSize(1);
+  }
 }

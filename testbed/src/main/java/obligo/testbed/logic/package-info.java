@@ -1,0 +1,2 @@
+/** Times the planner and the logic by themselves. */
+package obligo.testbed.logic;
