@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import obligo.monitor.Throttle;
+import obligo.engine.Throttle;
 
 /**
  * Holds an owner back while the ledger that it follows is far ahead of the other ledgers.

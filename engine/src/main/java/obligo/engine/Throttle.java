@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.engine;
 
 /**
  * Says how far an owner may start instances. A new version of the rules can only begin after every

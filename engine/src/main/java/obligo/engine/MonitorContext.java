@@ -1,0 +1,31 @@
+package obligo.engine;
+
+import obligo.engine.rules.PlanCache;
+import obligo.language.Rulebook;
+import obligo.model.Layout;
+import obligo.transport.Address;
+import obligo.verdicts.VerdictProducer;
+
+/**
+ * What a monitor is told when its replica takes the lead.
+ *
+ * @param term the replica's term of leadership, so that a deposed leader cannot take the lease back
+ * @param nonce a fresh random number
+ * @param rulebook the versions known so far; the log tells it of later ones
+ * @param checkpointEpochs how many epochs pass between checkpoints
+ */
+public record MonitorContext(
+    Layout layout,
+    Address self,
+    long term,
+    long nonce,
+    Rulebook rulebook,
+    PlanCache planCache,
+    Throttle throttle,
+    int epochMs,
+    long checkpointEpochs) {
+
+  VerdictProducer newProducer() {
+    return new VerdictProducer(layout, self.participant(), term, nonce, rulebook);
+  }
+}

@@ -1,0 +1,26 @@
+package obligo.engine.owner;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts, for an operator, the instances that wait for each node that is behind. */
+public final class Waits {
+  /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
+  public record Wait(int node, long through, Map<String, Long> instances) {}
+
+  private final Map<Integer, Wait> byNode = new TreeMap<>();
+
+  public void add(int node, long through, String rule, long instances) {
+    Wait wait = byNode.get(node);
+    if (wait == null || through < wait.through()) {
+      wait = new Wait(node, through, wait == null ? new TreeMap<>() : wait.instances());
+      byNode.put(node, wait);
+    }
+    wait.instances().merge(rule, instances, Long::sum);
+  }
+
+  public List<Wait> all() {
+    return List.copyOf(byNode.values());
+  }
+}

@@ -1,0 +1,2 @@
+/** What all owners of instances share, at nodes and at hubs: the answers that they have had. */
+package obligo.engine.owner;

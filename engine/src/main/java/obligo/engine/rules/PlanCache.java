@@ -1,0 +1,43 @@
+package obligo.engine.rules;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.planner.Ability;
+import obligo.planner.Plan;
+
+/** Compiles each version of a cluster's rules once, for all the monitors of a process. */
+public final class PlanCache {
+  private final Map<Long, Plan> byVersionId = new HashMap<>();
+  private final long digestSecret;
+  private final long pastEpochs;
+
+  /**
+   * All the processes of a cluster must give the same values, for as long as it lives.
+   *
+   * @param pastEpochs see {@link obligo.model.EpochOffset#pastEpochs}
+   */
+  public PlanCache(long digestSecret, long pastEpochs) {
+    this.digestSecret = digestSecret;
+    this.pastEpochs = pastEpochs;
+  }
+
+  /** Plans rules for what this engine can do. */
+  public static Plan compile(RuleSet rules) {
+    return Plan.of(rules, EnumSet.of(Ability.EVENTS, Ability.STEPS));
+  }
+
+  public long digestSecret() {
+    return digestSecret;
+  }
+
+  public long pastEpochs() {
+    return pastEpochs;
+  }
+
+  synchronized Plan of(Rulebook.Version version) {
+    return byVersionId.computeIfAbsent(version.id(), _ -> compile(version.ruleSet()));
+  }
+}
