@@ -1,0 +1,186 @@
+package obligo.engine.settler;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins consecutive epochs with the batches that wait for them. One join follows the present, and
+ * another serves a {@link Scan} of the past. An epoch costs by its events and by the answers that
+ * it causes, and not by the obligations that wait.
+ */
+final class Join {
+  /** A batch whose asker has no credit leaves once it holds so many matches and gaps. */
+  private static final int MOST_UNSENT = 1024;
+
+  private final Watches watches = new Watches();
+  private final Map<OpenBatch, Member> members = new LinkedHashMap<>();
+  private final NavigableSet<Member> sleepers =
+      new TreeSet<>(
+          Comparator.<Member>comparingLong(member -> member.due)
+              .thenComparingLong(member -> member.serial));
+
+  /** The members that may have an answer to send. */
+  private List<Member> awake = new ArrayList<>();
+
+  /** The members that are due in the very next epoch, as most are. They need no sorting. */
+  private final List<Member> dueNext = new ArrayList<>();
+
+  private long through;
+  private long serials;
+
+  Join(long through) {
+    this.through = through;
+  }
+
+  /** The last epoch that it has taken. */
+  long through() {
+    return through;
+  }
+
+  boolean isEmpty() {
+    return members.isEmpty();
+  }
+
+  /** It is an error to add a batch that lacks an epoch which the join has passed. */
+  void add(OpenBatch batch) {
+    if (batch.through() < through) {
+      throw new IllegalArgumentException("epoch " + batch.through() + " is before " + through);
+    }
+    var member = new Member(batch, serials++);
+    members.put(batch, member);
+    for (int row = 0; row < batch.size(); row++) {
+      if (batch.wantsEvents(row, through + 1)) {
+        watches.add(batch.filedHigh(row), member, row);
+      }
+    }
+    member.sleepUntil(batch.due());
+  }
+
+  void remove(OpenBatch batch) {
+    Member member = members.remove(batch);
+    if (member != null) {
+      sleepers.remove(member);
+      member.batch = null;
+    }
+  }
+
+  /** Takes the next epochs, and returns how many obligations met an event. */
+  int take(Run run) {
+    int met = watches.probe(run);
+    if (!run.span().gaps().isEmpty()) {
+      members.forEach(
+          (batch, member) -> {
+            batch.noteGaps(run);
+            member.wake();
+          });
+    }
+    through = run.span().to();
+    dueNext.forEach(Member::wake);
+    dueNext.clear();
+    while (!sleepers.isEmpty() && sleepers.first().due <= through) {
+      sleepers.removeFirst().wake();
+    }
+    return met;
+  }
+
+  /** Passes over the epochs that no member needs, but not over one after a limit. */
+  void skipUnwanted(long limit) {
+    long needless = limit;
+    for (OpenBatch batch : members.keySet()) {
+      needless = Math.min(needless, batch.through());
+    }
+    through = Math.max(through, needless);
+  }
+
+  /** Sends the answers that are due. Batches that cannot go on for want of credit leave. */
+  void answer(Consumer<OpenBatch> stalled) {
+    if (awake.isEmpty()) {
+      return;
+    }
+    List<Member> woken = awake;
+    awake = new ArrayList<>();
+    for (Member member : woken) {
+      member.isAwake = false;
+      OpenBatch batch = member.batch;
+      if (batch == null) {
+        continue;
+      }
+      batch.advance(through);
+      if (batch.hasCredit()) {
+        batch.answer();
+        if (batch.hasEnded()) {
+          remove(batch);
+        } else {
+          member.sleepUntil(batch.due());
+        }
+      } else if (batch.unsent() < MOST_UNSENT) {
+        member.wake();
+      } else {
+        remove(batch);
+        stalled.accept(batch);
+      }
+    }
+  }
+
+  /** Gives up all its batches, each searched through the join's last epoch. */
+  void handOver(Consumer<OpenBatch> successor) {
+    for (OpenBatch batch : List.copyOf(members.keySet())) {
+      batch.advance(through);
+      remove(batch);
+      successor.accept(batch);
+    }
+  }
+
+  /** One stay of a batch in the join. Its watches expire when the stay ends. */
+  private final class Member implements Watches.Watcher {
+    private final long serial;
+    private @Nullable OpenBatch batch;
+    private long due = -1;
+    private boolean isAwake;
+
+    Member(OpenBatch batch, long serial) {
+      this.batch = batch;
+      this.serial = serial;
+    }
+
+    @Override
+    public boolean wants(int row) {
+      return batch != null && batch.wantsEvents(row, through + 1);
+    }
+
+    @Override
+    public void meet(int row, Run run) {
+      requireNonNull(batch).match(row, run);
+      wake();
+    }
+
+    void wake() {
+      if (!isAwake) {
+        isAwake = true;
+        awake.add(this);
+      }
+    }
+
+    void sleepUntil(long epoch) {
+      if (epoch == due) {
+        return;
+      }
+      // The epoch changes only once the last one has passed, so the member is in neither list.
+      due = epoch;
+      if (epoch <= through + 1) {
+        dueNext.add(this);
+      } else {
+        sleepers.add(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package obligo.engine.settler;
+
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.Epochs;
+import obligo.model.SavedEpochs;
+
+/** Reads a journal as one endless line of epochs: those dropped or after a close are gaps. */
+final class JournalReader {
+  private final SavedEpochs journal;
+  private long eventsRead;
+
+  JournalReader(SavedEpochs journal) {
+    this.journal = journal;
+  }
+
+  boolean has(long epoch) {
+    return epoch < journal.next() || (journal.closed() && epoch < Epochs.FOREVER);
+  }
+
+  /** An epoch that it {@link #has}, with the empty ones that follow it, but none after a limit. */
+  Batch read(long epoch, long limit) {
+    Batch whole;
+    if (epoch >= journal.next()) {
+      whole = gap(epoch, Epochs.FOREVER);
+    } else if (epoch < journal.first()) {
+      whole = gap(epoch, journal.first() - 1);
+    } else {
+      whole = journal.read(epoch);
+    }
+    eventsRead += whole.events().size();
+    return whole.through() <= limit
+        ? whole
+        : new Batch(epoch, 0, whole.events(), whole.end(), limit, whole.restate(), false);
+  }
+
+  long eventsRead() {
+    return eventsRead;
+  }
+
+  private static Batch gap(long from, long to) {
+    return new Batch(from, 0, List.of(), Batch.End.GAP, to, false, false);
+  }
+}

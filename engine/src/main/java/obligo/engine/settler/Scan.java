@@ -1,0 +1,75 @@
+package obligo.engine.settler;
+
+import java.util.List;
+import java.util.function.Consumer;
+import obligo.model.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over the journal, for all the batches that need epochs from before the {@link KeyIndex}.
+ * If the index has room, as after a restart, what is read is added to it, and so is read only once.
+ */
+final class Scan {
+  private final JournalReader journal;
+  private final Filer filer;
+  private final KeyIndex index;
+  private final Join join;
+  private final @Nullable KeyIndex filed;
+
+  Scan(JournalReader journal, Filer filer, KeyIndex index, List<OpenBatch> batches) {
+    this.journal = journal;
+    this.filer = filer;
+    this.index = index;
+    long through = batches.stream().mapToLong(OpenBatch::through).min().orElseThrow();
+    join = new Join(through);
+    batches.forEach(join::add);
+    filed = index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
+  }
+
+  /** Takes one more batch, unless it has passed an epoch that the batch needs. */
+  boolean admit(OpenBatch batch) {
+    if (batch.through() < join.through()) {
+      return false;
+    }
+    join.add(batch);
+    return true;
+  }
+
+  void remove(OpenBatch batch) {
+    join.remove(batch);
+  }
+
+  boolean isOver() {
+    return hasReachedIndex() || (filed == null && join.isEmpty());
+  }
+
+  /** Reads on, and returns the work done. */
+  long advance(long budget, Consumer<OpenBatch> stalled) {
+    if (filed == null) {
+      join.skipUnwanted(index.first() - 1);
+    }
+    long work = 0;
+    while (work < budget && !isOver()) {
+      Batch epochs = journal.read(join.through() + 1, index.first() - 1);
+      Run run = filer.file(epochs);
+      work += 1L + epochs.events().size() + join.take(run);
+      if (filed != null) {
+        work += filed.add(run) / Settler.MOVES_A_UNIT;
+      }
+    }
+    join.answer(stalled);
+    return work;
+  }
+
+  /** Ends the pass where it stands, and gives up the batches that need more. */
+  void end(Consumer<OpenBatch> unfinished) {
+    if (filed != null && hasReachedIndex()) {
+      index.prepend(filed);
+    }
+    join.handOver(unfinished);
+  }
+
+  private boolean hasReachedIndex() {
+    return join.through() + 1 >= index.first();
+  }
+}

@@ -1,0 +1,282 @@
+package obligo.engine.settler;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.model.Batch;
+import obligo.model.Epochs;
+import obligo.model.SavedEpochs;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
+import obligo.planner.RulePlan;
+import obligo.protocol.Answerer;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Obligations;
+import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers obligations about one node, from its journal. A batch is in one of these places:
+ *
+ * <pre>
+ * place       it waits for                              and then goes to
+ * unplanned   the version of the rules with its query   behind
+ * behind      its turn to look up one run's keys        any place below, or behind again
+ * stalled     credit, or a state to be replayed         behind
+ * unscanned   the next scan, as the index lacks epochs  the scan
+ * the scan    the journal to be read up to the index    behind, or stalled
+ * live        new epochs                                stalled
+ * </pre>
+ *
+ * <p>So a late batch costs a lookup for each row and run, and reads no journal unless it is older
+ * than the index. It leaves from any place with its last answer, or when it is cancelled.
+ */
+public final class Settler implements Answerer {
+  /** Moving so many rows in a merge counts as one unit of work. */
+  static final int MOVES_A_UNIT = 16;
+
+  private static final long DEFAULT_INDEX_BYTES = 64L << 20;
+
+  /** If it has the room, the index serves an owner that is so many epochs late. */
+  private static final int LATE_EPOCHS = 600;
+
+  private final int node;
+  private final SavedEpochs saved;
+  private final JournalReader journal;
+  private final Filer filer;
+  private final NodeStates states;
+  private final long indexBytes;
+  private final Map<QueryName, Query> queries = new HashMap<>();
+  private final List<Request> unplanned = new ArrayList<>();
+  private final Deque<OpenBatch> behind = new ArrayDeque<>();
+  private final List<OpenBatch> stalled = new ArrayList<>();
+  private final List<OpenBatch> unscanned = new ArrayList<>();
+  private final Deque<OpenBatch> cancelled = new ArrayDeque<>();
+  private final Join live;
+  private KeyIndex index;
+  private @Nullable Scan scan;
+  private long longestPast;
+  private long workDone;
+
+  /**
+   * @param pastEpochs how many epochs before 0 the watched system has had
+   * @param checkpoint the last result of {@link #checkpoint} that was saved, if any
+   */
+  public Settler(
+      int node, SavedEpochs journal, long secret, long pastEpochs, byte @Nullable [] checkpoint) {
+    this(node, journal, secret, pastEpochs, checkpoint, DEFAULT_INDEX_BYTES);
+  }
+
+  /** The same, with a bound on the heap that the index of recent epochs takes. */
+  public Settler(
+      int node,
+      SavedEpochs journal,
+      long secret,
+      long pastEpochs,
+      byte @Nullable [] checkpoint,
+      long indexBytes) {
+    this.node = node;
+    this.saved = journal;
+    this.journal = new JournalReader(journal);
+    this.indexBytes = indexBytes;
+    var digest = new KeyDigest(secret);
+    filer = new Filer(node, digest);
+    states = new NodeStates(journal, digest, pastEpochs > 0);
+    if (checkpoint != null) {
+      states.restore(checkpoint);
+    }
+    live = new Join(journal.next() - 1);
+    index = new KeyIndex(live.through() + 1, indexBytes, LATE_EPOCHS);
+  }
+
+  /** Learns a version of the rules. The queries of earlier ones can still be asked. */
+  public void addPlan(Plan plan) {
+    plan.ruleSet().states().forEach(states::declare);
+    boolean outdatesIndex = false;
+    for (Query query : plan.queries()) {
+      if (queries.putIfAbsent(query.name(), query) == null
+          && query instanceof Query.Events events) {
+        outdatesIndex |= filer.serve(events);
+      }
+    }
+    for (RulePlan rule : plan.rules()) {
+      for (Lookup lookup : rule.lookups()) {
+        outdatesIndex |= -lookup.first() > longestPast;
+        longestPast = Math.max(longestPast, -lookup.first());
+      }
+    }
+    if (outdatesIndex) {
+      endScan();
+      index = new KeyIndex(live.through() + 1, indexBytes, LATE_EPOCHS + longestPast);
+    }
+    unplanned.removeIf(this::open);
+  }
+
+  @Override
+  public void accept(Obligations batch, long answeredThrough, Reply reply) {
+    var request = new Request(batch, answeredThrough, reply);
+    if (!open(request)) {
+      unplanned.add(request);
+    }
+  }
+
+  /**
+   * Does about so many units of work on each of the present, the recent past and the distant past,
+   * so that none holds up another. True if work is left.
+   */
+  public boolean step(int budget) {
+    dropCancelled();
+    replayStates(live.through() + 1, budget);
+    stalled.removeIf(batch -> batch.hasEnded() || (canGoOn(batch) && behind.add(batch)));
+    lookUp(budget);
+    followJournal(budget);
+    scan(budget);
+    return !behind.isEmpty()
+        || scan != null
+        || states.next() <= live.through()
+        || journal.has(live.through() + 1);
+  }
+
+  /** A running count: about one unit for each event read, key looked up and obligation met. */
+  public long workDone() {
+    return workDone;
+  }
+
+  /** How many events it has read from the journal, counting each time. */
+  public long eventsRead() {
+    return journal.eventsRead();
+  }
+
+  /** The heap that the index of recent epochs takes, by estimate. */
+  public long indexBytes() {
+    return index.bytes();
+  }
+
+  /**
+   * What a successor needs besides the journal from {@code keepFrom} on. Nobody may ask about an
+   * earlier epoch any more: states are unknown there.
+   */
+  public byte[] checkpoint(long keepFrom) {
+    long first = Math.min(keepFrom, saved.next());
+    replayStates(first, Long.MAX_VALUE);
+    return states.checkpoint(first);
+  }
+
+  private boolean open(Request request) {
+    List<Query> asked = new ArrayList<>();
+    for (Question question : request.batch().questions()) {
+      Query query = queries.get(question.query());
+      if (query == null) {
+        return false;
+      }
+      asked.add(query);
+    }
+    var batch = new OpenBatch(node, request, asked, states);
+    request.reply().onCancel(() -> cancelled.add(batch));
+    behind.add(batch);
+    return true;
+  }
+
+  private void dropCancelled() {
+    unplanned.removeIf(request -> request.reply().isCancelled());
+    while (!cancelled.isEmpty()) {
+      OpenBatch batch = cancelled.remove();
+      live.remove(batch);
+      if (scan != null) {
+        scan.remove(batch);
+      }
+    }
+  }
+
+  /** Brings the states up to an epoch, after a restart or a new declaration. */
+  private void replayStates(long until, long budget) {
+    long start = workDone;
+    while (states.next() < until && workDone - start < budget) {
+      Batch epochs = journal.read(states.next(), until - 1);
+      states.follow(epochs);
+      workDone += 1L + epochs.events().size();
+    }
+  }
+
+  private boolean canGoOn(OpenBatch batch) {
+    return batch.hasCredit() && batch.hasStatesThrough(live.through());
+  }
+
+  private void lookUp(int budget) {
+    long limit = workDone + budget;
+    while (workDone < limit && !behind.isEmpty()) {
+      OpenBatch batch = behind.remove();
+      if (batch.hasEnded()) {
+        continue;
+      } else if (!canGoOn(batch)) {
+        stalled.add(batch);
+        continue;
+      }
+      while (workDone < limit && !batch.isComplete() && isIndexed(batch.through() + 1)) {
+        batch.lookUp(index.runOf(batch.through() + 1));
+        workDone += batch.size();
+      }
+      workDone += 1L + batch.unsent();
+      batch.answer();
+      if (!batch.hasEnded()) {
+        place(batch);
+      }
+    }
+  }
+
+  private boolean isIndexed(long epoch) {
+    return epoch >= index.first() && epoch <= live.through();
+  }
+
+  private void place(OpenBatch batch) {
+    if (batch.through() >= live.through()) {
+      live.add(batch);
+      workDone += batch.size();
+    } else if (isIndexed(batch.through() + 1)) {
+      behind.add(batch);
+    } else if (scan == null || !scan.admit(batch)) {
+      unscanned.add(batch);
+    }
+  }
+
+  private void followJournal(int budget) {
+    long limit = workDone + budget;
+    while (workDone < limit && journal.has(live.through() + 1)) {
+      Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
+      states.follow(epochs);
+      Run run = filer.file(epochs);
+      workDone += 1L + epochs.events().size() + live.take(run) + index.add(run) / MOVES_A_UNIT;
+    }
+    live.answer(stalled::add);
+  }
+
+  private void scan(int budget) {
+    if (scan == null) {
+      unscanned.removeIf(OpenBatch::hasEnded);
+      if (unscanned.isEmpty()) {
+        return;
+      }
+      scan = new Scan(journal, filer, index, unscanned);
+      unscanned.clear();
+    }
+    // It has twice the present's share, or it might never reach an index that moves on.
+    workDone += scan.advance(2L * budget, stalled::add);
+    if (scan.isOver()) {
+      endScan();
+    }
+  }
+
+  private void endScan() {
+    if (scan != null) {
+      scan.end(behind::add);
+      scan = null;
+      behind.addAll(unscanned);
+      unscanned.clear();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package obligo.engine.settler;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.State;
+import obligo.model.Batch;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.Field;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Matches;
+
+/**
+ * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
+ *
+ * <p>A gap or a {@code restate} sets all keys at once, and is kept once, as a <b>reset</b>. A key's
+ * value is that of its own last event or of the last reset, whichever came later.
+ */
+final class StateHistory {
+  /** Takes a key's value from an epoch on. It may be the value that the key had before. */
+  interface Sink {
+    void value(long epoch, int value);
+  }
+
+  /** 96 bits of a digest, which is what the checkpoints of format level 1 hold. */
+  private record Key(long high, int low) {}
+
+  private static final Timeline NO_EVENTS = new Timeline();
+
+  private final Map<Key, Timeline> keys = new LinkedHashMap<>();
+
+  /** It always has an entry before {@code first}. */
+  private final Timeline resets;
+
+  private long first;
+  private long next;
+  private long lastChange;
+
+  private StateHistory(long first, long next, Timeline resets) {
+    this.first = first;
+    this.next = next;
+    this.resets = resets;
+    lastChange = next - 1;
+  }
+
+  /** A history in which all keys have one value just before its first epoch. */
+  static StateHistory startingAt(long first, int value) {
+    var resets = new Timeline();
+    resets.set(first - 1, value);
+    return new StateHistory(first, first, resets);
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** No key has changed after this epoch. */
+  long lastChange() {
+    return Math.max(lastChange, first);
+  }
+
+  /** Takes what it lacks of these epochs, unless it lacks earlier ones too. */
+  void follow(Batch epochs, State state, KeyDigest digest) {
+    if (next < epochs.epoch() || next > epochs.through()) {
+      return;
+    }
+    if (epochs.end() != Batch.End.SEAL) {
+      reset(Matches.UNKNOWN);
+    } else if (next == epochs.epoch()) {
+      if (epochs.restate()) {
+        reset(Matches.OFF);
+      }
+      int on = state.from().id();
+      int off = state.to().id();
+      for (Event event : epochs.events()) {
+        if (event.type() == on) {
+          turn(event, state.fromKey(), Matches.ON, digest);
+        } else if (event.type() == off) {
+          turn(event, state.toKey(), Matches.OFF, digest);
+        }
+      }
+    }
+    next = epochs.through() + 1;
+  }
+
+  private void reset(int value) {
+    resets.set(next, value);
+    lastChange = next;
+  }
+
+  private void turn(Event event, List<Field> key, int value, KeyDigest digest) {
+    for (int i = 0; i < key.size(); i++) {
+      digest.field(event, key.get(i));
+    }
+    digest.finish();
+    keys.computeIfAbsent(new Key(digest.high(), (int) digest.low()), _ -> new Timeline())
+        .set(next, value);
+    lastChange = next;
+  }
+
+  /** Gives a key's value in the epoch {@code from}, and wherever it is set through {@code to}. */
+  void read(long keyHigh, long keyLow, long from, long to, Sink sink) {
+    if (to >= next) {
+      throw new IllegalArgumentException("epoch " + to + " is not before " + next);
+    }
+    if (from < first) {
+      sink.value(from, Matches.UNKNOWN);
+    }
+    Timeline own = keys.getOrDefault(new Key(keyHigh, (int) keyLow), NO_EVENTS);
+    for (long epoch = Math.max(from, first); epoch <= to; ) {
+      int event = own.lastThrough(epoch);
+      int reset = resets.lastThrough(epoch);
+      sink.value(epoch, outlasts(own, event, reset) ? own.value(event) : resets.value(reset));
+      epoch = Math.min(own.epoch(event + 1), resets.epoch(reset + 1));
+    }
+  }
+
+  private boolean outlasts(Timeline own, int event, int reset) {
+    return event >= 0 && own.epoch(event) >= resets.epoch(reset);
+  }
+
+  /** Keeps only the last values from before an epoch, which must not be after {@link #next}. */
+  void forgetBefore(long epoch) {
+    if (epoch <= first) {
+      return;
+    }
+    first = epoch;
+    resets.dropFirst(resets.lastThrough(epoch - 1));
+    for (Timeline own : keys.values()) {
+      int last = own.lastThrough(epoch - 1);
+      boolean matters = outlasts(own, last, 0) && own.value(last) != resets.value(0);
+      own.dropFirst(matters ? last : last + 1);
+    }
+    keys.values().removeIf(own -> own.size() == 0);
+  }
+
+  /** Undoes the epochs from this one on, as far back as it can, so as to take them again. */
+  void rewindTo(long epoch) {
+    next = Math.clamp(epoch, first, next);
+    resets.dropFrom(next);
+    keys.values().forEach(own -> own.dropFrom(next));
+    lastChange = next - 1;
+  }
+
+  /**
+   * <pre>
+   * | first | next | resets | count of keys | for each: digest, high 64 | low 32 | its events |
+   * </pre>
+   */
+  void write(ByteWriter out) {
+    out.writeVarint(first);
+    out.writeVarint(next - first);
+    resets.write(out);
+    out.writeVarint(keys.size());
+    keys.forEach(
+        (key, own) -> {
+          out.writeLong(key.high);
+          out.writeZigzag(key.low);
+          own.write(out);
+        });
+  }
+
+  static StateHistory load(ByteReader in) {
+    long first = in.readAtMost(Epochs.MAX + 1);
+    long next = first + in.readAtMost(Epochs.FOREVER + 1 - first);
+    var history = new StateHistory(first, next, Timeline.read(in));
+    if (history.resets.epoch(0) >= first) {
+      throw in.bad("a state has no first value");
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      history.keys.put(new Key(in.readLong(), (int) in.readZigzag()), Timeline.read(in));
+    }
+    return history;
+  }
+}
