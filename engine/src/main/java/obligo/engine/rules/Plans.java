@@ -48,6 +48,10 @@ public final class Plans {
     }
   }
 
+  public PlanCache cache() {
+    return cache;
+  }
+
   public Rulebook rulebook() {
     return rulebook;
   }

@@ -1,0 +1,221 @@
+package obligo.engine;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import obligo.engine.catchup.EventOwner;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.rules.Plans;
+import obligo.engine.session.Sessions;
+import obligo.engine.settler.Settler;
+import obligo.formats.AddedTypes;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+import obligo.model.TranslatedEpochs;
+import obligo.protocol.Notice;
+import obligo.protocol.Obligations;
+import obligo.transport.Address;
+import obligo.transport.Transport;
+import obligo.transport.Wire;
+import obligo.verdicts.VerdictProducer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's monitor: the owner of what its events trigger, and the settler of what they prove. */
+public final class NodeMonitor implements Monitor {
+  /** The work of each role in one step, in events, obligations or instances. */
+  private static final int WORK_A_STEP = 1 << 14;
+
+  /** Verdicts gather for so long before they are written as a record. */
+  private static final int RECORD_WAIT_MS = 20;
+
+  /** It looks so often whether a throttle or a pause has been lifted. */
+  private static final int REVIEW_EVERY_MS = 250;
+
+  private final MonitorContext context;
+  private final int hub;
+  private final SavedEpochs journal;
+  private final VerdictProducer producer;
+  private final Settler settler;
+  private final Plans plans;
+  private final Sessions sessions;
+  private final Transport transport;
+  private final JournalRelease release;
+  private @Nullable EventOwner owner;
+  private Notice.@Nullable Ended toldEnded;
+  private long toldLowWatermark;
+  private long nowMs;
+
+  public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
+    int self = context.self().participant();
+    PlanCache cache = context.planCache();
+    this.context = context;
+    hub = context.layout().hubOf(self);
+    producer = context.newProducer();
+    var types = new AddedTypes(() -> producer.rulebook().versions().getLast().ruleSet().schema());
+    journal = new TranslatedEpochs(stored, types::numbered);
+    settler =
+        new Settler(
+            self,
+            journal,
+            cache.digestSecret(),
+            cache.pastEpochs(),
+            journal.checkpoint().orElse(null));
+    plans = new Plans(context.rulebook(), cache, settler::addPlan);
+    sessions = new Sessions(context.layout(), self, wire, new Host());
+    transport = sessions.transport();
+    release = new JournalRelease(context, journal, producer, settler);
+  }
+
+  @Override
+  public void receive(Address from, byte[] packet) {
+    transport.receive(from, packet);
+  }
+
+  @Override
+  public long step(long timeMs) {
+    nowMs = timeMs;
+    sessions.deliver(nowMs);
+    Producers.requireStanding(producer);
+    // The log fences only in reply to records, which an idle node does not write.
+    producer.noteAddressedAs(transport.addressedAs());
+    plans.follow(producer.rulebook());
+    if (owner == null && producer.leased()) {
+      transport.open(producer.fencingToken(), nowMs);
+      owner =
+          new EventOwner(
+              context.layout(), context.self().participant(), journal, producer, plans, sessions);
+      return nowMs;
+    }
+    boolean isWorkLeft = owner != null && work(owner);
+    callTheLog();
+    long sendAtMs = sessions.flush();
+    return isWorkLeft
+        ? nowMs
+        : Math.min(Math.min(sendAtMs, producer.retryAtMs()), nowMs + REVIEW_EVERY_MS);
+  }
+
+  /** The settler goes first, since other nodes wait for it. */
+  private boolean work(EventOwner leased) {
+    boolean isLeft = settler.step(WORK_A_STEP);
+    sessions.deliverToSelf();
+    long started = producer.pending().firstIncomplete();
+    long end =
+        transport.lacksCredit(nowMs) ? started : context.throttle().allow(started, journal.next());
+    isLeft |= leased.step(end, WORK_A_STEP, nowMs);
+    release.step(leased, nowMs);
+    tellTheHub();
+    return isLeft;
+  }
+
+  private void tellTheHub() {
+    if (toldEnded == null || !toldEnded.anyClosed()) {
+      Notice.Ended ended = ended();
+      if (!ended.equals(toldEnded)) {
+        toldEnded = ended;
+        sessions.notify(hub, ended);
+      }
+    }
+    if (toldLowWatermark != release.lowWatermark()) {
+      toldLowWatermark = release.lowWatermark();
+      sessions.notify(hub, new Notice.LowWatermark(toldLowWatermark));
+    }
+  }
+
+  /** An epoch that a close left open has not been ended, and so has no instance of "on epoch". */
+  private Notice.Ended ended() {
+    boolean isClosed = journal.closed();
+    long last = journal.next() - 1;
+    boolean wasLeftOpen =
+        isClosed && last >= journal.first() && journal.read(last).end() == Batch.End.MORE;
+    return new Notice.Ended(wasLeftOpen ? last - 1 : last, isClosed);
+  }
+
+  private void callTheLog() {
+    var everyReplica = new Address(hub, Address.EVERY_REPLICA);
+    Consumer<byte[]> toAnyHub = message -> transport.sendLogMessage(everyReplica, message, nowMs);
+    producer.warnOfALeap(toAnyHub);
+    if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
+      producer.drain(nowMs, toAnyHub);
+    } else if (producer.retryAtMs() <= nowMs) {
+      transport.sendBy(hub, nowMs);
+    } else if (producer.hasNews()) {
+      transport.sendBy(hub, nowMs + RECORD_WAIT_MS);
+    }
+  }
+
+  @Override
+  public MonitorStatus status() {
+    return owner == null
+        ? Producers.RECOVERING
+        : Producers.status(producer, owner.waits(), /* knowsAllInstances= */ true, nowMs);
+  }
+
+  @Override
+  public boolean hasLease() {
+    return owner != null;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return owner != null && owner.isRecovering();
+  }
+
+  @Override
+  public boolean logIsFull() {
+    return producer.logIsFull();
+  }
+
+  @Override
+  public long workDone() {
+    return settler.workDone() + (owner == null ? 0 : owner.workDone());
+  }
+
+  @Override
+  public Map<Integer, String> spoiled() {
+    return transport.spoiled();
+  }
+
+  /** Where the sessions reach this monitor. */
+  private final class Host implements Sessions.Host {
+    @Override
+    public void accept(Obligations batch, long answeredThrough, Reply reply) {
+      settler.accept(batch, answeredThrough, reply);
+    }
+
+    @Override
+    public void notice(int peer, Notice notice) {
+      if (peer != hub) {
+        throw new BadInput("A notice does not come from this node's hub");
+      }
+      switch (notice) {
+        case Notice.Lease lease ->
+            transport.meet(lease.participant(), lease.fencingToken(), lease.replica(), nowMs);
+        case Notice.LowWatermark low -> release.noteCluster(low.epoch());
+        case Notice.Ended _ -> {}
+      }
+    }
+
+    @Override
+    public void restarted(int peer) {
+      if (peer == hub) {
+        producer.resendNow();
+        toldEnded = null;
+        toldLowWatermark = 0;
+      }
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      if (from.participant() == hub) {
+        producer.receive(message, nowMs);
+      }
+    }
+
+    @Override
+    public void enclose(int peer, Consumer<byte[]> logMessages) {
+      if (peer == hub) {
+        producer.drain(nowMs, logMessages);
+      }
+    }
+  }
+}

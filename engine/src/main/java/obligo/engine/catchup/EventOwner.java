@@ -1,0 +1,266 @@
+package obligo.engine.catchup;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.rules.Plans;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Layout;
+import obligo.model.SavedEpochs;
+import obligo.model.Verdict;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Peers;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.Selection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the instances that one node's events trigger. It declares those of new epochs, and finds
+ * those that an earlier monitor left open. Both go to jobs, so a restart has no path of its own.
+ */
+public final class EventOwner {
+  private static final String TRIGGER_LOST = "the triggering event was lost with a disk";
+
+  /** A huge epoch is declared in slices of so many instances. */
+  private static final int INSTANCES_A_SLICE = 1 << 18;
+
+  /** A node counts as behind once an answer is overdue by so many epochs. */
+  private static final int OVERDUE_EPOCHS = 5;
+
+  /** The entries of an epoch that have yet to go to a job. */
+  private static final class Owed {
+    final EpochInstances instances;
+    final List<Event> events;
+    final int end;
+    int next;
+
+    Owed(EpochInstances instances, List<Event> events, int first) {
+      this.instances = instances;
+      this.events = events;
+      next = first;
+      end = instances.size();
+    }
+  }
+
+  private final SavedEpochs journal;
+  private final VerdictProducer producer;
+  private final PendingInstances pending;
+  private final Plans plans;
+  private final Jobs jobs;
+
+  /** Earlier monitors declared the epochs before this one, or began to. */
+  private final long firstOwnEpoch;
+
+  private long nextToRecover;
+  private @Nullable Owed recovering;
+  private @Nullable Owed declared;
+  private int versionSeen;
+  private long workDone;
+
+  /** Takes over the pending set of a producer that has its lease. */
+  public EventOwner(
+      Layout layout,
+      int node,
+      SavedEpochs journal,
+      VerdictProducer producer,
+      Plans plans,
+      Peers peers) {
+    this.journal = journal;
+    this.producer = producer;
+    this.plans = plans;
+    pending = producer.pending();
+    PlanCache cache = plans.cache();
+    jobs =
+        new Jobs(
+            new OwnerContext(
+                layout,
+                node,
+                peers,
+                plans,
+                pending,
+                new KeyDigest(cache.digestSecret()),
+                new Facts(cache.pastEpochs()),
+                new Evaluator()));
+    firstOwnEpoch = pending.next();
+    nextToRecover = firstPendingFrom(0);
+    versionSeen = plans.rulebook().version();
+  }
+
+  /**
+   * Gives new epochs, old ones and judging a budget of work each. Returns whether any is left.
+   *
+   * @param end the first epoch whose instances may not be started yet
+   */
+  public boolean step(long end, int budget, long nowMs) {
+    if (versionSeen < plans.rulebook().version()) {
+      versionSeen = plans.rulebook().version();
+      jobs.followVersions();
+    }
+    // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
+    workDone += jobs.judgeSome(budget);
+    if (jobs.hasNews()) {
+      return true;
+    }
+    boolean isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
+    isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
+    workDone += jobs.judgeSome(2 * budget);
+    return isLeft || jobs.hasNews();
+  }
+
+  public long workDone() {
+    return workDone;
+  }
+
+  /** Whether some instances that an earlier monitor left open are in no job yet. */
+  public boolean isRecovering() {
+    return recovering != null || nextToRecover < firstOwnEpoch;
+  }
+
+  /** The first epoch that a successor could ask about, once the log has all that is decided. */
+  public long lowWatermark() {
+    boolean startsNoMore = journal.closed() && pending.firstUndeclared() >= journal.next();
+    long first =
+        Math.min(firstPendingFrom(0), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
+    return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
+  }
+
+  public Waits waits() {
+    var waits = new Waits();
+    jobs.countWaits(journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS, waits);
+    return waits;
+  }
+
+  /** Repeats a task until it returns no work, or has used the budget. True if the latter. */
+  private boolean repeat(int budget, LongSupplier task) {
+    for (long enough = workDone + budget; workDone < enough; ) {
+      long work = producer.congested() ? 0 : task.getAsLong();
+      if (work == 0) {
+        return false;
+      }
+      workDone += work;
+    }
+    return true;
+  }
+
+  private long declareSome(long end, int budget, long nowMs) {
+    if (declared != null) {
+      long work = open(declared, budget, /* checksTriggers= */ false);
+      declared = declared.next < declared.end ? declared : null;
+      return work;
+    }
+    // A slice joins the entries that its epoch has, which recovery would then open a second time.
+    boolean mayAddSlice = !isRecovering() || pending.next() > firstOwnEpoch;
+    if (!producer.logHasRoom() || producer.awaitsAVersion(nowMs)) {
+      return 0;
+    } else if (pending.firstIncomplete() < end && (pending.restFrom() == 0 || mayAddSlice)) {
+      return declare(read(pending.firstIncomplete()), end, nowMs);
+    } else if (pending.mayResume() && !isRecovering() && canRead(pending.postponed().first())) {
+      return resumePostponed(read(pending.postponed().first()), nowMs);
+    }
+    return 0;
+  }
+
+  private long declare(Batch epoch, long end, long nowMs) {
+    Selection selection = pending.selectionFor(/* wouldPostpone= */ false);
+    if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
+      producer.writeNews(nowMs);
+    }
+    owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), INSTANCES_A_SLICE, selection));
+    long through = Math.min(epoch.through(), end - 1);
+    if (pending.restFrom() == 0 && through > epoch.epoch() && selection instanceof Selection.All) {
+      pending.declare(through, List.of());
+    }
+    return 1L + epoch.events().size();
+  }
+
+  /** This core postpones nothing, but a stored pending set may have postponed epochs. */
+  private long resumePostponed(Batch epoch, long nowMs) {
+    producer.writeNews(nowMs);
+    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), INSTANCES_A_SLICE));
+    return 1L + epoch.events().size();
+  }
+
+  private void owe(Batch epoch, Supplier<@Nullable EpochInstances> declaration) {
+    EpochInstances earlier = pending.epochInstances(epoch.epoch());
+    int firstEntry = earlier == null ? 0 : earlier.size();
+    EpochInstances all = declaration.get();
+    declared = all == null ? null : new Owed(all, epoch.events(), firstEntry);
+  }
+
+  /** Reads only epochs that have something open, so it costs by what is owed. */
+  private long recoverSome(int budget) {
+    if (recovering != null) {
+      long work = open(recovering, budget, /* checksTriggers= */ true);
+      recovering = recovering.next < recovering.end ? recovering : null;
+      return work;
+    }
+    if (nextToRecover >= firstOwnEpoch || !canRead(nextToRecover)) {
+      return 0;
+    }
+    List<Event> events = read(nextToRecover).events();
+    recovering = new Owed(Objects.requireNonNull(pending.epochInstances(nextToRecover)), events, 0);
+    nextToRecover = firstPendingFrom(nextToRecover + 1);
+    return 1L + events.size();
+  }
+
+  /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */
+  private boolean canRead(long epoch) {
+    return journal.closed() || epoch < journal.next();
+  }
+
+  private long firstPendingFrom(long first) {
+    return pending.pendingEpochs().stream()
+        .mapToLong(EpochInstances::epoch)
+        .filter(epoch -> epoch >= first)
+        .findFirst()
+        .orElse(Epochs.FOREVER);
+  }
+
+  private Batch read(long epoch) {
+    if (epoch < journal.first()) {
+      throw new BadInput(
+          "the journal no longer has epoch "
+              + epoch
+              + ", whose verdicts the log lacks. Restore every process from the same copy");
+    }
+    return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
+  }
+
+  private long open(Owed owed, int budget, boolean checksTriggers) {
+    EpochInstances instances = owed.instances;
+    long work = 1;
+    for (; owed.next < owed.end && work < budget; owed.next++) {
+      int entry = owed.next;
+      if (!instances.isOpen(entry)) {
+        continue;
+      }
+      int index = instances.index(entry);
+      boolean isLost =
+          checksTriggers
+              && (index >= owed.events.size()
+                  || !pending.triggers(instances, entry, owed.events.get(index)));
+      for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++, work++) {
+        if (instances.isOpen(entry, slot) && isLost) {
+          pending.decide(
+              instances, entry, slot, Verdict.UNDECIDED, new Evidence(null, TRIGGER_LOST));
+        } else if (instances.isOpen(entry, slot)) {
+          jobs.add(
+              new OpenInstance(
+                  instances, entry, instances.rule(entry, slot), owed.events.get(index)));
+        }
+      }
+    }
+    return work;
+  }
+}

@@ -1,0 +1,80 @@
+package obligo.engine.catchup;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import obligo.engine.owner.InstanceState;
+import obligo.model.Event;
+import obligo.planner.RulePlan;
+import obligo.verdicts.pending.EpochInstances;
+
+/** The instances of one job, as columns. An instance is known by its row. */
+final class InstanceRows {
+  private static final int FIRST_CAPACITY = 8;
+
+  EpochInstances[] pending = new EpochInstances[FIRST_CAPACITY];
+  int[] entry = new int[FIRST_CAPACITY];
+  Event[] trigger = new Event[FIRST_CAPACITY];
+
+  /** Its rule's plan, with the lookups of its own later steps. */
+  RulePlan[] rule = new RulePlan[FIRST_CAPACITY];
+
+  /** Where its {@link Readings} begin, and how many it has: one for each lookup that was made. */
+  int[] firstReading = new int[FIRST_CAPACITY];
+
+  int[] readings = new int[FIRST_CAPACITY];
+
+  /** How often it has been judged. An alarm that was set before the last time is stale. */
+  int[] judged = new int[FIRST_CAPACITY];
+
+  private final BitSet held = new BitSet();
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  int add(OpenInstance instance, RulePlan plan) {
+    if (size == entry.length) {
+      grow(2 * size);
+    }
+    pending[size] = instance.pending();
+    entry[size] = instance.entry();
+    trigger[size] = instance.trigger();
+    held.set(size);
+    rule[size] = plan;
+    return size++;
+  }
+
+  boolean isOpen(int row) {
+    return held.get(row);
+  }
+
+  /** It is an error to move an instance that has left this job. */
+  void leave(int row, InstanceState next) {
+    (held.get(row) ? InstanceState.CATCH_UP : InstanceState.DECIDED).requireMoveTo(next);
+    held.clear(row);
+  }
+
+  long epoch(int row) {
+    return pending[row].epoch();
+  }
+
+  /** The position of an open instance's trigger in its epoch. */
+  int index(int row) {
+    return pending[row].index(entry[row]);
+  }
+
+  OpenInstance instance(int row) {
+    return new OpenInstance(pending[row], entry[row], rule[row].number(), trigger[row]);
+  }
+
+  private void grow(int capacity) {
+    pending = Arrays.copyOf(pending, capacity);
+    entry = Arrays.copyOf(entry, capacity);
+    trigger = Arrays.copyOf(trigger, capacity);
+    rule = Arrays.copyOf(rule, capacity);
+    firstReading = Arrays.copyOf(firstReading, capacity);
+    readings = Arrays.copyOf(readings, capacity);
+    judged = Arrays.copyOf(judged, capacity);
+  }
+}

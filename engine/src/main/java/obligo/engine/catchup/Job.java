@@ -1,0 +1,292 @@
+package obligo.engine.catchup;
+
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.Waits;
+import obligo.language.Abandonments;
+import obligo.logic.Facts;
+import obligo.logic.Forecast;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.planner.RulePlan;
+import obligo.planner.Values;
+import obligo.verdicts.pending.EpochInstances;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some open instances of one version of the rules, which ask their questions together. An instance
+ * is judged when it is added, and then only when it has news: a match, a gap, or the silence that
+ * its forecast waits for.
+ */
+final class Job {
+  private static final String RULE_ENDED = "the rule was changed or removed";
+
+  private final OwnerContext owner;
+  private final int version;
+  private final Plan plan;
+  private final Facts facts;
+  private final Consumer<Job> whenWoken;
+  private final InstanceRows rows = new InstanceRows();
+  private final Readings readings = new Readings();
+  private final BitSet woken = new BitSet();
+  private int open;
+
+  Job(OwnerContext owner, int version, Consumer<Job> whenWoken) {
+    this.owner = owner;
+    this.version = version;
+    this.whenWoken = whenWoken;
+    plan = owner.plans().version(version);
+    facts = owner.facts();
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  int open() {
+    return open;
+  }
+
+  int version() {
+    return version;
+  }
+
+  boolean hasNews() {
+    return !woken.isEmpty();
+  }
+
+  void add(OpenInstance instance) {
+    open++;
+    wake(rows.add(instance, plan.rule(instance.rule())));
+  }
+
+  void wake(int row) {
+    if (rows.isOpen(row)) {
+      if (woken.isEmpty()) {
+        whenWoken.accept(this);
+      }
+      woken.set(row);
+    }
+  }
+
+  void ring(long alarm) {
+    int row = (int) (alarm >>> Integer.SIZE);
+    if (alarm == alarmOf(row)) {
+      wake(row);
+    }
+  }
+
+  /** Judges instances that have news, up to about so much work, and returns the work done. */
+  int judgeSome(int budget) {
+    var routes = new Routes(this, owner);
+    int work = 0;
+    for (int row = woken.nextSetBit(0); row >= 0 && work < budget; row = woken.nextSetBit(row)) {
+      woken.clear(row);
+      judge(row, routes);
+      work += 1 + rows.readings[row] / 8;
+    }
+    routes.send();
+    return work;
+  }
+
+  /** Gives up the open instances of the chosen rules, and forgets their answers. */
+  void handBack(IntPredicate rules, Consumer<OpenInstance> taker) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.isOpen(row) && rules.test(rows.rule[row].number())) {
+        taker.accept(rows.instance(row));
+        leave(row, InstanceState.CATCH_UP);
+      }
+    }
+  }
+
+  /** Counts the instances that wait for a node which has not answered through this epoch. */
+  void countWaits(long epoch, Waits waits) {
+    for (int row = 0; row < rows.size(); row++) {
+      var counted = new BitSet();
+      String rule = rows.rule[row].source().name();
+      for (int slot = 0; rows.isOpen(row) && slot < rows.readings[row]; slot++) {
+        JobBatch batch = awaited(row, slot);
+        long to = lastRead(row, rows.rule[row].lookups().get(slot));
+        if (batch != null && to <= epoch) {
+          batch.asked.forEachBehind(
+              to,
+              late -> {
+                if (!counted.get(late.node())) {
+                  counted.set(late.node());
+                  waits.add(late.node(), late.through(), rule, 1);
+                }
+              });
+        }
+      }
+    }
+  }
+
+  private void judge(int row, Routes routes) {
+    int number = rows.rule[row].number();
+    if (owner.plans().isAbandoned(version, number)) {
+      decide(row, Verdict.UNDECIDED, Abandonments.REASON);
+      return;
+    }
+    long lastChance = owner.plans().lastChance(version, number);
+    rows.judged[row]++;
+    RulePlan rule = gatherFacts(row, lastChance, routes);
+    long epoch = rows.epoch(row);
+    Forecast forecast = owner.evaluator().forecast(rule.formula(), epoch, facts);
+    Verdict verdict = forecast.verdict();
+    if (forecast.isProved()) {
+      decide(
+          row,
+          verdict,
+          verdict == Verdict.MET ? "" : plan.reason(rule, rule.formula(), epoch, facts, verdict));
+    } else if (!setAlarms(row, forecast.due(), lastChance)) {
+      if (lastChance == Epochs.FOREVER) {
+        throw new IllegalStateException(
+            "All is answered for an instance of "
+                + rule.source().name()
+                + ", yet it has no verdict");
+      }
+      decide(row, Verdict.UNDECIDED, RULE_ENDED);
+    }
+  }
+
+  /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
+  private RulePlan gatherFacts(int row, long lastChance, Routes routes) {
+    RulePlan rule = rows.rule[row];
+    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch(row), rows.index(row));
+    int slot = 0;
+    do {
+      for (; slot < rule.lookups().size(); slot++) {
+        Lookup lookup = rule.lookups().get(slot);
+        if (slot == rows.readings[row]) {
+          ask(row, lookup, lastChance, routes);
+        }
+        read(row, lookup);
+      }
+      rule = rule.following(facts);
+    } while (slot < rule.lookups().size());
+    rows.rule[row] = rule;
+    return rule;
+  }
+
+  private void ask(int row, Lookup lookup, long lastChance, Routes routes) {
+    rows.firstReading[row] = readings.moveToEnd(rows.firstReading[row], rows.readings[row]++);
+    Event trigger = rows.trigger[row];
+    long from = firstRead(row, lookup);
+    long to = Math.min(lastRead(row, lookup), lastChance);
+    if (to < from || !lookup.isWorthAsking(trigger)) {
+      readings.add(null, 0);
+      return;
+    }
+    lookup.key(trigger, owner.key());
+    owner.key().finish();
+    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch(row), rows.index(row));
+    JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
+    readings.add(batch, batch.add(row, lookup, owner.key(), arguments, from, to));
+  }
+
+  private void read(int row, Lookup lookup) {
+    int reading = rows.firstReading[row] + lookup.slot();
+    JobBatch batch = readings.batch(reading);
+    if (batch != null) {
+      batch.asked.copyTo(
+          facts,
+          lookup.slot(),
+          lookup,
+          readings.row(reading),
+          firstRead(row, lookup),
+          lastRead(row, lookup));
+    } else if (lastRead(row, lookup) < 0 || !lookup.isWorthAsking(rows.trigger[row])) {
+      facts.heard(lookup.slot(), Epochs.FOREVER);
+    }
+  }
+
+  /** Has the instance woken by any silence that could decide it. False if it awaits no answer. */
+  private boolean setAlarms(int row, long due, long lastChance) {
+    RulePlan rule = rows.rule[row];
+    long[] epochs =
+        isAnyNodePast(row, due)
+            ? owner.evaluator().wakeEpochs(rule.formula(), rows.epoch(row), facts)
+            : new long[] {due};
+    boolean waits = false;
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = awaited(row, slot);
+      if (batch == null) {
+        continue;
+      }
+      waits = true;
+      long to = Math.min(lastRead(row, rule.lookups().get(slot)), lastChance);
+      for (long epoch : epochs) {
+        if (epoch <= to && epoch < Epochs.FOREVER && epoch > batch.asked.coverage().least()) {
+          batch.setAlarm(epoch, alarmOf(row));
+        }
+      }
+      // No forecast foresees a close, or the end of a rule.
+      if (to == Epochs.FOREVER || lastChance < Epochs.FOREVER) {
+        batch.setAlarm(to, alarmOf(row));
+      }
+    }
+    return waits;
+  }
+
+  /** If so, that node's further silence may decide the instance while another node is late. */
+  private boolean isAnyNodePast(int row, long due) {
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = awaited(row, slot);
+      if (batch != null && batch.asked.coverage().through() >= due) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The batch that a slot reads, unless it has all that it needs. */
+  private @Nullable JobBatch awaited(int row, int slot) {
+    int reading = rows.firstReading[row] + slot;
+    JobBatch batch = readings.batch(reading);
+    return batch == null || batch.asked.isComplete(readings.row(reading)) ? null : batch;
+  }
+
+  private long firstRead(int row, Lookup lookup) {
+    return Math.max(0, rows.epoch(row) + lookup.first());
+  }
+
+  private long lastRead(int row, Lookup lookup) {
+    return Epochs.plus(rows.epoch(row), lookup.last());
+  }
+
+  private long alarmOf(int row) {
+    return (long) row << Integer.SIZE | Integer.toUnsignedLong(rows.judged[row]);
+  }
+
+  private void decide(int row, Verdict verdict, String reason) {
+    EpochInstances pending = rows.pending[row];
+    int slot = pending.slotOf(rows.entry[row], rows.rule[row].number());
+    leave(row, InstanceState.DECIDED);
+    owner
+        .pending()
+        .decide(
+            pending,
+            rows.entry[row],
+            slot,
+            verdict,
+            verdict == Verdict.MET ? null : new Evidence(rows.trigger[row], reason));
+  }
+
+  private void leave(int row, InstanceState next) {
+    rows.leave(row, next);
+    woken.clear(row);
+    open--;
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = readings.batch(rows.firstReading[row] + slot);
+      if (batch != null) {
+        batch.release();
+      }
+    }
+  }
+}

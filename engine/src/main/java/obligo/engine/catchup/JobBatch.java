@@ -1,0 +1,107 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import obligo.engine.owner.AskedBatch;
+import obligo.planner.Lookup;
+import obligo.planner.Values;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
+
+/** What a job asks of one participant about one place. It wakes the instances that have news. */
+final class JobBatch implements Peers.Listener {
+  private static final int NONE = -1;
+
+  final AskedBatch asked;
+
+  private final Job job;
+  private final int participant;
+  private final Alarms alarms = new Alarms();
+
+  /** The instances that read each obligation are chained from the newest back. */
+  private final IntArrayList newestReader = new IntArrayList();
+
+  private final IntArrayList earlierReader = new IntArrayList();
+  private final IntArrayList readers = new IntArrayList();
+  private @Nullable SharedRows unsent;
+  private Peers.Inquiry inquiry = () -> {};
+  private int openReaders;
+
+  JobBatch(Job job, int participant, int[] nodes) {
+    this.job = job;
+    this.participant = participant;
+    asked = new AskedBatch(new Obligations(nodes));
+    unsent = new SharedRows(asked.obligations());
+  }
+
+  /** Returns the row that the instance is to read. It is an error to call this once it is sent. */
+  int add(int instance, Lookup lookup, KeyDigest key, Values arguments, long from, long to) {
+    int question = asked.obligations().number(new Question(lookup.query().name(), lookup.need()));
+    int row =
+        Objects.requireNonNull(unsent).add(question, key.high(), key.low(), arguments, from, to);
+    if (row == newestReader.size()) {
+      newestReader.add(NONE);
+    }
+    earlierReader.add(newestReader.set(row, readers.size()));
+    readers.add(instance);
+    openReaders++;
+    return row;
+  }
+
+  void send(Peers peers) {
+    unsent = null;
+    if (openReaders > 0) {
+      inquiry = peers.ask(participant, asked.obligations(), this);
+    }
+  }
+
+  /** Has {@link Job#ring} called with this value when any node answers through the epoch. */
+  void setAlarm(long epoch, long value) {
+    alarms.set(epoch, value);
+  }
+
+  /** Notes that a reader has left. The batch is cancelled with the last. */
+  void release() {
+    if (--openReaders == 0) {
+      inquiry.cancel();
+    }
+  }
+
+  @Override
+  public void answered(Answers answers) {
+    Coverage before = asked.coverage();
+    asked.answered(answers);
+    var touched = new BitSet();
+    for (int i = 0; i < answers.matches().size(); i++) {
+      touched.set(answers.matches().obligation(i));
+    }
+    if (!answers.gaps().isEmpty()) {
+      long from = answers.gaps().stream().mapToLong(Gap::from).min().orElseThrow();
+      long to = answers.gaps().stream().mapToLong(Gap::to).max().orElseThrow();
+      Obligations all = asked.obligations();
+      IntStream.range(0, all.size())
+          .filter(row -> all.from(row) <= to && all.to(row) >= from)
+          .forEach(touched::set);
+    }
+    for (int row = touched.nextSetBit(0); row >= 0; row = touched.nextSetBit(row + 1)) {
+      for (int at = newestReader.getInt(row); at != NONE; at = earlierReader.getInt(at)) {
+        job.wake(readers.getInt(at));
+      }
+    }
+    alarms.ring(before, answers.coverage(), job::ring);
+  }
+
+  @Override
+  public void voided() {
+    asked.voided();
+    readers.forEach(job::wake);
+  }
+}

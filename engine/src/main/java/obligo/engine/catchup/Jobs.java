@@ -1,0 +1,88 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.model.Epochs;
+
+/** Puts instances into jobs, and gives the jobs that have news their turns. */
+final class Jobs {
+  private static final int MOST_INSTANCES_A_JOB = 1 << 14;
+
+  /**
+   * A job hands back what is open once that is under one part in so many. Asking about those again
+   * costs as small a part of the job's work, and frees the rest of its memory.
+   */
+  private static final int HAND_BACK_BELOW = 64;
+
+  private final OwnerContext owner;
+  private final Set<Job> all = new LinkedHashSet<>();
+  private final SequencedSet<Job> withNews = new LinkedHashSet<>();
+
+  /** By version, the job that takes new instances. It takes none once it has had a turn. */
+  private final Int2ObjectMap<Job> filling = new Int2ObjectOpenHashMap<>(2);
+
+  Jobs(OwnerContext owner) {
+    this.owner = owner;
+  }
+
+  boolean hasNews() {
+    return !withNews.isEmpty();
+  }
+
+  void add(OpenInstance instance) {
+    int version = owner.plans().rulebook().inForceAt(instance.pending().epoch()).number();
+    Job job = filling.get(version);
+    if (job == null || job.size() == MOST_INSTANCES_A_JOB) {
+      job = new Job(owner, version, withNews::add);
+      filling.put(version, job);
+      all.add(job);
+    }
+    job.add(instance);
+  }
+
+  /** Does up to about so much work, and returns how much. */
+  int judgeSome(int budget) {
+    int work = 0;
+    List<OpenInstance> leftOver = new ArrayList<>();
+    filling.clear();
+    while (work < budget && hasNews()) {
+      Job job = withNews.removeFirst();
+      work += job.judgeSome(budget - work);
+      if (job.hasNews()) {
+        withNews.add(job);
+      } else if (job.open() * HAND_BACK_BELOW < job.size()) {
+        job.handBack(_ -> true, leftOver::add);
+        all.remove(job);
+      }
+    }
+    leftOver.forEach(this::add);
+    return work;
+  }
+
+  /** Has the instances of rules that a new version ends or abandons begin again, knowing that. */
+  void followVersions() {
+    Plans plans = owner.plans();
+    List<OpenInstance> affected = new ArrayList<>();
+    filling.clear();
+    for (Job job : all) {
+      job.handBack(
+          rule ->
+              plans.isAbandoned(job.version(), rule)
+                  || plans.lastChance(job.version(), rule) < Epochs.FOREVER,
+          affected::add);
+    }
+    all.removeIf(job -> job.open() == 0);
+    affected.forEach(this::add);
+  }
+
+  void countWaits(long epoch, Waits waits) {
+    all.forEach(job -> job.countWaits(epoch, waits));
+  }
+}

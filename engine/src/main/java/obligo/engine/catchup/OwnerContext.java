@@ -1,0 +1,25 @@
+package obligo.engine.catchup;
+
+import obligo.engine.rules.Plans;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.model.Layout;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Peers;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * What all the jobs of one node share.
+ *
+ * @param key scratch, for one key after another
+ * @param facts scratch, for one instance after another
+ */
+record OwnerContext(
+    Layout layout,
+    int node,
+    Peers peers,
+    Plans plans,
+    PendingInstances pending,
+    KeyDigest key,
+    Facts facts,
+    Evaluator evaluator) {}

@@ -1,0 +1,64 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import obligo.language.Place;
+import obligo.model.Event;
+import obligo.protocol.KeyDigest;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a job's new obligations into one batch for each place and whoever answers for it. */
+final class Routes {
+
+  private final Job job;
+  private final OwnerContext owner;
+  private final Int2ObjectMap<JobBatch> toNodes = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<Place.Named, @Nullable JobBatch[]> toHubs = new LinkedHashMap<>();
+
+  Routes(Job job, OwnerContext owner) {
+    this.job = job;
+    this.owner = owner;
+  }
+
+  JobBatch batchFor(Place place, Event trigger, KeyDigest key) {
+    return switch (place) {
+      case Place.Here _ -> toNode(owner.node());
+      case Place.Addressed(var field) -> toNode((int) trigger.words()[field.slot()]);
+      case Place.Named named ->
+          named.members().size() == 1 ? toNode(named.members().getFirst()) : toGroup(named, key);
+      case Place.OfBound _ -> throw new IllegalArgumentException("A later step has no place yet");
+    };
+  }
+
+  void send() {
+    toNodes.values().forEach(batch -> batch.send(owner.peers()));
+    toHubs.values().stream()
+        .flatMap(Stream::of)
+        .filter(Objects::nonNull)
+        .forEach(batch -> batch.send(owner.peers()));
+  }
+
+  private JobBatch toNode(int node) {
+    return toNodes.computeIfAbsent(node, _ -> new JobBatch(job, node, new int[] {node}));
+  }
+
+  /** All owners ask the same hub about a key, so that it can ask the members once. */
+  private JobBatch toGroup(Place.Named group, KeyDigest key) {
+    int partitions = owner.layout().partitions();
+    int partition = (int) Math.unsignedMultiplyHigh(key.high(), partitions);
+    @Nullable JobBatch[] batches = toHubs.computeIfAbsent(group, _ -> new JobBatch[partitions]);
+    JobBatch batch = batches[partition];
+    if (batch == null) {
+      batch =
+          new JobBatch(
+              job, owner.layout().hub(partition), new IntArrayList(group.members()).toIntArray());
+      batches[partition] = batch;
+    }
+    return batch;
+  }
+}
