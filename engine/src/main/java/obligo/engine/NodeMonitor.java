@@ -3,6 +3,7 @@ package obligo.engine;
 import java.util.Map;
 import java.util.function.Consumer;
 import obligo.engine.catchup.EventOwner;
+import obligo.engine.owner.Handover;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
@@ -83,7 +84,13 @@ public final class NodeMonitor implements Monitor {
       transport.open(producer.fencingToken(), nowMs);
       owner =
           new EventOwner(
-              context.layout(), context.self().participant(), journal, producer, plans, sessions);
+              context.layout(),
+              context.self().participant(),
+              journal,
+              producer,
+              plans,
+              sessions,
+              Handover.NONE);
       return nowMs;
     }
     boolean isWorkLeft = owner != null && work(owner);

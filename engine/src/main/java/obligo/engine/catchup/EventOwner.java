@@ -1,9 +1,9 @@
 package obligo.engine.catchup;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
@@ -17,6 +17,7 @@ import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.planner.Plan;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Peers;
 import obligo.verdicts.VerdictProducer;
@@ -40,13 +41,13 @@ public final class EventOwner {
 
   /** The entries of an epoch that have yet to go to a job. */
   private static final class Owed {
-    final EpochInstances instances;
+    final long epoch;
     final List<Event> events;
     final int end;
     int next;
 
     Owed(EpochInstances instances, List<Event> events, int first) {
-      this.instances = instances;
+      epoch = instances.epoch();
       this.events = events;
       next = first;
       end = instances.size();
@@ -58,6 +59,7 @@ public final class EventOwner {
   private final PendingInstances pending;
   private final Plans plans;
   private final Jobs jobs;
+  private final Handover durable;
 
   /** Earlier monitors declared the epochs before this one, or began to. */
   private final long firstOwnEpoch;
@@ -66,6 +68,7 @@ public final class EventOwner {
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
   private int versionSeen;
+  private long handedOverBefore;
   private long workDone;
 
   /** Takes over the pending set of a producer that has its lease. */
@@ -75,7 +78,9 @@ public final class EventOwner {
       SavedEpochs journal,
       VerdictProducer producer,
       Plans plans,
-      Peers peers) {
+      Peers peers,
+      Handover durable) {
+    this.durable = durable;
     this.journal = journal;
     this.producer = producer;
     this.plans = plans;
@@ -107,6 +112,10 @@ public final class EventOwner {
       versionSeen = plans.rulebook().version();
       jobs.followVersions();
     }
+    if (handedOverBefore < durable.before()) {
+      handedOverBefore = durable.before();
+      jobs.handOver(durable);
+    }
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += jobs.judgeSome(budget);
     if (jobs.hasNews()) {
@@ -131,8 +140,14 @@ public final class EventOwner {
   public long lowWatermark() {
     boolean startsNoMore = journal.closed() && pending.firstUndeclared() >= journal.next();
     long first =
-        Math.min(firstPendingFrom(0), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
+        Math.min(jobs.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
+    first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
+    first = Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
     return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
+  }
+
+  private static long epochOf(@Nullable Owed owed) {
+    return owed == null ? Epochs.FOREVER : owed.epoch;
   }
 
   public Waits waits() {
@@ -208,10 +223,32 @@ public final class EventOwner {
     if (nextToRecover >= firstOwnEpoch || !canRead(nextToRecover)) {
       return 0;
     }
-    List<Event> events = read(nextToRecover).events();
-    recovering = new Owed(Objects.requireNonNull(pending.epochInstances(nextToRecover)), events, 0);
+    EpochInstances instances = pending.epochInstances(nextToRecover);
+    List<Event> events = List.of();
+    if (instances != null && !areAllDurable(instances)) {
+      events = read(nextToRecover).events();
+      recovering = new Owed(instances, events, 0);
+    }
     nextToRecover = firstPendingFrom(nextToRecover + 1);
-    return 1L + events.size();
+    return 1L + events.size() + (instances == null ? 0 : instances.size());
+  }
+
+  /** If so, the journal may have dropped their epoch. */
+  private boolean areAllDurable(EpochInstances instances) {
+    for (int entry = 0; entry < instances.size(); entry++) {
+      for (int slot = 0; instances.isOpen(entry) && slot < instances.slots(entry); slot++) {
+        if (instances.isOpen(entry, slot)
+            && !isDurable(instances.epoch(), instances.rule(entry, slot))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isDurable(long epoch, int rule) {
+    Plan plan = plans.version(plans.rulebook().inForceAt(epoch).number());
+    return durable.has(epoch, plan.rule(rule));
   }
 
   /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */
@@ -238,11 +275,11 @@ public final class EventOwner {
   }
 
   private long open(Owed owed, int budget, boolean checksTriggers) {
-    EpochInstances instances = owed.instances;
+    EpochInstances instances = pending.epochInstances(owed.epoch);
     long work = 1;
     for (; owed.next < owed.end && work < budget; owed.next++) {
       int entry = owed.next;
-      if (!instances.isOpen(entry)) {
+      if (instances == null || !instances.isOpen(entry)) {
         continue;
       }
       int index = instances.index(entry);
@@ -251,13 +288,15 @@ public final class EventOwner {
               && (index >= owed.events.size()
                   || !pending.triggers(instances, entry, owed.events.get(index)));
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++, work++) {
-        if (instances.isOpen(entry, slot) && isLost) {
+        int rule = instances.rule(entry, slot);
+        if (!instances.isOpen(entry, slot) || isDurable(owed.epoch, rule)) {
+          continue;
+        }
+        if (isLost) {
           pending.decide(
               instances, entry, slot, Verdict.UNDECIDED, new Evidence(null, TRIGGER_LOST));
-        } else if (instances.isOpen(entry, slot)) {
-          jobs.add(
-              new OpenInstance(
-                  instances, entry, instances.rule(entry, slot), owed.events.get(index)));
+        } else {
+          jobs.add(new OpenInstance(owed.epoch, entry, index, rule, owed.events.get(index)));
         }
       }
     }

@@ -5,13 +5,13 @@ import java.util.BitSet;
 import obligo.engine.owner.InstanceState;
 import obligo.model.Event;
 import obligo.planner.RulePlan;
-import obligo.verdicts.pending.EpochInstances;
 
 /** The instances of one job, as columns. An instance is known by its row. */
 final class InstanceRows {
   private static final int FIRST_CAPACITY = 8;
 
-  EpochInstances[] pending = new EpochInstances[FIRST_CAPACITY];
+  long[] epoch = new long[FIRST_CAPACITY];
+  int[] index = new int[FIRST_CAPACITY];
   int[] entry = new int[FIRST_CAPACITY];
   Event[] trigger = new Event[FIRST_CAPACITY];
 
@@ -37,7 +37,8 @@ final class InstanceRows {
     if (size == entry.length) {
       grow(2 * size);
     }
-    pending[size] = instance.pending();
+    epoch[size] = instance.epoch();
+    index[size] = instance.index();
     entry[size] = instance.entry();
     trigger[size] = instance.trigger();
     held.set(size);
@@ -55,21 +56,13 @@ final class InstanceRows {
     held.clear(row);
   }
 
-  long epoch(int row) {
-    return pending[row].epoch();
-  }
-
-  /** The position of an open instance's trigger in its epoch. */
-  int index(int row) {
-    return pending[row].index(entry[row]);
-  }
-
   OpenInstance instance(int row) {
-    return new OpenInstance(pending[row], entry[row], rule[row].number(), trigger[row]);
+    return new OpenInstance(epoch[row], entry[row], index[row], rule[row].number(), trigger[row]);
   }
 
   private void grow(int capacity) {
-    pending = Arrays.copyOf(pending, capacity);
+    epoch = Arrays.copyOf(epoch, capacity);
+    index = Arrays.copyOf(index, capacity);
     entry = Arrays.copyOf(entry, capacity);
     trigger = Arrays.copyOf(trigger, capacity);
     rule = Arrays.copyOf(rule, capacity);

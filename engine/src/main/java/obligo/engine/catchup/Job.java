@@ -3,6 +3,8 @@ package obligo.engine.catchup;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.Waits;
 import obligo.language.Abandonments;
@@ -37,6 +39,9 @@ final class Job {
   private final BitSet woken = new BitSet();
   private int open;
 
+  /** The durable path has been offered every instance before this epoch. */
+  private long firstUnoffered = Epochs.FOREVER;
+
   Job(OwnerContext owner, int version, Consumer<Job> whenWoken) {
     this.owner = owner;
     this.version = version;
@@ -63,6 +68,7 @@ final class Job {
 
   void add(OpenInstance instance) {
     open++;
+    firstUnoffered = Math.min(firstUnoffered, instance.epoch());
     wake(rows.add(instance, plan.rule(instance.rule())));
   }
 
@@ -105,6 +111,29 @@ final class Job {
     }
   }
 
+  /** Drops the instances that the durable path has taken. */
+  void handOver(Handover durable) {
+    if (durable.before() <= firstUnoffered) {
+      return;
+    }
+    firstUnoffered = Epochs.FOREVER;
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.isOpen(row) && durable.has(rows.epoch[row], plan.rule(rows.rule[row].number()))) {
+        leave(row, InstanceState.DURABLE);
+      } else if (rows.epoch[row] >= durable.before()) {
+        firstUnoffered = Math.min(firstUnoffered, rows.epoch[row]);
+      }
+    }
+  }
+
+  long firstOpenEpoch() {
+    return IntStream.range(0, rows.size())
+        .filter(rows::isOpen)
+        .mapToLong(row -> rows.epoch[row])
+        .min()
+        .orElse(Epochs.FOREVER);
+  }
+
   /** Counts the instances that wait for a node which has not answered through this epoch. */
   void countWaits(long epoch, Waits waits) {
     for (int row = 0; row < rows.size(); row++) {
@@ -136,7 +165,7 @@ final class Job {
     long lastChance = owner.plans().lastChance(version, number);
     rows.judged[row]++;
     RulePlan rule = gatherFacts(row, lastChance, routes);
-    long epoch = rows.epoch(row);
+    long epoch = rows.epoch[row];
     Forecast forecast = owner.evaluator().forecast(rule.formula(), epoch, facts);
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
@@ -158,7 +187,7 @@ final class Job {
   /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
   private RulePlan gatherFacts(int row, long lastChance, Routes routes) {
     RulePlan rule = rows.rule[row];
-    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch(row), rows.index(row));
+    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
     int slot = 0;
     do {
       for (; slot < rule.lookups().size(); slot++) {
@@ -185,7 +214,7 @@ final class Job {
     }
     lookup.key(trigger, owner.key());
     owner.key().finish();
-    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch(row), rows.index(row));
+    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch[row], rows.index[row]);
     JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
     readings.add(batch, batch.add(row, lookup, owner.key(), arguments, from, to));
   }
@@ -211,7 +240,7 @@ final class Job {
     RulePlan rule = rows.rule[row];
     long[] epochs =
         isAnyNodePast(row, due)
-            ? owner.evaluator().wakeEpochs(rule.formula(), rows.epoch(row), facts)
+            ? owner.evaluator().wakeEpochs(rule.formula(), rows.epoch[row], facts)
             : new long[] {due};
     boolean waits = false;
     for (int slot = 0; slot < rows.readings[row]; slot++) {
@@ -253,11 +282,11 @@ final class Job {
   }
 
   private long firstRead(int row, Lookup lookup) {
-    return Math.max(0, rows.epoch(row) + lookup.first());
+    return Math.max(0, rows.epoch[row] + lookup.first());
   }
 
   private long lastRead(int row, Lookup lookup) {
-    return Epochs.plus(rows.epoch(row), lookup.last());
+    return Epochs.plus(rows.epoch[row], lookup.last());
   }
 
   private long alarmOf(int row) {
@@ -265,17 +294,18 @@ final class Job {
   }
 
   private void decide(int row, Verdict verdict, String reason) {
-    EpochInstances pending = rows.pending[row];
-    int slot = pending.slotOf(rows.entry[row], rows.rule[row].number());
     leave(row, InstanceState.DECIDED);
-    owner
-        .pending()
-        .decide(
-            pending,
-            rows.entry[row],
-            slot,
-            verdict,
-            verdict == Verdict.MET ? null : new Evidence(rows.trigger[row], reason));
+    EpochInstances pending = owner.pending().epochInstances(rows.epoch[row]);
+    int entry = rows.entry[row];
+    // While an instance moves to the store both paths hold it, and either may decide it first.
+    int slot =
+        pending != null && pending.isOpen(entry)
+            ? pending.slotOf(entry, rows.rule[row].number())
+            : -1;
+    if (pending != null && slot >= 0 && pending.isOpen(entry, slot)) {
+      Evidence evidence = verdict == Verdict.MET ? null : new Evidence(rows.trigger[row], reason);
+      owner.pending().decide(pending, entry, slot, verdict, evidence);
+    }
   }
 
   private void leave(int row, InstanceState next) {

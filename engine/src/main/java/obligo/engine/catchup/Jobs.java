@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
@@ -37,7 +38,7 @@ final class Jobs {
   }
 
   void add(OpenInstance instance) {
-    int version = owner.plans().rulebook().inForceAt(instance.pending().epoch()).number();
+    int version = owner.plans().rulebook().inForceAt(instance.epoch()).number();
     Job job = filling.get(version);
     if (job == null || job.size() == MOST_INSTANCES_A_JOB) {
       job = new Job(owner, version, withNews::add);
@@ -80,6 +81,16 @@ final class Jobs {
     }
     all.removeIf(job -> job.open() == 0);
     affected.forEach(this::add);
+  }
+
+  void handOver(Handover durable) {
+    filling.clear();
+    all.forEach(job -> job.handOver(durable));
+    all.removeIf(job -> job.open() == 0);
+  }
+
+  long firstOpenEpoch() {
+    return all.stream().mapToLong(Job::firstOpenEpoch).min().orElse(Epochs.FOREVER);
   }
 
   void countWaits(long epoch, Waits waits) {

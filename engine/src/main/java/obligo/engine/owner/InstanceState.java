@@ -1,7 +1,7 @@
 package obligo.engine.owner;
 
 /**
- * Where an instance is. Exactly one path holds an open one, and only that path may decide it.
+ * Where an instance is. One path answers for an open one, though the next may have a copy.
  *
  * <pre>
  * from       to
