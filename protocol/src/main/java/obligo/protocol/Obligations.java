@@ -18,14 +18,31 @@ public final class Obligations {
   private static final int WIDTH = 5;
 
   private final int[] nodes;
-  private final List<Question> questions = new ArrayList<>();
-  private final Map<Question, Integer> questionNumbers = new HashMap<>();
-  private final LongArrayList words = new LongArrayList();
-  private final List<Values> arguments = new ArrayList<>();
+  private final List<Question> questions;
+  private final Map<Question, Integer> questionNumbers;
+  private final LongArrayList words;
+  private final List<Values> arguments;
 
   /** For the place that has these nodes, in ascending order. */
   public Obligations(int[] nodes) {
     this.nodes = nodes;
+    questions = new ArrayList<>();
+    questionNumbers = new HashMap<>();
+    words = new LongArrayList();
+    arguments = new ArrayList<>();
+  }
+
+  private Obligations(int node, Obligations rows) {
+    nodes = new int[] {node};
+    questions = rows.questions;
+    questionNumbers = rows.questionNumbers;
+    words = rows.words;
+    arguments = rows.arguments;
+  }
+
+  /** The same rows, which it shares, about one member of the place. */
+  public Obligations about(int node) {
+    return new Obligations(node, this);
   }
 
   /** The number of a question in this batch. It is added if it is new. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.join.Run;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.planner.Index;
@@ -12,10 +13,7 @@ import obligo.planner.QueryName;
 import obligo.protocol.Gap;
 import obligo.protocol.KeyDigest;
 
-/**
- * Turns an epoch into a {@link Run}. All indexes share the run: a row's digest is that of its key,
- * combined with its index's name by exclusive or.
- */
+/** Turns an epoch into a {@link Run}, which all indexes share. */
 final class Filer {
   /**
    * @param keepsEvents whether some query reads more of an event than its key
@@ -33,13 +31,9 @@ final class Filer {
     this.digest = digest;
   }
 
-  static boolean readsEvents(Query.Events query) {
-    return query.reportsEvents() || !query.filter().isEmpty();
-  }
-
   /** Files for this query too from now on. True if the runs made so far cannot answer it. */
   boolean serve(Query.Events query) {
-    var filing = new Filing(query.index(), readsEvents(query));
+    var filing = new Filing(query.index(), Run.needsEvents(query));
     Filing known = filings.get(query.index().name());
     if (known != null && (known.keepsEvents || !filing.keepsEvents)) {
       return false;
@@ -58,7 +52,7 @@ final class Filer {
     int position = 0;
     for (Event event : epoch.events()) {
       if (event.type() >= 0 && event.type() < filingsByType.size()) {
-        file(event, position, filingsByType.get(event.type()));
+        file(event, epoch.epoch(), position, filingsByType.get(event.type()));
       }
       position++;
     }
@@ -69,15 +63,16 @@ final class Filer {
     return rows.build(new Run.Span(epoch.epoch(), epoch.through(), 1, gaps));
   }
 
-  private void file(Event event, int position, List<Filing> ofType) {
+  private void file(Event event, long epoch, int position, List<Filing> ofType) {
     for (int i = 0; i < ofType.size(); i++) {
       Filing filing = ofType.get(i);
       if (filing.index.key(event, digest)) {
         digest.finish();
-        QueryName name = filing.index.name();
         rows.add(
-            digest.high() ^ name.high(),
-            digest.low() ^ name.low(),
+            Run.filedHigh(digest.high(), filing.index),
+            Run.filedLow(digest.low(), filing.index),
+            epoch,
+            node,
             position,
             filing.keepsEvents ? event : null);
       }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import obligo.engine.join.Run;
+import obligo.engine.join.Watches;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package obligo.engine.settler;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.engine.join.Run;
 
 /**
  * The newest epochs of a journal, as consecutive {@link Run}s. Young runs are merged in pairs, so a

@@ -3,14 +3,13 @@ package obligo.engine.settler;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import obligo.model.Epochs;
-import obligo.planner.Need;
+import obligo.engine.join.DueEpochs;
+import obligo.engine.join.Findings;
+import obligo.engine.join.Run;
 import obligo.planner.Query;
 import obligo.protocol.Answerer.Reply;
-import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
@@ -23,28 +22,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenBatch {
   private static final byte NOT_TOLD = -1;
-  private static final byte SATISFIED = -2;
 
   private final int node;
   private final Obligations rows;
   private final Reply reply;
-  private final long lastEpoch;
+  private final Findings findings;
 
   /** Each question has an entry in one of these two. */
   private final Query.@Nullable Events[] queries;
 
   private final @Nullable StateHistory[] histories;
 
-  /** For a state's row, the value last told. For another, whether it needs no more matches. */
-  private final byte[] progress;
+  /** For a state's row, the value last told. */
+  private final byte[] told;
 
   private final IntArrayList stateRows = new IntArrayList(0);
-  private final DueEpochs dueEpochs = new DueEpochs();
-  private int unsatisfied;
+  private final DueEpochs dueEpochs;
   private long through;
   private long toldThrough;
-  private Matches matches = new Matches();
-  private final List<Gap> gaps = new ArrayList<>();
   private boolean ended;
 
   /** {@code asked} has the query of each of the batch's questions. */
@@ -62,22 +57,17 @@ final class OpenBatch {
             throw new IllegalArgumentException("a settler cannot judge " + part.subject());
       }
     }
-    long first = Epochs.FOREVER;
-    long last = -1;
     for (int row = 0; row < rows.size(); row++) {
-      first = Math.min(first, rows.from(row));
-      last = Math.max(last, rows.to(row));
-      dueEpochs.add(rows.need(row) == Need.ANY ? rows.to(row) : rows.from(row), rows.to(row));
       if (queries[rows.question(row)] == null) {
         stateRows.add(row);
       }
     }
-    lastEpoch = last;
-    through = Math.max(request.answeredThrough(), first - 1);
+    findings = new Findings(rows);
+    dueEpochs = new DueEpochs(rows);
+    through = Math.max(request.answeredThrough(), findings.firstEpoch() - 1);
     toldThrough = through;
-    unsatisfied = rows.size();
-    progress = new byte[rows.size()];
-    Arrays.fill(progress, request.answeredThrough() < 0 ? (byte) Matches.OFF : NOT_TOLD);
+    told = new byte[rows.size()];
+    Arrays.fill(told, request.answeredThrough() < 0 ? (byte) Matches.OFF : NOT_TOLD);
   }
 
   int size() {
@@ -95,7 +85,7 @@ final class OpenBatch {
 
   /** Whether no later epoch matters to it. */
   boolean isComplete() {
-    return through >= lastEpoch || unsatisfied == 0;
+    return findings.isCompleteAt(through);
   }
 
   boolean hasCredit() {
@@ -103,7 +93,7 @@ final class OpenBatch {
   }
 
   int unsent() {
-    return matches.size() + gaps.size();
+    return findings.size();
   }
 
   /** Whether all the states that it reads are known through this epoch. */
@@ -118,14 +108,12 @@ final class OpenBatch {
 
   /** Whether a row could use a matching event of this epoch or a later one. */
   boolean wantsEvents(int row, long epoch) {
-    return rows.to(row) >= epoch
-        && progress[row] != SATISFIED
-        && queries[rows.question(row)] != null;
+    return findings.wants(row, epoch) && queries[rows.question(row)] != null;
   }
 
   /** The first half of the digest under which a row's events are filed. */
   long filedHigh(int row) {
-    return rows.keyHigh(row) ^ queryOf(row).index().name().high();
+    return Run.filedHigh(rows.keyHigh(row), queryOf(row).index());
   }
 
   private Query.Events queryOf(int row) {
@@ -143,55 +131,14 @@ final class OpenBatch {
     advance(run.span().to());
   }
 
-  /** Finds what a run has for one row that {@link #wantsEvents}. All matches are found here. */
+  /** Finds what a run has for one row that {@link #wantsEvents}. */
   void match(int row, Run run) {
-    if (rows.from(row) > run.span().to()) {
-      return;
-    }
-    Query.Events query = queryOf(row);
-    long high = filedHigh(row);
-    long low = rows.keyLow(row) ^ query.index().name().low();
-    int start = run.find(high, low, Math.max(rows.from(row), through + 1));
-    while (start >= 0 && run.has(start, high, low) && run.epoch(start) <= rows.to(row)) {
-      long epoch = run.epoch(start);
-      int end = run.seek(start + 1, high, low, epoch + 1);
-      int count = Filer.readsEvents(query) ? test(row, query, run, start, end) : end - start;
-      if (count > 0 && !query.reportsEvents()) {
-        matches.add(row, node, epoch, count);
-        if (rows.need(row) == Need.ANY) {
-          progress[row] = SATISFIED;
-          unsatisfied--;
-          return;
-        }
-      }
-      start = end;
-    }
-  }
-
-  /** Counts as many of one epoch's events that pass the filter as the row needs to know of. */
-  private int test(int row, Query.Events query, Run run, int start, int end) {
-    int count = 0;
-    for (int at = start; at < end; at++) {
-      if (query.matches(
-          run.event(at), node, run.epoch(at), run.position(at), rows.arguments(row))) {
-        count++;
-        if (query.reportsEvents()) {
-          matches.add(row, node, run.epoch(at), run.position(at), query.report(run.event(at)));
-        } else if (rows.need(row) == Need.ANY || rows.need(row) == Need.EPOCHS) {
-          break;
-        }
-      }
-    }
-    return count;
+    findings.search(row, queryOf(row), run, through + 1);
   }
 
   void noteGaps(Run run) {
     for (Gap gap : run.span().gaps()) {
-      long from = Math.max(gap.from(), through + 1);
-      if (from <= Math.min(gap.to(), lastEpoch)) {
-        boolean continues = !gaps.isEmpty() && gaps.getLast().to() == from - 1;
-        gaps.add(new Gap(node, continues ? gaps.removeLast().from() : from, gap.to()));
-      }
+      findings.add(gap, through + 1);
     }
   }
 
@@ -207,7 +154,7 @@ final class OpenBatch {
     StateHistory history = requireNonNull(histories[rows.question(row)]);
     long from = Math.max(rows.from(row), through + 1);
     long to = Math.min(rows.to(row), epoch);
-    boolean isTold = from > rows.from(row) && progress[row] != NOT_TOLD;
+    boolean isTold = from > rows.from(row) && told[row] != NOT_TOLD;
     if (from > to || (isTold && history.lastChange() < from)) {
       return;
     }
@@ -217,9 +164,9 @@ final class OpenBatch {
         from,
         to,
         (since, value) -> {
-          if (progress[row] != value) {
-            progress[row] = (byte) value;
-            matches.add(row, node, since, value);
+          if (told[row] != value) {
+            told[row] = (byte) value;
+            findings.matches().add(row, node, since, value);
           }
         });
   }
@@ -235,11 +182,7 @@ final class OpenBatch {
     if (!ended && (isLast || unsent() > 0 || due() <= through)) {
       ended = isLast;
       toldThrough = through;
-      reply.send(
-          new Answers(
-              matches, List.copyOf(gaps), isLast ? Coverage.EVERYTHING : Coverage.of(through)));
-      matches = new Matches();
-      gaps.clear();
+      reply.send(findings.take(isLast ? Coverage.EVERYTHING : Coverage.of(through)));
     }
   }
 }

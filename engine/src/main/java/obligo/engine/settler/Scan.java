@@ -2,6 +2,7 @@ package obligo.engine.settler;
 
 import java.util.List;
 import java.util.function.Consumer;
+import obligo.engine.join.Run;
 import obligo.model.Batch;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.join.Run;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;

@@ -1,4 +1,4 @@
-package obligo.engine.settler;
+package obligo.engine.join;
 
 import java.util.Arrays;
 
@@ -11,9 +11,9 @@ import java.util.Arrays;
  * watch   | digest, high 64 | row of its batch 32 | next in its bucket 32 |     and its watcher
  * </pre>
  */
-final class Watches {
+public final class Watches {
   /** Stands for one batch of obligations. */
-  interface Watcher {
+  public interface Watcher {
     /** Once this is false for a row, it stays so. */
     boolean wants(int row);
 
@@ -29,7 +29,7 @@ final class Watches {
   private int[] buckets = {NONE};
   private int size;
 
-  void add(long high, Watcher watcher, int row) {
+  public void add(long high, Watcher watcher, int row) {
     if (size == watchers.length) {
       rebuild();
     }
@@ -37,7 +37,7 @@ final class Watches {
   }
 
   /** Has each watch meet the run once, if the run has its key. Returns how many did. */
-  int probe(Run run) {
+  public int probe(Run run) {
     int met = 0;
     for (int row = 0; row < run.size() && size > 0; row++) {
       if (row == 0 || run.high(row) != run.high(row - 1)) {

@@ -1,4 +1,4 @@
-package obligo.engine.settler;
+package obligo.engine.join;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,29 +8,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
+import obligo.planner.Index;
+import obligo.planner.Query;
 import obligo.protocol.Gap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The events of consecutive epochs, with a row for each index that files one. Rows are sorted by
- * the digest of their key, then by epoch and position. A run never changes.
+ * the digest of their key, then by epoch, node and position. A run never changes.
  *
  * <pre>
- * row   | digest, high 64 | digest, low 64 | epoch 64 |     and a position, and perhaps the event
+ * row   | digest, high 64 | index 32 | digest, low 32 | epoch 64 | node 32 | position 32 |
  * </pre>
+ *
+ * <p>A row has its event too if some query reads more than the key.
  */
-final class Run {
-  private static final int WIDTH = 3;
-  private static final int ROW_BYTES = WIDTH * Long.BYTES + 3 * Integer.BYTES;
+public final class Run {
+  private static final int WIDTH = 4;
+  private static final int ROW_BYTES = WIDTH * Long.BYTES + 2 * Integer.BYTES;
   private static final int EMPTY_BYTES = 160;
   private static final int GAP_BYTES = 40;
+  private static final int KEPT_BITS = 8;
 
   /**
    * The epochs that a run covers.
    *
    * @param reads how many reads of the journal they took. An empty stretch takes one
    */
-  record Span(long from, long to, int reads, List<Gap> gaps) {
+  public record Span(long from, long to, int reads, List<Gap> gaps) {
     Span followedBy(Span later) {
       if (later.from != to + 1) {
         throw new IllegalArgumentException(later + " does not follow " + this);
@@ -45,7 +50,6 @@ final class Run {
   private final int size;
   private final long eventBytes;
   private final long[] words;
-  private final int[] positions;
   private final @Nullable Event[] events;
 
   /** For each value of a digest's first bits, the first row that has that value or a higher one. */
@@ -58,14 +62,30 @@ final class Run {
     this.size = size;
     this.eventBytes = eventBytes;
     words = new long[size * WIDTH];
-    positions = new int[size];
     events = new Event[size];
     shift = Long.numberOfLeadingZeros(Math.max(2, size)) + 1;
     directory = new int[(1 << (Long.SIZE - shift)) + 1];
   }
 
+  /**
+   * The first word under which an index files a key. The index's name sets its rows apart from
+   * those of others, but leaves the first bits, so that the keys of one hub stay together.
+   */
+  public static long filedHigh(long keyHigh, Index index) {
+    return keyHigh ^ (index.name().high() >>> KEPT_BITS);
+  }
+
+  public static long filedLow(long keyLow, Index index) {
+    return (index.name().low() << Integer.SIZE) | Integer.toUnsignedLong((int) keyLow);
+  }
+
+  /** Whether a query reads more of an event than its key. */
+  public static boolean needsEvents(Query.Events query) {
+    return query.reportsEvents() || !query.filter().isEmpty();
+  }
+
   /** The rows of both, where {@code later} begins just after {@code earlier}. */
-  static Run merge(Run earlier, Run later) {
+  public static Run merge(Run earlier, Run later) {
     var merged =
         new Run(
             earlier.span.followedBy(later.span),
@@ -76,59 +96,69 @@ final class Run {
     for (int row = 0; row < merged.size; row++) {
       boolean fromLeft =
           right == later.size
-              || (left < earlier.size
-                  && earlier.isBefore(left, later.high(right), later.low(right), Long.MAX_VALUE));
+              || (left < earlier.size && compare(earlier.words, left, later.words, right) <= 0);
       Run source = fromLeft ? earlier : later;
       int at = fromLeft ? left++ : right++;
-      merged.set(row, source.high(at), source.low(at), source.epoch(at));
-      merged.positions[row] = source.positions[at];
-      merged.events[row] = source.events[at];
+      merged.set(row, source.words, at, source.events[at]);
       merged.directory[merged.bucket(source.high(at)) + 1]++;
     }
     merged.sumDirectory();
     return merged;
   }
 
-  Span span() {
+  public Span span() {
     return span;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  long bytes() {
+  public long bytes() {
     return EMPTY_BYTES + (long) ROW_BYTES * size + eventBytes + (long) GAP_BYTES * span.gaps.size();
   }
 
-  long high(int row) {
+  public long high(int row) {
     return words[row * WIDTH];
   }
 
-  long low(int row) {
+  public long low(int row) {
     return words[row * WIDTH + 1];
   }
 
-  long epoch(int row) {
+  public long epoch(int row) {
     return words[row * WIDTH + 2];
   }
 
-  int position(int row) {
-    return positions[row];
+  public int position(int row) {
+    return (int) words[row * WIDTH + 3];
+  }
+
+  public int node(int row) {
+    return (int) (words[row * WIDTH + 3] >>> Integer.SIZE);
+  }
+
+  /** Of some rows with one key and epoch, the end of those that have the first one's node. */
+  int endOfNode(int start, int end) {
+    int row = node(start) == node(end - 1) ? end : start;
+    while (row < end && node(row) == node(start)) {
+      row++;
+    }
+    return row;
   }
 
   /** It is an error to ask for the event of an index whose queries read only keys. */
-  Event event(int row) {
+  public Event event(int row) {
     return requireNonNull(events[row]);
   }
 
   /** Whether there is such a row, and it has this key. */
-  boolean has(int row, long high, long low) {
+  public boolean has(int row, long high, long low) {
     return row < size && high(row) == high && low(row) == low;
   }
 
   /** The first row with this key in this epoch or a later one, or -1. */
-  int find(long high, long low, long epoch) {
+  public int find(long high, long low, long epoch) {
     int bucket = bucket(high);
     if (directory[bucket] == directory[bucket + 1]) {
       return -1;
@@ -141,7 +171,7 @@ final class Run {
    * The first row from {@code start} on that does not sort before this key and epoch. Its strides
    * double, so a near row costs a step or two, and a hot key's rows are not visited one by one.
    */
-  int seek(int start, long high, long low, long epoch) {
+  public int seek(int start, long high, long low, long epoch) {
     int least = start;
     int most = start;
     for (int stride = 1; most < size && isBefore(most, high, low, epoch); stride *= 2) {
@@ -166,14 +196,25 @@ final class Run {
     return low(row) != low ? low(row) < low : epoch(row) < epoch;
   }
 
+  private static int compare(long[] ones, int one, long[] others, int other) {
+    int order = Long.compareUnsigned(ones[one * WIDTH], others[other * WIDTH]);
+    for (int word = 1; order == 0 && word < WIDTH; word++) {
+      order = Long.compare(ones[one * WIDTH + word], others[other * WIDTH + word]);
+    }
+    return order;
+  }
+
   private int bucket(long high) {
     return (int) (high >>> shift);
   }
 
-  private void set(int row, long high, long low, long epoch) {
-    words[row * WIDTH] = high;
-    words[row * WIDTH + 1] = low;
-    words[row * WIDTH + 2] = epoch;
+  private void set(int row, long[] source, int at, @Nullable Event event) {
+    for (int word = 0; word < WIDTH; word++) {
+      words[row * WIDTH + word] = source[at * WIDTH + word];
+    }
+    if (event != null) {
+      events[row] = event;
+    }
   }
 
   private void sumDirectory() {
@@ -182,51 +223,51 @@ final class Run {
     }
   }
 
-  /** Collects the rows of one epoch, in order of position. It can be used again and again. */
-  static final class Builder {
-    private long[] highs = new long[16];
-    private long[] lows = new long[16];
-    private int[] positions = new int[16];
+  /** Collects rows in any order. It can be used again and again. */
+  public static final class Builder {
+    private long[] words = new long[16 * WIDTH];
     private @Nullable Event[] events = new Event[16];
     private int size;
     private long eventBytes;
 
-    void add(long high, long low, int position, @Nullable Event event) {
-      if (size == highs.length) {
-        highs = Arrays.copyOf(highs, 2 * size);
-        lows = Arrays.copyOf(lows, 2 * size);
-        positions = Arrays.copyOf(positions, 2 * size);
+    public void add(
+        long high, long low, long epoch, int node, int position, @Nullable Event event) {
+      if (size == events.length) {
+        words = Arrays.copyOf(words, 2 * size * WIDTH);
         events = Arrays.copyOf(events, 2 * size);
       }
-      highs[size] = high;
-      lows[size] = low;
-      positions[size] = position;
+      words[size * WIDTH] = high;
+      words[size * WIDTH + 1] = low;
+      words[size * WIDTH + 2] = epoch;
+      words[size * WIDTH + 3] = ((long) node << Integer.SIZE) | position;
       events[size++] = event;
       eventBytes += event == null ? 0 : bytesOf(event);
     }
 
-    /** The rows are of the span's first epoch. Digests are uniform, so counting nearly sorts. */
-    Run build(Span span) {
+    public int size() {
+      return size;
+    }
+
+    /** Digests are uniform, so counting by their first bits leaves little to sort. */
+    public Run build(Span span) {
       var run = new Run(span, size, eventBytes);
       for (int i = 0; i < size; i++) {
-        run.directory[run.bucket(highs[i]) + 1]++;
+        run.directory[run.bucket(words[i * WIDTH]) + 1]++;
       }
       run.sumDirectory();
       int[] free = run.directory.clone();
       int[] order = new int[size];
       for (int i = 0; i < size; i++) {
-        order[free[run.bucket(highs[i])]++] = i;
+        order[free[run.bucket(words[i * WIDTH])]++] = i;
       }
-      IntComparator byDigest = this::compare;
+      IntComparator byWords = this::compare;
       for (int bucket = 0; bucket + 1 < free.length; bucket++) {
         if (free[bucket] - run.directory[bucket] > 1) {
-          IntArrays.quickSort(order, run.directory[bucket], free[bucket], byDigest);
+          IntArrays.quickSort(order, run.directory[bucket], free[bucket], byWords);
         }
       }
       for (int row = 0; row < size; row++) {
-        run.set(row, highs[order[row]], lows[order[row]], span.from);
-        run.positions[row] = positions[order[row]];
-        run.events[row] = events[order[row]];
+        run.set(row, words, order[row], events[order[row]]);
       }
       Arrays.fill(events, 0, size, null);
       size = 0;
@@ -235,10 +276,7 @@ final class Run {
     }
 
     private int compare(int one, int other) {
-      if (highs[one] != highs[other]) {
-        return Long.compareUnsigned(highs[one], highs[other]);
-      }
-      return lows[one] != lows[other] ? Long.compare(lows[one], lows[other]) : one - other;
+      return Run.compare(words, one, words, other);
     }
 
     private static long bytesOf(Event event) {

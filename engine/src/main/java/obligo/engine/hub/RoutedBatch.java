@@ -1,0 +1,156 @@
+package obligo.engine.hub;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import obligo.engine.join.DueEpochs;
+import obligo.engine.join.Findings;
+import obligo.model.Epochs;
+import obligo.protocol.Answerer.Reply;
+import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+import obligo.protocol.Obligations;
+
+/**
+ * An owner's batch at a hub. Its rows may take different routes, and those that take the same one
+ * are a <b>leg</b>. The batch is covered as far as all its unfinished legs are.
+ */
+final class RoutedBatch {
+  private final Obligations rows;
+  private final Reply reply;
+  private final Findings findings;
+  private final DueEpochs dueEpochs;
+  private final List<Leg> legs = new ArrayList<>(2);
+  private final GapSet gaps = new GapSet();
+  private Coverage told = Coverage.NOTHING;
+  private boolean ended;
+
+  RoutedBatch(Obligations rows, Reply reply) {
+    this.rows = rows;
+    this.reply = reply;
+    findings = new Findings(rows);
+    dueEpochs = new DueEpochs(rows);
+  }
+
+  Obligations rows() {
+    return rows;
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  DueEpochs dueEpochs() {
+    return dueEpochs;
+  }
+
+  /** Has some rows covered by an inquiry, until they need no more and {@code release} runs. */
+  void addLeg(GroupInquiry inquiry, IntList ofLeg, Runnable release) {
+    legs.add(new Leg(inquiry, ofLeg, release));
+    inquiry.addReader(this);
+  }
+
+  /** Takes a gap, of which another leg may have told all or some. */
+  void add(Gap gap) {
+    gaps.add(gap, fresh -> findings.add(fresh, 0));
+  }
+
+  /** Sends an answer if one is due, and releases the legs that are finished. */
+  void answer() {
+    legs.removeIf(Leg::releaseIfFinished);
+    if (ended || reply.isCancelled()) {
+      return;
+    }
+    Coverage coverage = coverage();
+    ended = legs.isEmpty();
+    if (ended || findings.size() > 0 || isDue(coverage)) {
+      told = coverage;
+      reply.send(findings.take(coverage));
+    }
+  }
+
+  private Coverage coverage() {
+    long through = Epochs.FOREVER;
+    boolean anyLate = false;
+    for (Leg leg : legs) {
+      through = Math.min(through, leg.covered(leg.inquiry.coverage().through()));
+      anyLate |= !leg.inquiry.coverage().late().isEmpty();
+    }
+    if (!anyLate) {
+      return Coverage.of(through);
+    }
+    SortedMap<Integer, Long> behind = new TreeMap<>();
+    for (Leg leg : legs) {
+      for (Coverage.Late late : leg.inquiry.coverage().late()) {
+        if (leg.covered(late.through()) < through) {
+          behind.merge(late.node(), leg.covered(late.through()), Math::min);
+        }
+      }
+    }
+    List<Coverage.Late> late = new ArrayList<>();
+    behind.forEach((node, epoch) -> late.add(new Coverage.Late(node, epoch)));
+    return new Coverage(through, late);
+  }
+
+  /** Whether some node has passed a due epoch since the last answer. Both lists are in order. */
+  private boolean isDue(Coverage coverage) {
+    int next = 0;
+    for (Coverage.Late was : told.late()) {
+      while (next < coverage.late().size() && coverage.late().get(next).node() < was.node()) {
+        next++;
+      }
+      boolean isLate =
+          next < coverage.late().size() && coverage.late().get(next).node() == was.node();
+      if (passes(
+          was.through(), isLate ? coverage.late().get(next).through() : coverage.through())) {
+        return true;
+      }
+    }
+    return passes(told.through(), coverage.through());
+  }
+
+  private boolean passes(long before, long now) {
+    return now > before && dueEpochs.after(before) <= now;
+  }
+
+  private final class Leg {
+    private final GroupInquiry inquiry;
+    private final IntList ofLeg;
+    private final Runnable release;
+    private long first = Epochs.FOREVER;
+    private long last = -1;
+
+    /** So many of its first rows need nothing more. */
+    private int finished;
+
+    Leg(GroupInquiry inquiry, IntList ofLeg, Runnable release) {
+      this.inquiry = inquiry;
+      this.ofLeg = ofLeg;
+      this.release = release;
+      for (int i = 0; i < ofLeg.size(); i++) {
+        first = Math.min(first, rows.from(ofLeg.getInt(i)));
+        last = Math.max(last, rows.to(ofLeg.getInt(i)));
+      }
+    }
+
+    /** How far its rows are covered at a node that has answered the inquiry through an epoch. */
+    long covered(long epoch) {
+      return epoch >= last ? Epochs.FOREVER : Math.max(epoch, first - 1);
+    }
+
+    boolean releaseIfFinished() {
+      long next = inquiry.coverage().least() + 1;
+      while (finished < ofLeg.size() && !findings.wants(ofLeg.getInt(finished), next)) {
+        finished++;
+      }
+      if (finished < ofLeg.size() && !reply.isCancelled()) {
+        return false;
+      }
+      inquiry.removeReader(RoutedBatch.this);
+      release.run();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package obligo.engine.join;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.logic.Facts;
+import obligo.planner.Need;
+import obligo.planner.Query;
+import obligo.planner.Values;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+
+/** The matches and gaps that have been found for one batch, and wait for its next answer. */
+public final class Findings {
+  private static final Matches NO_MATCHES = new Matches();
+
+  private final Obligations rows;
+  private final long firstEpoch;
+  private final long lastEpoch;
+
+  /** The rows that needed any one match, and have it. */
+  private final boolean[] satisfied;
+
+  private int unsatisfied;
+  private Matches matches = NO_MATCHES;
+  private final List<Gap> gaps = new ArrayList<>();
+
+  public Findings(Obligations rows) {
+    this.rows = rows;
+    firstEpoch = rows.firstEpoch();
+    lastEpoch = rows.lastEpoch();
+    satisfied = new boolean[rows.size()];
+    unsatisfied = rows.size();
+  }
+
+  public long firstEpoch() {
+    return firstEpoch;
+  }
+
+  /** Whether a row could use a match of this epoch or a later one. */
+  public boolean wants(int row, long epoch) {
+    return !satisfied[row] && rows.to(row) >= epoch;
+  }
+
+  /** Whether nothing after this epoch matters to the batch. */
+  public boolean isCompleteAt(long epoch) {
+    return epoch >= lastEpoch || unsatisfied == 0;
+  }
+
+  public int size() {
+    return matches.size() + gaps.size();
+  }
+
+  /** Finds the events that a run has for one row, from an epoch on. */
+  public void search(int row, Query.Events query, Run run, long fromEpoch) {
+    long from = Math.max(rows.from(row), fromEpoch);
+    if (from > run.span().to() || rows.to(row) < run.span().from()) {
+      return;
+    }
+    long high = Run.filedHigh(rows.keyHigh(row), query.index());
+    long low = Run.filedLow(rows.keyLow(row), query.index());
+    int start = run.find(high, low, from);
+    while (start >= 0 && run.has(start, high, low) && wants(row, run.epoch(start))) {
+      int end = run.seek(start + 1, high, low, run.epoch(start) + 1);
+      if (rows.need(row) == Need.NODES) {
+        end = run.endOfNode(start, end);
+      }
+      int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
+      if (count > 0 && !query.reportsEvents()) {
+        int node = run.node(start) == run.node(end - 1) ? run.node(start) : Facts.ANY_NODE;
+        add(row, node, run.epoch(start), count, Values.NONE);
+      }
+      start = end;
+    }
+  }
+
+  /** Counts as many of one epoch's events that pass the filter as the row needs to know of. */
+  private int test(int row, Query.Events query, Run run, int start, int end) {
+    int count = 0;
+    long epoch = run.epoch(start);
+    for (int at = start; at < end; at++) {
+      if (query.matches(
+          run.event(at), run.node(at), epoch, run.position(at), rows.arguments(row))) {
+        count++;
+        if (query.reportsEvents()) {
+          add(row, run.node(at), epoch, run.position(at), query.report(run.event(at)));
+        } else if (rows.need(row) == Need.ANY || rows.need(row) == Need.EPOCHS) {
+          break;
+        }
+      }
+    }
+    return count;
+  }
+
+  /** Adds a row of {@link Matches}, unless its obligation needs no more. */
+  public void add(int row, int node, long epoch, long value, Values report) {
+    if (!satisfied[row]) {
+      matches().add(row, node, epoch, value, report);
+      if (rows.need(row) == Need.ANY) {
+        satisfied[row] = true;
+        unsatisfied--;
+      }
+    }
+  }
+
+  /** The matches of the next answer, to be added to. */
+  public Matches matches() {
+    if (matches.size() == 0) {
+      matches = new Matches();
+    }
+    return matches;
+  }
+
+  /** Adds what the batch could read of a gap, from an epoch on. */
+  public void add(Gap gap, long fromEpoch) {
+    long from = Math.max(gap.from(), Math.max(firstEpoch, fromEpoch));
+    if (from <= Math.min(gap.to(), lastEpoch)) {
+      boolean continues =
+          !gaps.isEmpty() && gaps.getLast().node() == gap.node() && gaps.getLast().to() == from - 1;
+      gaps.add(new Gap(gap.node(), continues ? gaps.removeLast().from() : from, gap.to()));
+    }
+  }
+
+  /** Makes an answer of all that it holds, and then holds nothing. */
+  public Answers take(Coverage coverage) {
+    var answers = new Answers(matches, List.copyOf(gaps), coverage);
+    matches = NO_MATCHES;
+    gaps.clear();
+    return answers;
+  }
+}
