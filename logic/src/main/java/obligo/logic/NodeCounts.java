@@ -158,8 +158,8 @@ final class NodeCounts {
   private Signal judge(int needed, long from, long to, Assumptions assumed) {
     long holds = savedMatches();
     long fails = ruledOut;
-    if (holds >= needed) {
-      return Signal.constant(from, to, TRUE);
+    if (holds >= needed || fails > among - needed) {
+      return Signal.constant(from, to, holds >= needed ? TRUE : FALSE);
     }
     for (int rank = 0; rank < holding.length; rank++) {
       holds += (ofState ? holding[rank] : 0) + (assumed.gap() > 0 ? unknown[rank] : 0);

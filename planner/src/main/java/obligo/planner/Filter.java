@@ -7,6 +7,7 @@ import obligo.language.Condition;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.Truth;
+import obligo.language.Value;
 import obligo.logic.Bindings;
 import obligo.logic.Occurrence;
 import obligo.model.Event;
@@ -20,11 +21,15 @@ public final class Filter {
 
   private final List<SimpleTest> simple = new ArrayList<>();
   private final List<Condition> general = new ArrayList<>();
+  private final List<Field> fieldsRead = new ArrayList<>();
   private final Parameters parameters;
 
   Filter(List<FieldTest> tests, Parameters parameters) {
     this.parameters = parameters;
     for (FieldTest test : tests) {
+      if (test instanceof FieldTest.Simple ofOneField) {
+        fieldsRead.add(ofOneField.field());
+      }
       switch (test) {
         case FieldTest.Constant(var field, var comparison, var value) ->
             simple.add((event, _) -> comparison.holds(compare(event, field, value), 0));
@@ -42,6 +47,15 @@ public final class Filter {
         case FieldTest.General(var condition) -> general.add(condition);
       }
     }
+    for (Value leaf : new Condition.All(general).leaves().toList()) {
+      if (leaf instanceof Value.OwnField(var field)) {
+        fieldsRead.add(field);
+      }
+    }
+  }
+
+  List<Field> fieldsRead() {
+    return fieldsRead;
   }
 
   /** Whether every event passes. */

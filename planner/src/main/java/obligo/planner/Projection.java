@@ -17,7 +17,7 @@ import obligo.model.Field;
  * @param packed a type with only those, whose events are the {@link Values} that are sent
  */
 public record Projection(EventType type, List<Field> fields, EventType packed) {
-  static Projection of(EventType type, Stream<Field> wanted) {
+  public static Projection of(EventType type, Stream<Field> wanted) {
     List<Field> fields = wanted.distinct().sorted(Comparator.comparing(Field::name)).toList();
     SequencedMap<String, DeclaredType> declared = new LinkedHashMap<>();
     fields.forEach(field -> declared.put(field.name(), field.declared()));

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.language.State;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
 import obligo.logic.Occurrence;
 import obligo.model.Event;
+import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,15 @@ public sealed interface Query {
     /** Whether an event that has the obligation's key, and this position, passes the filter. */
     public boolean matches(Event event, int node, long epoch, int position, Values arguments) {
       return filter.passes(event, node, epoch, position, arguments);
+    }
+
+    /** The fields of an event that {@link #matches} and {@link #report} read. */
+    public List<Field> fieldsRead() {
+      return Stream.concat(
+              filter.fieldsRead().stream(),
+              reported == null ? Stream.empty() : reported.fields().stream())
+          .distinct()
+          .toList();
     }
 
     public boolean reportsEvents() {
