@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -105,6 +109,62 @@ class CompactedEpochTest {
     }
 
     assertThat(logged.stream().sorted()).isEqualTo(decided.stream().sorted().distinct().toList());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void packedEpochsAreFoundDecidedAndSavedLikeAnyOthers(int seed) {
+    var random = new Random(seed);
+    Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
+    var owner = new PendingInstances(Samples.LAYOUT, 0, rulebook);
+    var stateMachine = new PendingInstances(Samples.LAYOUT, 0, rulebook);
+    var writer = new RecordCodec(owner);
+    var reader = new RecordCodec(stateMachine);
+    NavigableSet<Long> open = new TreeSet<>(Set.of(Epochs.FOREVER));
+    List<String> decided = new ArrayList<>();
+    List<String> logged = new ArrayList<>();
+    long declared = 0;
+
+    for (long epoch = 0; epoch < 3 * EPOCHS || open.size() > 1; epoch++) {
+      int events = epoch < 3 * EPOCHS ? random.nextInt(random.nextInt(50) == 0 ? 200 : 4) : 0;
+      EpochInstances young = owner.declare(epoch, Samples.events(random, events));
+      if (young != null) {
+        declared += young.instances();
+        open.add(epoch);
+        owner.pack(young);
+      }
+      long from = random.nextLong(epoch + 1);
+      long first = owner.firstPendingFrom(from);
+      assertThat(first).isEqualTo(open.ceiling(from));
+      EpochInstances old = owner.epochInstances(first);
+      if (old != null) {
+        decide(owner, old, events > 0 ? 0.3 : 1, random, decided);
+        owner.pack(old);
+      }
+      for (Report report : owner.cut()) {
+        Report read = reader.decode(writer.encode(report));
+        stateMachine.check(read);
+        stateMachine.follow(
+            read, (rule, _, at, index, _, _) -> logged.add(rule + " " + at + " " + index));
+      }
+      if (old != null && old.isOpen()) {
+        owner.pack(old);
+      } else if (old != null) {
+        open.remove(first);
+      }
+      assertThat(stateMachine.firstPendingFrom(from)).isEqualTo(open.ceiling(from));
+      assertThat(stateMachine.openInstances()).isEqualTo(declared - decided.size());
+      if (random.nextInt(200) == 0) {
+        assertThat(image(stateMachine)).isEqualTo(image(owner));
+        owner = new PendingInstances(Samples.LAYOUT, 0, rulebook);
+        PendingSnapshot.read(new ByteReader(image(stateMachine)), owner);
+        writer = new RecordCodec(owner);
+        reader = new RecordCodec(stateMachine);
+      }
+    }
+
+    assertThat(logged.stream().sorted()).isEqualTo(decided.stream().sorted().distinct().toList());
+    assertThat(stateMachine.bytesAtTheLog()).isZero();
   }
 
   @Test

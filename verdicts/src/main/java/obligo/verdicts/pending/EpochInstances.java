@@ -178,7 +178,7 @@ public final class EpochInstances {
   /**
    * Drops the summaries that the decision codec keeps for each entry. It can always recompute them.
    */
-  public void forgetSummaries() {
+  void forgetSummaries() {
     if (entries != null) {
       Arrays.fill(entries.summaries(), 0);
     }
@@ -190,6 +190,10 @@ public final class EpochInstances {
 
   int openInstances() {
     return compacted != null ? compacted.openInstances() : Bits.count(open());
+  }
+
+  boolean isCompacted() {
+    return compacted != null;
   }
 
   CompactedEpoch asCompacted() {

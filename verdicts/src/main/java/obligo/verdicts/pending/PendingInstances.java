@@ -59,6 +59,7 @@ public final class PendingInstances {
   private final PostponedEpochs postponed = new PostponedEpochs();
   private final PendingWeight weight = new PendingWeight();
   private final EpochRuns runs = new EpochRuns(weight);
+  private final PackedEpochs packed = new PackedEpochs(weight);
   private long declaredBytes;
   private Rulebook rulebook;
   private long next;
@@ -265,7 +266,7 @@ public final class PendingInstances {
    * #cut}.
    */
   public @Nullable EpochInstances epochInstances(long epoch) {
-    EpochInstances found = pendingByKey.get(epoch);
+    EpochInstances found = unpack(epoch);
     CompactedEpoch old = found == null ? runs.take(epoch) : null;
     if (old != null) {
       found = new EpochInstances(epoch, epoch, old);
@@ -296,10 +297,40 @@ public final class PendingInstances {
 
   /**
    * A view of the pending epochs that are in no run, oldest first. They may be decided during
-   * iteration.
+   * iteration. This makes an object of every {@linkplain #pack packed} epoch, which {@link
+   * #firstPendingFrom} does not.
    */
   public Collection<EpochInstances> pendingEpochs() {
-    return Collections.unmodifiableCollection(pendingEpochs.values());
+    while (packed.epochs() > 0) {
+      var _ = epochInstances(packed.firstFrom(0));
+    }
+    return unpacked();
+  }
+
+  /** A node's first pending epoch from this one on, or {@link Epochs#FOREVER}. */
+  public long firstPendingFrom(long epoch) {
+    Long unpacked = pendingEpochs.ceilingKey(epoch);
+    return Math.min(unpacked == null ? Epochs.FOREVER : unpacked, packed.firstFrom(epoch));
+  }
+
+  /**
+   * Keeps one of a node's pending epochs in as few bytes as it can, unless the next record needs
+   * it. It is an error to use this object afterwards: ask {@link #epochInstances} again.
+   */
+  public void pack(EpochInstances epochInstances) {
+    if (isHub() || !epochInstances.isOpen() || changes.declares(epochInstances)) {
+      return;
+    }
+    epochInstances.compact();
+    if (epochInstances.isCompacted() && PackedEpochs.suits(epochInstances.asCompacted())) {
+      withdraw(epochInstances.key());
+      packed.add(epochInstances.key(), epochInstances.asCompacted());
+    }
+  }
+
+  /** Drops what the decision codec keeps for each entry. It can always compute that again. */
+  public void forgetSummaries() {
+    pendingEpochs.values().forEach(EpochInstances::forgetSummaries);
   }
 
   /**
@@ -349,11 +380,11 @@ public final class PendingInstances {
   }
 
   public long openInstances() {
-    return openInstances + runs.openInstances();
+    return openInstances + runs.openInstances() + packed.openInstances();
   }
 
   public long openEntries() {
-    return openEntries + runs.epochs();
+    return openEntries + runs.epochs() + packed.openEntries();
   }
 
   /** What it takes of the heap. */
@@ -415,7 +446,7 @@ public final class PendingInstances {
 
   /** What a reader of a record makes of new entries. It does not change the pending set. */
   public Report.Declaration declarationOf(EpochInstances slice) {
-    EpochInstances earlier = pendingByKey.get(slice.key());
+    EpochInstances earlier = unpack(slice.key());
     return earlier == null
         ? new Report.Declaration(slice, 0, IntList.of())
         : new Report.Declaration(new EpochInstances(earlier, slice), earlier.size(), IntList.of());
@@ -447,6 +478,10 @@ public final class PendingInstances {
           .values()
           .forEach(open -> finished.remove(rulebook.inForceAt(open.epoch()).number()));
       runs.all().forEach(run -> finished.remove(rulebook.inForceAt(run.first()).number()));
+      finished.removeIf(
+          version ->
+              packed.firstFrom(rulebook.version(version).start())
+                  < rulebook.version(version + 1).start());
       triggersByVersion.keySet().removeAll(finished);
     }
   }
@@ -499,7 +534,10 @@ public final class PendingInstances {
       decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
     }
     gatherRuns();
-    compactOldEpochs();
+    if (compactOldEpochs()) {
+      // Only an owner holds on to these objects from one report to the next.
+      pendingEpochs.values().stream().filter(EpochInstances::isCompacted).forEach(this::pack);
+    }
   }
 
   /** Whether the instances under this key are kept in a run, unless they are being decided. */
@@ -521,6 +559,14 @@ public final class PendingInstances {
 
   void addRun(EpochRuns.Run run) {
     runs.add(run, rulebook.inForceAt(run.first()).start(), endOfVersionAt(run.first()));
+  }
+
+  PackedEpochs packed() {
+    return packed;
+  }
+
+  Collection<EpochInstances> unpacked() {
+    return Collections.unmodifiableCollection(pendingEpochs.values());
   }
 
   Collection<EpochRuns.Run> runs() {
@@ -551,8 +597,10 @@ public final class PendingInstances {
         reasons.computeIfAbsent(evidence.reason(), same -> same));
   }
 
-  private void compactOldEpochs() {
-    if (next >= nextCompaction) {
+  /** Returns whether it was time to. */
+  private boolean compactOldEpochs() {
+    boolean isDue = next >= nextCompaction;
+    if (isDue) {
       // Each compaction visits every pending epoch, so with very many it must come less often.
       nextCompaction =
           next
@@ -560,6 +608,7 @@ public final class PendingInstances {
                   EPOCHS_BETWEEN_COMPACTIONS, pendingEpochs.size() / EPOCHS_BETWEEN_COMPACTIONS);
       pendingEpochs.values().forEach(epochInstances -> epochInstances.compactIfDue(next));
     }
+    return isDue;
   }
 
   private @Nullable EpochInstances announce(
@@ -584,6 +633,7 @@ public final class PendingInstances {
 
   /** Takes out what earlier slices have left open under a key, if anything. */
   private @Nullable EpochInstances withdraw(long key) {
+    unpack(key);
     EpochInstances earlier = pendingByKey.remove(key);
     if (earlier != null) {
       pendingEpochs.remove(key);
@@ -592,6 +642,17 @@ public final class PendingInstances {
       earlier.countIn(null);
     }
     return earlier;
+  }
+
+  /** What is open under a key, unless it is in a run. It is made an object if it was packed. */
+  private @Nullable EpochInstances unpack(long key) {
+    EpochInstances found = pendingByKey.get(key);
+    CompactedEpoch compacted = found == null ? packed.take(key) : null;
+    if (compacted != null) {
+      found = new EpochInstances(key, key, compacted);
+      file(found);
+    }
+    return found;
   }
 
   void file(EpochInstances epochInstances) {

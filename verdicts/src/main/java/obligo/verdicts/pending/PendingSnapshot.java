@@ -1,6 +1,7 @@
 package obligo.verdicts.pending;
 
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.model.Epochs;
@@ -29,17 +30,24 @@ public final class PendingSnapshot {
           out.writeVarint(pending.restFrom());
           out.writeVarint(pending.started());
           pending.postponed().write(out);
-          out.writeVarint(pending.runs().size() + pending.pendingEpochs().size());
+          out.writeVarint(
+              pending.packed().epochs() + pending.runs().size() + pending.unpacked().size());
         });
     for (EpochRuns.Run run : pending.runs()) {
       rope.write(out -> out.writeVarint(run.first() + pending.started()));
       rope.addWithLength(run.each().bytes());
       rope.write(out -> out.writeVarint(run.end() - run.first() - 1));
     }
-    for (EpochInstances epochInstances : pending.pendingEpochs()) {
-      rope.write(out -> out.writeVarint(epochInstances.key() + pending.started()));
-      rope.addWithLength(epochInstances.asCompacted().bytes());
+    ObjLongConsumer<byte[]> add =
+        (bytes, key) ->
+            rope.write(out -> out.writeVarint(key + pending.started())).addWithLength(bytes);
+    long from = 0;
+    for (EpochInstances epochInstances : pending.unpacked()) {
+      pending.packed().forEach(from, epochInstances.key(), add);
+      add.accept(epochInstances.asCompacted().bytes(), epochInstances.key());
+      from = epochInstances.key();
     }
+    pending.packed().forEach(from, Epochs.FOREVER, add);
     return rope;
   }
 
@@ -51,6 +59,8 @@ public final class PendingSnapshot {
     pending.postponed().read(in, next);
     pending.adopt(next, restFrom, started, List.of());
     long endOfRuns = 0;
+    long last = Long.MIN_VALUE;
+    PackedEpochs.Loader packed = pending.packed().new Loader();
     for (int left = in.readCount(); left > 0; left--) {
       long key = in.readAtMost(next + started - 1) - started;
       long epoch = pending.epochOf(key);
@@ -63,9 +73,18 @@ public final class PendingSnapshot {
         }
         pending.addRun(new EpochRuns.Run(key, end, compacted));
         endOfRuns = end;
+        continue;
+      }
+      if (key <= last) {
+        throw in.bad("the pending epochs are out of order");
+      }
+      last = key;
+      if (!pending.isHub() && key >= 0 && PackedEpochs.suits(compacted)) {
+        packed.add(key, compacted);
       } else {
         pending.file(new EpochInstances(key, epoch, compacted));
       }
     }
+    packed.endPage();
   }
 }

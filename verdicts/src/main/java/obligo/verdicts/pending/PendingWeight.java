@@ -5,6 +5,9 @@ final class PendingWeight {
   /** An epoch's objects, and its place in the set's two maps. */
   private static final int BYTES_AN_EPOCH = 200;
 
+  /** The array of a page of {@link PackedEpochs}, and its place in their map. */
+  private static final int BYTES_A_PAGE = 88;
+
   /** While a grant or a snapshot is written or read, a pending set is there twice more as bytes. */
   private static final int COPIES = 2;
 
@@ -42,5 +45,21 @@ final class PendingWeight {
   void count(CompactedEpoch compacted, int sign) {
     resident += sign * (BYTES_AN_EPOCH + (long) compacted.bytes().length);
     copy += sign * (long) compacted.bytes().length;
+  }
+
+  /** A packed epoch is resident as part of its page. A copy spells out its number and length. */
+  void countPacked(long epoch, CompactedEpoch compacted, int sign) {
+    long length = compacted.bytes().length;
+    copy += sign * (varintBytes(epoch) + varintBytes(length) + length);
+  }
+
+  /** A length of 0 stands for no page. */
+  void replacePage(int oldLength, int newLength) {
+    int pages = Integer.signum(newLength) - Integer.signum(oldLength);
+    resident += newLength - oldLength + (long) pages * BYTES_A_PAGE;
+  }
+
+  private static int varintBytes(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
   }
 }

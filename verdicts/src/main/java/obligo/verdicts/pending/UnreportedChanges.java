@@ -34,6 +34,10 @@ public final class UnreportedChanges {
     declared.add(declaration);
   }
 
+  boolean declares(EpochInstances epochInstances) {
+    return declared.stream().anyMatch(each -> each.epochInstances().equals(epochInstances));
+  }
+
   public boolean hasDecisions() {
     return !decided.isEmpty();
   }

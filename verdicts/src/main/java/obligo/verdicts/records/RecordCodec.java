@@ -89,7 +89,7 @@ public final class RecordCodec {
     next = pending.next();
     restFrom = pending.restFrom();
     // A record that was refused may have left summaries of a state that was never reached.
-    pending.pendingEpochs().forEach(EpochInstances::forgetSummaries);
+    pending.forgetSummaries();
     entryCodec = new EntryCodec(pending.triggersAt(next));
     failureCodec = new FailureCodec(pending.rulebook().firstSchema(), pending.nodes());
   }

@@ -1,0 +1,73 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.monitor.Budget;
+import obligo.monitor.Tuning;
+import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
+
+/** A tenth of a default partition: five nodes of fifty, and a tenth of a heap of 3 GiB. */
+class DayLongHoldsTest {
+  private static final int EPOCHS = 90_000;
+  private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
+  private static final String RULES =
+      """
+      event hold(id: int)
+      event capture(id: int)
+      rule day on h: hold at all expect eventually[0,864000] capture(id == h.id) at here
+      rule canary on h: hold at all expect hold(id == h.id) at here
+      """;
+
+  @Test
+  void oneInEachEpochLeavesTheLogRoomForOtherRules() {
+    var heaps =
+        new Conditions() {
+          @Override
+          public Budget budget() {
+            return Budget.forHeap((3L << 30) / 10);
+          }
+
+          @Override
+          public Budget budgetOf(Address node) {
+            return Budget.DEFAULT.alone();
+          }
+        };
+    long[] newest = {-1};
+    var plan =
+        new VirtualCluster.Plan(
+            Rules.compile(RULES, new Topology(NODES, Map.of())),
+            new Layout(Collections.nCopies(NODES.size(), 0), 1),
+            Tuning.DEFAULT,
+            1,
+            false);
+    var cluster =
+        new VirtualCluster(
+            plan,
+            new VirtualTime(),
+            heaps,
+            (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch));
+    cluster.start();
+
+    for (int epoch = 0; epoch <= EPOCHS; epoch++) {
+      for (int node = 0; node < NODES.size(); node++) {
+        cluster.save(
+            node, Batch.sealed(epoch, List.of(new Event(0, new long[] {epoch}, Event.NO_TEXTS))));
+      }
+      cluster.runFor(100);
+    }
+
+    assertThat(newest[0]).isGreaterThanOrEqualTo(EPOCHS - 5);
+  }
+}
