@@ -256,8 +256,14 @@ public final class ControlServer {
       endChange(new Proposal.Failed("no partition of the verdict log answers the control log"));
       return;
     }
-    records.addAll(givenBack);
-    records.add(new ControlRecord.RulesChanged(pending.proposal.from(Math.max(soonest, withheld))));
+    RuleVersion version = pending.proposal.after(state.rulebook(), Math.max(soonest, withheld));
+    long delay = version.start() - version.notice();
+    if (delay > pending.proposal.mostDelay()) {
+      endChange(new Proposal.TooLate(delay));
+    } else {
+      records.addAll(givenBack);
+      records.add(new ControlRecord.RulesChanged(version));
+    }
     grant(records);
   }
 

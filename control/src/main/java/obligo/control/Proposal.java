@@ -1,17 +1,19 @@
 package obligo.control;
 
-import obligo.model.Epochs;
+import obligo.language.LookBacks;
+import obligo.language.Rulebook;
 
 /**
  * A change of rules, as it is put to the control log.
  *
  * @param base the version that it is meant to follow
  * @param text the bytes of the {@code Amendment}
- * @param lookBackBefore how many epochs before its own an instance of the base version can read
- * @param lookBackAfter the same for the new rule set
+ * @param lookBacks those in the text
+ * @param mostDelay how many epochs the whole version may wait for journals to grow. No later change
+ *     can start meanwhile
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Proposal(int base, byte[] text, long lookBackBefore, long lookBackAfter) {
+public record Proposal(int base, byte[] text, LookBacks lookBacks, long mostDelay) {
   /** What became of a proposal. */
   public sealed interface Outcome {}
 
@@ -24,21 +26,16 @@ public record Proposal(int base, byte[] text, long lookBackBefore, long lookBack
   /** It cannot be done now. Nothing was changed. */
   public record Failed(String reason) implements Outcome {}
 
+  /** The version would have had to wait so many epochs, which is too long. Nothing was changed. */
+  public record TooLate(long delay) implements Outcome {}
+
+  public Proposal delayedByAtMost(long epochs) {
+    return new Proposal(base, text, lookBacks, epochs);
+  }
+
   /** The version that it makes if no partition may have logged the epoch of this notice. */
-  RuleVersion from(long notice) {
-    return new RuleVersion(base + 1, notice, startAfter(notice), text);
-  }
-
-  public long extraLookBack() {
-    return Math.max(0, lookBackAfter - lookBackBefore);
-  }
-
-  /**
-   * The first epoch whose instances can find all that they read in the journals. Until the notice,
-   * the epoch by which every owner knows the version, journals may have kept only what the base
-   * version reads.
-   */
-  private long startAfter(long notice) {
-    return notice <= lookBackBefore ? notice : Epochs.plus(notice, extraLookBack());
+  RuleVersion after(Rulebook book, long notice) {
+    return new RuleVersion(
+        base + 1, notice, lookBacks.startAfter(book.version(base), notice), text);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.language.LookBacks;
 import org.junit.jupiter.api.Test;
 
 /** The test plays both partitions. Each has been granted the epochs before 600. */
@@ -110,7 +111,7 @@ class ControlServerTest {
   }
 
   private void propose(String rule) {
-    server.amend(new Proposal(1, Samples.changeTo(rule), 0, 0), nowMs, outcomes::add);
+    server.amend(new Proposal(1, Samples.changeTo(rule), LookBacks.NONE, 0), nowMs, outcomes::add);
     pass(0);
   }
 

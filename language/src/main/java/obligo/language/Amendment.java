@@ -56,7 +56,8 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
                 .map(file -> new Revision.File(file.name(), original.patchTo(file.text())))
                 .toList(),
             runs(base.rules(), compilation.passages()),
-            difference.abandoned());
+            difference.abandoned(),
+            LookBacks.NONE);
     byte[] bytes = RevisionCodec.write(revision);
     // Once these bytes are in the log, nothing can refuse them any more.
     RuleSet received = RevisionCodec.read(bytes).applyTo(base);
@@ -64,6 +65,11 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
       throw new IllegalStateException("A change would give other rules than were compiled");
     }
     return new Amendment(received, difference, bytes);
+  }
+
+  /** Its bytes with the look-backs that a planner has found, without which no rule waits. */
+  public byte[] bytesWith(LookBacks lookBacks) {
+    return RevisionCodec.write(RevisionCodec.read(bytes).with(lookBacks));
   }
 
   /**

@@ -24,7 +24,12 @@ import obligo.model.Topology;
  * @param abandoned see {@link Rulebook.Version#abandoned}
  */
 record Revision(
-    long digest, String topology, List<File> files, List<Run> runs, List<String> abandoned) {
+    long digest,
+    String topology,
+    List<File> files,
+    List<Run> runs,
+    List<String> abandoned,
+    LookBacks lookBacks) {
   record File(String name, TextPatch patch) {}
 
   sealed interface Run {}
@@ -34,6 +39,10 @@ record Revision(
 
   /** Whole declarations between two offsets of a new file, which make so many rules. */
   record Written(int file, int from, int to, int count) implements Run {}
+
+  Revision with(LookBacks other) {
+    return new Revision(digest, topology, files, runs, abandoned, other);
+  }
 
   RuleSet applyTo(RuleSet base) {
     String original = textOf(base);

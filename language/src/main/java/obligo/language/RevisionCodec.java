@@ -16,7 +16,7 @@ import obligo.model.BadInput;
  * The bytes of a {@link Revision}.
  *
  * <pre>
- * revision  = deflate(digest topology count file... count run... count abandoned...)
+ * revision  = deflate(digest topology count file... count run... count abandoned... [look-backs])
  * topology  = text                                     empty if it is the same
  * file      = name {@link TextPatch patch}
  * run       = 0 first count                            rules that are kept
@@ -51,6 +51,9 @@ final class RevisionCodec {
     }
     plain.writeVarint(revision.abandoned().size());
     revision.abandoned().forEach(plain::writeText);
+    if (!revision.lookBacks().equals(LookBacks.NONE)) {
+      revision.lookBacks().write(plain);
+    }
     byte[] packed = deflate(plain);
     if (packed.length > MAX_BYTES || plain.size() > MAX_PLAIN_BYTES) {
       throw new BadInput(
@@ -80,8 +83,9 @@ final class RevisionCodec {
     for (int left = in.readCount(); left > 0; left--) {
       abandoned.add(in.readText());
     }
+    LookBacks lookBacks = in.hasMore() ? LookBacks.read(in) : LookBacks.NONE;
     in.expectEnd();
-    return new Revision(digest, topology, files, runs, List.copyOf(abandoned));
+    return new Revision(digest, topology, files, runs, List.copyOf(abandoned), lookBacks);
   }
 
   private static void write(ByteWriter out, int... numbers) {

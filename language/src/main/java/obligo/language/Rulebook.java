@@ -29,7 +29,7 @@ public record Rulebook(List<Version> versions) {
    *     version. That holds for each earlier form of such a rule that has been changed or removed,
    *     by this version or before it
    * @param isAdopted whether the partition that this book is from had lost the version in a restore
-   *     and got it back from another. It is no part of the id
+   *     and got it back from another, as it could at format level 1. It is no part of the id
    */
   public record Version(
       int number,
@@ -38,7 +38,8 @@ public record Rulebook(List<Version> versions) {
       long start,
       Deferred<RuleSet> compilation,
       List<String> abandoned,
-      boolean isAdopted) {
+      boolean isAdopted,
+      RuleStarts starts) {
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
@@ -46,7 +47,17 @@ public record Rulebook(List<Version> versions) {
   }
 
   public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Version(1, 0, 0, 0, Deferred.of(first), List.of(), false)));
+    return new Rulebook(
+        List.of(
+            new Version(
+                1,
+                0,
+                0,
+                0,
+                Deferred.of(first),
+                List.of(),
+                false,
+                RuleStarts.OF_THE_FIRST_VERSION)));
   }
 
   /**
@@ -64,8 +75,11 @@ public record Rulebook(List<Version> versions) {
     Revision revision = RevisionCodec.read(change);
     Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
     long id = idAfter(versions.getLast().id(), notice, start, change);
+    long keptFrom = revision.lookBacks().keptFrom(versions.getLast(), notice);
+    var starts = new RuleStarts(start, keptFrom, revision.lookBacks());
     Version version =
-        new Version(version() + 1, id, notice, start, next, revision.abandoned(), isAdopted);
+        new Version(
+            version() + 1, id, notice, start, next, revision.abandoned(), isAdopted, starts);
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 

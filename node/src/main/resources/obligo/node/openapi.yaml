@@ -512,6 +512,11 @@ components:
       type: array
       items: {type: object, required: [name, text], properties: {name: {type: string}, text: {type: string}}}
 
+    LateRules:
+      description: The rules that start after their version, since the journals must first hold all that they read.
+      type: array
+      items: {type: object, required: [rule, start], properties: {rule: {type: string}, start: {type: integer, format: int64}}}
+
     RuleVersions:
       type: object
       required: [version, versions]
@@ -519,7 +524,7 @@ components:
         version: {type: integer, description: The newest.}
         versions:
           type: array
-          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}}}
+          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}}}
 
     RuleChange:
       type: object
@@ -528,6 +533,7 @@ components:
         version: {type: integer, description: "The new version, or the base if nothing was applied."}
         start: {type: [integer, "null"], format: int64, description: The new version's first epoch.}
         extra_look_back: {type: integer, format: int64, description: How many epochs further back the new rules read. They may start that much later.}
+        late_rules: {$ref: "#/components/schemas/LateRules"}
         difference:
           type: object
           required: [declared, added, changed, reworded, removed, groups, abandoned]

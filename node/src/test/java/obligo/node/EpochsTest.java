@@ -12,9 +12,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import obligo.control.Proposal;
 import obligo.formats.Json;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
+import obligo.language.Rulebook;
+import obligo.monitor.plan.Plans;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
+import obligo.node.host.ControlReplica;
 import obligo.node.report.ClusterStatus;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,19 +110,55 @@ class EpochsTest {
   }
 
   @Test
-  void aChangeThatCannotStartSoonAbandonsNothing() {
+  void aNewRuleThatLooksFarBackWaitsByItself() {
     String far = "rule known on r: reply at b expect once[0,77760000] ask(id == r.id) at a\n";
+    List.of("a", "b", "c").forEach(node -> send(node, FIRST, FIRST + 99, ""));
+    Await.until("all is settled", () -> status().settled());
+
+    long start = apply(RULES + far);
+    assertThat(start).isLessThan(FIRST + 200);
+    Json late =
+        get("/v1/rules")
+            .get("versions")
+            .elements()
+            .getLast()
+            .get("late_rules")
+            .elements()
+            .getFirst();
+    assertThat(late.get("rule").text()).isEqualTo("known");
+    assertThat(late.get("start").integer()).isGreaterThan(FIRST + 77_000_000);
+    assertThat(
+            cluster.get("a", "/v1/explain?rule=known&node=b&index=0&epoch=" + start).statusCode())
+        .isEqualTo(404);
+
+    var mended = change(2, RULES.replace("[0,2]", "[0,3]") + far, "\"answered\"");
+    assertThat(Json.parse(mended.body()).get("start").integer()).isLessThan(FIRST + 200);
+  }
+
+  @Test
+  void aChangeThatCannotStartSoonAbandonsNothing() {
+    String far = RULES.replace("eventually[0,2]", "once[0,77760000]");
     String mended = RULES.replace("[0,2]", "[0,3]");
     List.of("a", "b", "c").forEach(node -> send(node, FIRST, FIRST + 99, ""));
     Await.until("all is settled", () -> status().settled());
 
-    assertThat(change(1, mended + far, "\"answered\"").body()).contains("would be undecided");
-    assertThat(apply(RULES + far)).isGreaterThan(FIRST + 77_000_000);
+    assertThat(change(1, far, "\"answered\"").body())
+        .contains("nothing was changed", "another name");
+    applyAsFormatLevelOneDid(far);
     assertThat(change(2, mended, "\"answered\"").body()).contains("would be undecided");
 
     send("b", FIRST + 100, FIRST + 100, "{'type':'ask','id':1},{'type':'reply','id':1}");
     Await.until("it is judged", () -> !verdicts("answered").isEmpty());
     assertThat(verdicts("answered")).containsExactly("100 met");
+  }
+
+  private void applyAsFormatLevelOneDid(String rules) {
+    ControlReplica leader = cluster.server("log-0").host().controlLog().orElseThrow();
+    Rulebook.Version base = leader.state().rulebook().version(1);
+    var files = List.of(new RuleFile("rules.obl", rules));
+    var change = Amendment.of(base.ruleSet(), files, base.ruleSet().topology());
+    assertThat(leader.amend(Plans.propose(base, change)))
+        .containsInstanceOf(Proposal.Enacted.class);
   }
 
   @BeforeEach

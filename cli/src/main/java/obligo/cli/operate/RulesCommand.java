@@ -48,6 +48,11 @@ public final class RulesCommand implements Subcommand {
     throw new BadInput("say 'rules apply' or 'rules show'; see ./obligo rules --help");
   }
 
+  private static String lineOf(RuleVersions.LateRule late) {
+    return "rule %s starts at epoch %d, when the journals hold all that it reads"
+        .formatted(late.rule(), late.start());
+  }
+
   private static RuleVersions versions(Operator operator) {
     return ReportJson.read(operator.get(PATH), RuleVersions.class);
   }
@@ -114,11 +119,12 @@ public final class RulesCommand implements Subcommand {
       }
       if (planned.extraLookBack() > LateStart.LONG_WAIT_EPOCHS && !allowLateStart) {
         throw new BadInput(
-            "no other change could start before this one does; if that is fine, add --allow-late-start");
+            "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start");
       }
-      System.err.println("agreeing on an epoch with every partition of the verdict log");
+      System.err.println("asking the control log for a first epoch");
       RuleChange made = post(operator, from, rules, false);
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
+      made.lateRules().forEach(late -> System.out.println(lineOf(late)));
       return 0;
     }
 
@@ -209,6 +215,9 @@ public final class RulesCommand implements Subcommand {
             each.rules(),
             each.abandoned().isEmpty() ? "" : ", abandons " + String.join(" ", each.abandoned()),
             each.version() == shown ? " (shown)" : "");
+        if (each.version() == shown) {
+          each.lateRules().forEach(late -> System.out.println("# " + lineOf(late)));
+        }
       }
       if (into == null) {
         System.out.printf("# topology: %s%n%n", topology);

@@ -144,7 +144,7 @@ public final class GlobalOwner {
 
   /** Takes the hub's share for open instances, and hears what the log has taken. */
   public void followRoom(long shareBytes, VerdictProducer producer) {
-    long rules = pending.triggersAt(pending.next()).onEpoch().length;
+    long rules = pending.triggersAt(pending.next()).onEpoch(pending.next()).length;
     mostGroups = shareBytes / BYTES_A_GROUP + GROUPS_A_RULE * rules;
     oldVerdicts.update(producer, shareBytes / OLD_VERDICTS_PART, evaluator::wake);
   }
@@ -251,7 +251,7 @@ public final class GlobalOwner {
         return;
       }
       Plan plan = plans.version(version.number());
-      for (int number : pending.triggersAt(epoch).onEpoch()) {
+      for (int number : pending.triggersAt(epoch).onEpoch(epoch)) {
         groupOf(plan, number, epoch);
       }
       for (EpochInstances each : starts) {
@@ -298,7 +298,7 @@ public final class GlobalOwner {
   }
 
   private GlobalInstances groupOf(Plan plan, int number, long epoch) {
-    long versionStart = plan.version().start();
+    long ruleStart = plan.version().starts().of(number);
     boolean onStart = plan.written(number).trigger() instanceof Trigger.OnStart;
     // Blocks are staggered by their first join, so that not all ask at once and those alike can
     // share.
@@ -307,10 +307,7 @@ public final class GlobalOwner {
     int blockEpochs = blockEpochsOf(plan.rules().get(number).reach());
     long first = epoch - Math.floorMod(epoch + phase, blockEpochs);
     var name =
-        new Name(
-            plan.version().number(),
-            number,
-            onStart ? versionStart : Math.max(first, versionStart));
+        new Name(plan.version().number(), number, onStart ? ruleStart : Math.max(first, ruleStart));
     GlobalInstances group = groups.get(name);
     if (group == null) {
       group =

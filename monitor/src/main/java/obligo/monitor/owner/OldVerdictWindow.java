@@ -96,7 +96,7 @@ final class OldVerdictWindow {
   /** Forgets what the log has taken, and wakes the groups that waited for that. */
   void update(VerdictProducer producer, long roomBytes, Consumer<InstanceGroup> wake) {
     var pending = producer.pending();
-    int rules = pending.triggersAt(pending.next()).onEpoch().length;
+    int rules = pending.triggersAt(pending.next()).onEpoch(pending.next()).length;
     sizeBytes = Math.min(roomBytes, MOST_BYTES);
     bytesAnEpoch = BYTES_AN_EPOCH + (long) Integer.BYTES * rules;
     boolean hasMoreRoom = logIsFull && !producer.logIsFull();

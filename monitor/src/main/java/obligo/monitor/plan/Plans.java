@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import obligo.control.Proposal;
 import obligo.language.Abandonments;
 import obligo.language.Amendment;
+import obligo.language.LookBacks;
+import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Reclaimable;
@@ -63,11 +65,15 @@ public final class Plans {
 
   /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
   public static Proposal propose(Rulebook.Version base, Amendment change) {
-    return new Proposal(
-        base.number(),
-        change.bytes(),
-        new Plans(Rulebook.of(base.ruleSet())).version(1).lookBack(),
-        new Plans(Rulebook.of(change.next())).version(1).lookBack());
+    var lookBacks =
+        LookBacks.between(
+            base, lookBacksOf(base.ruleSet()), change.next(), lookBacksOf(change.next()));
+    return new Proposal(base.number(), change.bytesWith(lookBacks), lookBacks, FOREVER);
+  }
+
+  private static long[] lookBacksOf(RuleSet rules) {
+    return new Plans(Rulebook.of(rules))
+        .version(1).rules().stream().mapToLong(RulePlan::lookBack).toArray();
   }
 
   public Rulebook rulebook() {
@@ -132,7 +138,9 @@ public final class Plans {
     long first = epoch;
     for (int number = rulebook.inForceAt(epoch).number(); number <= latestVersion(); number++) {
       long start = rulebook.version(number).start();
-      first = Math.min(first, Math.max(epoch, start) - compiled(number).lookBack);
+      long keptFrom = rulebook.version(number).starts().keptFrom();
+      first =
+          Math.min(first, Math.max(keptFrom, Math.max(epoch, start) - compiled(number).lookBack));
     }
     return Math.max(0, first);
   }

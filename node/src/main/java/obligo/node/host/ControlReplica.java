@@ -88,7 +88,8 @@ public final class ControlReplica implements AutoCloseable {
     return post((leading, answer) -> leading.receive(report, nowMs(), answer));
   }
 
-  ControlState state() {
+  /** What this replica has applied. */
+  public ControlState state() {
     return log.join().state();
   }
 

@@ -16,6 +16,7 @@ import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
+import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
@@ -150,13 +151,12 @@ final class Records {
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = new EventJson(vocabulary()).of(hit.event());
-    List<Rule> rules =
-        log.rulebook()
-            .inForceAt(Math.max(0, cluster.offset().internal(hit.epoch())))
-            .ruleSet()
-            .rules();
+    long epoch = Math.max(0, cluster.offset().internal(hit.epoch()));
+    Rulebook.Version version = log.rulebook().inForceAt(epoch);
+    List<Rule> rules = version.ruleSet().rules();
     List<Integer> triggered =
         IntStream.range(0, rules.size())
+            .filter(rule -> version.starts().of(rule) <= epoch)
             .filter(rule -> Search.hitTriggers(event, node, rules.get(rule)))
             .boxed()
             .toList();

@@ -153,13 +153,14 @@ final class Rulebooks {
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
-    Proposal proposal = Plans.propose(base, amendment);
-    refuseLateAbandonment(rulebook, difference.abandoned(), proposal.extraLookBack(), token);
+    Proposal proposal = Plans.propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+    refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
       }
-      return new RuleChange(base.number(), null, proposal.extraLookBack(), difference);
+      return new RuleChange(
+          base.number(), null, proposal.lookBacks().extra(), List.of(), difference);
     }
     return switch (host.controlLog()
         .flatMap(leader -> leader.amend(proposal))
@@ -170,9 +171,21 @@ final class Rulebooks {
         if (!difference.abandoned().isEmpty()) {
           LOG.warn("Version {} abandons the open instances of {}", version, difference.abandoned());
         }
-        yield new RuleChange(version, start, proposal.extraLookBack(), difference);
+        Rulebook.Version made = host.controlLog().orElseThrow().state().rulebook().version(version);
+        yield new RuleChange(
+            version,
+            start,
+            proposal.lookBacks().extra(),
+            RuleVersions.LateRule.allOf(made, host.cluster().offset()),
+            difference);
       }
       case Proposal.Stale(int version) -> throw stale(version);
+      case Proposal.TooLate(long delay) ->
+          throw Problem.badRequest(
+              "nothing was changed: a changed rule, or one of 'on start', reads "
+                  + delay
+                  + " epochs further back than the journals reach, and every change would have to wait that long."
+                  + " Add a changed rule's new form under another name, which waits by itself, and remove the old form once that has started");
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
@@ -191,33 +204,29 @@ final class Rulebooks {
         "the change may or may not have been made; send it again to find out");
   }
 
-  /** Until a change starts, each new instance of a rule that it abandons would be undecided. */
-  private void refuseLateAbandonment(
-      Rulebook rulebook, List<String> abandoned, long extraLookBack, String token) {
+  /**
+   * Until a change starts, each new instance of a rule that it abandons would be undecided. Only
+   * format level 1 logged such late starts.
+   */
+  private void refuseLateAbandonment(Rulebook rulebook, List<String> abandoned, String token) {
     long putOffUntil =
         rulebook.versions().stream()
             .filter(each -> each.start() > each.notice())
             .mapToLong(Rulebook.Version::start)
             .max()
             .orElse(0);
-    if (abandoned.isEmpty() || putOffUntil + extraLookBack <= LateStart.LONG_WAIT_EPOCHS) {
+    if (abandoned.isEmpty() || putOffUntil <= LateStart.LONG_WAIT_EPOCHS) {
       return;
     }
     EpochOffset offset = host.cluster().offset();
     long queued =
         LateStart.epochsUntil(
             offset.external(putOffUntil), offset.firstEpoch(), status.glance(token));
-    if (queued + extraLookBack > LateStart.LONG_WAIT_EPOCHS) {
+    if (queued > LateStart.LONG_WAIT_EPOCHS) {
       throw Problem.badRequest(
-          ("nothing was changed: this change could start only in %d epochs, because %s looks further back,"
-                  + " and until then every new instance of %s would be undecided; %s")
-              .formatted(
-                  queued + extraLookBack,
-                  queued > 0 ? "an earlier one" : "it",
-                  String.join(", ", abandoned),
-                  queued > 0
-                      ? "abandon nothing until then"
-                      : "abandon in a change of its own first"));
+          ("nothing was changed: this change could start only in %d epochs, because an earlier one looks further back,"
+                  + " and until then every new instance of %s would be undecided; abandon nothing until then")
+              .formatted(queued, String.join(", ", abandoned)));
     }
   }
 }

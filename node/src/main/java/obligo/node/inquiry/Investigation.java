@@ -74,6 +74,11 @@ public final class Investigation {
             ? sources.offset().external(version.start())
             : wanted.epoch.orElseThrow(
                 () -> new BadInput(named.name() + " has many instances, so give an epoch"));
+    long begins =
+        sources.offset().external(version.starts().of(version.ruleSet().rules().indexOf(named)));
+    if (version.number() > 1 && epoch < begins) {
+      throw new NoSuchInstance(named.name() + " starts only at epoch " + begins);
+    }
     rule = new SingleRulePlan(version.ruleSet(), named);
   }
 

@@ -1,5 +1,6 @@
 package obligo.node.report;
 
+import java.util.List;
 import obligo.language.Difference;
 import org.jspecify.annotations.Nullable;
 
@@ -12,4 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     much later, since journals must first have kept as much
  */
 public record RuleChange(
-    int version, @Nullable Long start, long extraLookBack, Difference difference) {}
+    int version,
+    @Nullable Long start,
+    long extraLookBack,
+    List<RuleVersions.LateRule> lateRules,
+    Difference difference) {}

@@ -11,10 +11,26 @@ import obligo.model.EpochOffset;
  */
 public record RuleVersions(int version, List<Version> versions) {
   /**
-   * A version, the first epoch whose instances it starts, how many rules it has, and the rules
-   * whose open instances were given up with it.
+   * A version, the first epoch whose instances it starts, how many rules it has, the rules whose
+   * open instances were given up with it, and those that start later than it does.
    */
-  public record Version(int version, long start, int rules, List<String> abandoned) {}
+  public record Version(
+      int version, long start, int rules, List<String> abandoned, List<LateRule> lateRules) {}
+
+  /** A rule that waits until the journals hold all that it reads, and its first epoch. */
+  public record LateRule(String rule, long start) {
+    public static List<LateRule> allOf(Rulebook.Version version, EpochOffset offset) {
+      return version
+          .starts()
+          .lateRules()
+          .mapToObj(
+              rule ->
+                  new LateRule(
+                      version.ruleSet().rules().get(rule).name(),
+                      offset.external(version.starts().of(rule))))
+          .toList();
+    }
+  }
 
   public static RuleVersions of(Rulebook rulebook, EpochOffset offset) {
     return new RuleVersions(
@@ -26,7 +42,8 @@ public record RuleVersions(int version, List<Version> versions) {
                         each.number(),
                         offset.external(each.start()),
                         each.ruleSet().rules().size(),
-                        each.abandoned()))
+                        each.abandoned(),
+                        LateRule.allOf(each, offset)))
             .toList());
   }
 }

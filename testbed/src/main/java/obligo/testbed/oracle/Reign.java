@@ -25,7 +25,9 @@ public record Reign(Rulebook rulebook, Version version) {
     return always.stream()
         .filter(
             each ->
-                isOnStart(each) ? !has(version.number() - 1, ruleOf(each)) : covers(each.epoch()))
+                isOnStart(each)
+                    ? !has(version.number() - 1, ruleOf(each))
+                    : covers(each.epoch()) && each.epoch() >= version.starts().of(each.rule()))
         .map(each -> isOnStart(each) ? new Instance(each.rule(), NONE, start, NONE) : each)
         .toList();
   }

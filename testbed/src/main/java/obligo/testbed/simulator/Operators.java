@@ -118,7 +118,7 @@ final class Operators {
             own.size() == 1
                 && own.getFirst().number() == version
                 && own.getFirst().start() == start;
-        case Proposal.Stale _, Proposal.Failed _ -> own.isEmpty();
+        case Proposal.Stale _, Proposal.Failed _, Proposal.TooLate _ -> own.isEmpty();
       };
     }
   }

@@ -201,7 +201,7 @@ public final class PendingInstances {
     floors.ensureCapacity(places.length + classIds.length);
     for (int i = 0; i < places.length; i++) {
       int type = rest.get(places[i]).type();
-      int count = selection.find(triggers, type, classIds, i * triggers.mostDimensions());
+      int count = selection.find(triggers, epoch, type, classIds, i * triggers.mostDimensions());
       if (count == 0) {
         continue;
       }
@@ -489,7 +489,7 @@ public final class PendingInstances {
   /** The single entry of a hub for this key, if it has any rules. */
   public EpochInstances.Builder global(long key) {
     Triggers triggers = triggersAt(epochOf(key));
-    int[] rules = key < 0 ? triggers.onStart() : triggers.onEpoch();
+    int[] rules = key < 0 ? triggers.onStart() : triggers.onEpoch(key);
     return new EpochInstances.Builder().add(VerdictSink.NONE, rules, 0, rules.length);
   }
 

@@ -1,5 +1,6 @@
 package obligo.verdicts.pending;
 
+import obligo.language.RuleStarts;
 import obligo.verdicts.triggers.Triggers;
 
 /** Which of their events' rules the epochs of one record are declared with. */
@@ -22,16 +23,20 @@ public sealed interface Selection {
         || triggers.triggerCache().hasDeadline(rule) == (this instanceof Postponed);
   }
 
-  /** As {@link Triggers#find}, but only the rules that it includes. */
-  default int find(Triggers triggers, int type, int[] classIds, int from) {
+  /**
+   * As {@link Triggers#find}, but only the rules that it includes and that have begun by this
+   * epoch.
+   */
+  default int find(Triggers triggers, long epoch, int type, int[] classIds, int from) {
     int count = triggers.find(type, classIds, from);
-    if (this instanceof All) {
+    RuleStarts starts = triggers.version().starts();
+    if (this instanceof All && starts.haveAllBegunBy(epoch)) {
       return count;
     }
     int[] found = triggers.found();
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      if (includes(triggers, found[i])) {
+      if (includes(triggers, found[i]) && starts.of(found[i]) <= epoch) {
         found[kept++] = found[i];
       }
     }

@@ -86,7 +86,7 @@ public final class EntryCodec {
     }
   }
 
-  EpochInstances.Builder read(Coder coder, Selection selection) {
+  EpochInstances.Builder read(Coder coder, long epoch, Selection selection) {
     if (triggers.types() == 0) {
       throw new BadInput("it has an event, but none is declared");
     }
@@ -98,19 +98,19 @@ public final class EntryCodec {
       if (coder.flag(inDictionary, 0, false)) {
         dictionary.addEntry(builder, index, dictionary.code(coder, 0));
       } else {
-        readClassIds(coder, index, selection);
+        readClassIds(coder, epoch, index, selection);
       }
     }
     return builder;
   }
 
-  private void readClassIds(Coder coder, int index, Selection selection) {
+  private void readClassIds(Coder coder, long epoch, int index, Selection selection) {
     int type = coder.symbol(types, 0, symbolModels.length, 0);
     int[] classIds = new int[symbolModels[type].length];
     for (int dimension = 0; dimension < classIds.length; dimension++) {
       classIds[dimension] = classId(coder, type, dimension, 0);
     }
-    int count = selection.find(triggers, type, classIds, 0);
+    int count = selection.find(triggers, epoch, type, classIds, 0);
     if (count == 0) {
       throw new BadInput("it has an event that triggers no rule");
     }

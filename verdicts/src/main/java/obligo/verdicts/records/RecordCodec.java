@@ -254,7 +254,7 @@ public final class RecordCodec {
   private EpochInstances readEpoch(Coder coder, long key, Selection selection) {
     long epoch = pending.epochOf(key);
     EpochInstances.Builder builder =
-        pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder, selection);
+        pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder, epoch, selection);
     if (builder.isEmpty() || (key < 0 && !pending.isHub())) {
       throw new BadInput("it declares an epoch that no rule asks for");
     }

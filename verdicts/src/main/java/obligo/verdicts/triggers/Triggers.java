@@ -85,8 +85,11 @@ public final class Triggers {
     return onStart;
   }
 
-  public int[] onEpoch() {
-    return onEpoch;
+  /** The rules of {@code on epoch} that have begun by this epoch. */
+  public int[] onEpoch(long epoch) {
+    return version.starts().haveAllBegunBy(epoch)
+        ? onEpoch
+        : Arrays.stream(onEpoch).filter(rule -> version.starts().of(rule) <= epoch).toArray();
   }
 
   /** Loads the index into the processor's cache, if so many events make that worthwhile. */
@@ -98,7 +101,7 @@ public final class Triggers {
     }
   }
 
-  /** The rules that an event triggers, in ascending order. */
+  /** The rules that an event triggers once they have begun, in ascending order. */
   public int[] rulesOf(Event event) {
     List<Event> alone = List.of(event);
     int[] places = placesWithRules(alone);

@@ -1,0 +1,19 @@
+# A start for each rule (W53)
+
+**Problem.** A version had one start, late enough for its longest look-back, and no version could start before the last. A look-back of 90 days, even if it was removed at once, put off every
+later change by 90 days. A rule that was then mended with `--abandon` logged all its new instances as `undecided`.
+
+| option | outcome |
+| --- | --- |
+| start at once, and take the missing past as unknown | not built. A rule of "never before" would give 90 days of `undecided` |
+| leave the rule out, and have the control log add it in a version of its own when its time comes | not built. Version numbers would move under the operator, and the control log would have to compile |
+| **the version starts at once, and the rule has no instances until its own start** | chosen. Both ends of a record already leave rules out in one place, for postponed instances |
+
+Each version knows the first epoch that journals are sure to have: the notice less the old look-back, or what the version before knew if that is later. A rule starts at that epoch plus its
+look-back. So a waiting rule keeps its start through any number of other changes, and nothing has to carry it along. The look-backs are logged with the amendment. To compute them anew
+would let a change of the planner move a start, and with it the meaning of stored records.
+
+**A changed rule cannot wait by itself.** Its old form ends with the version, so the events until its start would be judged by neither. To keep both forms in force, one name would need two
+rules in one version. Instead the whole version waits, as before, and over 600 epochs is refused with the advice to use another name.
+
+**Not fixed.** A ledger that leaps while all others are silent still puts off changes (U8). Giving back returns only epochs that are granted and unused, and those of the leap are logged.
