@@ -80,7 +80,19 @@ public final class Backtest {
       EpochOffset offset,
       List<? extends Iterator<Batch>> ledgers,
       VerdictSink sink) {
-    new Backtest(rules, offset, ledgers, sink).runUntil(() -> false);
+    run(Core.OLD, rules, offset, ledgers, sink);
+  }
+
+  /** The same with the monitors of either core. */
+  public static void run(
+      Core core,
+      RuleSet rules,
+      EpochOffset offset,
+      List<? extends Iterator<Batch>> ledgers,
+      VerdictSink sink) {
+    var backtest = new Backtest(rules, offset, ledgers, sink);
+    backtest.cluster.use(core);
+    backtest.runUntil(() -> false);
   }
 
   /** Runs to the end of the trace, or to the first epoch after which it is told to stop. */

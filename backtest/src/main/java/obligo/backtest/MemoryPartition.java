@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
-import obligo.monitor.HubMonitor;
 import obligo.verdicts.VerdictStateMachine;
 
 /**
@@ -101,9 +100,9 @@ public final class MemoryPartition {
   }
 
   /** Tells a new hub if it must check for a restore. */
-  void introduce(HubMonitor hub) {
+  void introduce(Consumer<Runnable> startCold) {
     if (!isChecked) {
-      hub.startCold(() -> isChecked = true);
+      startCold.accept(() -> isChecked = true);
     }
   }
 

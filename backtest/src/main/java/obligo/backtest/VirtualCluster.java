@@ -22,6 +22,7 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
+import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
 import obligo.monitor.HeapShare;
 import obligo.monitor.HubMonitor;
@@ -36,6 +37,7 @@ import obligo.storage.journal.Admission;
 import obligo.transport.Address;
 import obligo.transport.Relay;
 import obligo.transport.Wire;
+import obligo.verdicts.Partition;
 import obligo.verdicts.PartitionHalted;
 import obligo.verdicts.VerdictStateMachine;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,8 @@ public final class VirtualCluster {
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private @Nullable PlanCache sharedPlans;
+  private final obligo.engine.rules.PlanCache newPlans;
+  private Core core = Core.OLD;
   private boolean localJournals;
   private boolean failsWithoutThePast = true;
   private long checkpoints;
@@ -87,6 +91,7 @@ public final class VirtualCluster {
     this.layout = plan.layout();
     this.time = time;
     this.conditions = conditions;
+    this.newPlans = new obligo.engine.rules.PlanCache(plan.seed(), offset.pastEpochs());
     this.nonces = new SplittableRandom(plan.seed());
     this.seats = new VirtualMonitor[layout.participants()][Address.REPLICAS];
     for (int node = 0; node < layout.nodes(); node++) {
@@ -149,6 +154,11 @@ public final class VirtualCluster {
    */
   public void sharePlans() {
     sharedPlans = new PlanCache(plan.seed(), offset.pastEpochs());
+  }
+
+  /** Says which monitors are started from now on. */
+  public void use(Core chosen) {
+    core = chosen;
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -321,6 +331,33 @@ public final class VirtualCluster {
         layout.isHub(participant)
             ? partitionOf(participant).stateMachine().rulebook()
             : Rulebook.of(plan.ruleSet());
+    return core == Core.NEW ? ofNewCore(replica, known, wire) : ofOldCore(replica, known, wire);
+  }
+
+  private Monitor ofNewCore(VirtualMonitor replica, Rulebook known, Wire wire) {
+    Address self = replica.address();
+    var context =
+        new obligo.engine.MonitorContext(
+            layout,
+            self,
+            replica.term(),
+            nonces.nextLong(),
+            known,
+            newPlans,
+            Throttle.NONE,
+            plan.tuning().epochMs(),
+            plan.tuning().checkpointEpochs());
+    if (!layout.isHub(self.participant())) {
+      return new obligo.engine.NodeMonitor(context, journalOf(replica), wire);
+    }
+    var hub = new obligo.engine.HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
+    partitionOf(self.participant()).introduce(hub::startCold);
+    return hub;
+  }
+
+  private Monitor ofOldCore(VirtualMonitor replica, Rulebook known, Wire wire) {
+    Address self = replica.address();
+    int participant = self.participant();
     var context =
         new MonitorContext(
             layout,
@@ -337,23 +374,23 @@ public final class VirtualCluster {
             Throttle.NONE,
             conditions.listenerOf(self));
     if (layout.isHub(participant)) {
-      var hub =
-          new HubMonitor(
-              context,
-              (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
-              controlLinkOf(replica),
-              wire);
-      partitionOf(participant).introduce(hub);
+      var hub = new HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
+      partitionOf(participant).introduce(hub::startCold);
       return hub;
     }
-    return new NodeMonitor(
-        context,
-        offset.internal(
-            journal(participant)
-                .epochs(
-                    (checkpoint, whenSaved) ->
-                        replica.afterTurn(() -> saveCheckpoint(replica, checkpoint, whenSaved)))),
-        wire);
+    return new NodeMonitor(context, journalOf(replica), wire);
+  }
+
+  private SavedEpochs journalOf(VirtualMonitor node) {
+    return offset.internal(
+        journal(node.address().participant())
+            .epochs(
+                (checkpoint, whenSaved) ->
+                    node.afterTurn(() -> saveCheckpoint(node, checkpoint, whenSaved))));
+  }
+
+  private Partition logOf(VirtualMonitor hub) {
+    return (command, onReply) -> hub.afterTurn(() -> propose(hub, command, onReply));
   }
 
   private ControlLink controlLinkOf(VirtualMonitor hub) {

@@ -47,6 +47,9 @@ public enum Format {
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 11),
 
+  /** The residuals that a hub of the new core logs. */
+  HUB_CHECKPOINT(Scope.STORED, 'H', 1),
+
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 

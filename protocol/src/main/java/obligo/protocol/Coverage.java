@@ -1,6 +1,8 @@
 package obligo.protocol;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import obligo.model.Epochs;
 
 /**
@@ -28,5 +30,17 @@ public record Coverage(long through, List<Late> late) {
       least = Math.min(least, late.get(i).through());
     }
     return least;
+  }
+
+  /** Each of a place's nodes that has not answered through an epoch, with its own. */
+  public List<Late> behind(int[] nodes, long epoch) {
+    Map<Integer, Late> behind = new TreeMap<>();
+    for (int node : through < epoch ? nodes : new int[0]) {
+      behind.put(node, new Late(node, through));
+    }
+    late.stream()
+        .filter(each -> each.through() < epoch)
+        .forEach(each -> behind.put(each.node(), each));
+    return List.copyOf(behind.values());
   }
 }

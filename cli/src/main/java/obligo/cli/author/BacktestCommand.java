@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.backtest.Backtest;
+import obligo.backtest.Core;
 import obligo.cli.FirstEpochOption;
 import obligo.cli.Subcommand;
 import obligo.formats.VerdictFrame;
@@ -41,15 +42,21 @@ public final class BacktestCommand implements Subcommand {
 
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
 
+  @Mixin CoreOption monitors = new CoreOption();
+
   @Override
   public Integer call() throws IOException {
-    print(WorkloadFolder.load(folder), firstEpoch.offset(), allowUndeclared, System.out);
+    print(monitors.core, monitors.load(folder), firstEpoch.offset(), allowUndeclared, System.out);
     return 0;
   }
 
   /** Writes every verdict of a folder as a line of JSON. */
   public static void print(
-      WorkloadFolder folder, EpochOffset offset, boolean allowUndeclared, OutputStream out)
+      Core core,
+      WorkloadFolder folder,
+      EpochOffset offset,
+      boolean allowUndeclared,
+      OutputStream out)
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), allowUndeclared);
@@ -60,7 +67,7 @@ public final class BacktestCommand implements Subcommand {
             Versions.of(new VerdictFrame.Version(1, 0, names, rules.schema())),
             new BufferedOutputStream(out, 1 << 16));
     try (var files = new TraceFiles(folder, vocabulary)) {
-      Backtest.run(rules, offset, files.ledgers(), lines);
+      Backtest.run(core, rules, offset, files.ledgers(), lines);
     } finally {
       lines.flush();
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import obligo.backtest.Core;
 import obligo.cli.Subcommand;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
@@ -23,6 +24,7 @@ import obligo.node.deployment.Settings;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -64,20 +66,27 @@ public final class CheckCommand implements Subcommand {
       description = "Predict for its sites, partitions and settings. Default: four sites.")
   @Nullable Path deploymentFile;
 
+  @Mixin CoreOption monitors = new CoreOption();
+
   @Override
   public Integer call() throws IOException {
-    WorkloadFolder workload = WorkloadFolder.load(folder);
+    WorkloadFolder workload = monitors.load(folder);
     RuleSet rules = workload.ruleSet();
     var _ = Sources.of(workload);
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
+      if (monitors.core == Core.NEW) {
+        throw new BadInput("only the old core can show its plan; leave out --core new");
+      }
       System.out.print(PlanText.of(chosen(PlanSummary.of(rules, HUBS))));
       if (predicts) {
         System.out.print(PredictionText.of(predict(workload), names));
       }
       return 0;
     }
-    new PlanCache(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
+    if (monitors.core == Core.OLD) {
+      new PlanCache(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
+    }
     System.out.printf(
         "ok: %s, %s and %s, on %s%n",
         counted(rules.rules().size(), "rule"),

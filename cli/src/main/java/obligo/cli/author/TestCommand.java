@@ -19,6 +19,7 @@ import obligo.model.EpochOffset;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo test}. */
@@ -34,12 +35,14 @@ public final class TestCommand implements Subcommand {
   @Parameters(arity = "1..*", paramLabel = "FOLDER", description = "Holds rules and rules.test.")
   List<Path> folders = new ArrayList<>();
 
+  @Mixin CoreOption monitors = new CoreOption();
+
   @Override
   public Integer call() {
     int run = 0;
     int failed = 0;
     for (Path folder : folders) {
-      RuleSet rules = WorkloadFolder.load(folder).ruleSet();
+      RuleSet rules = monitors.load(folder).ruleSet();
       for (Scenario scenario : scenarios(folder, rules)) {
         List<String> failures = failures(scenario, rules);
         System.out.println((failures.isEmpty() ? "ok    " : "FAIL  ") + scenario.title());
@@ -64,7 +67,7 @@ public final class TestCommand implements Subcommand {
     return scenarios;
   }
 
-  private static List<String> failures(Scenario scenario, RuleSet rules) {
+  private List<String> failures(Scenario scenario, RuleSet rules) {
     List<Instance> instances = judge(scenario, rules);
     List<String> failures = new ArrayList<>();
     for (Expectation expected : scenario.expectations()) {
@@ -86,9 +89,10 @@ public final class TestCommand implements Subcommand {
   }
 
   /** The instances that some expectation is about, in the order of epochs, nodes and indexes. */
-  private static List<Instance> judge(Scenario scenario, RuleSet rules) {
+  private List<Instance> judge(Scenario scenario, RuleSet rules) {
     List<Instance> instances = new ArrayList<>();
     Backtest.run(
+        monitors.core,
         rules,
         EpochOffset.NONE,
         scenario.batches().stream().map(List::iterator).toList(),

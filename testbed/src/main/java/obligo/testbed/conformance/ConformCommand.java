@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import obligo.backtest.Core;
 import obligo.cli.Subcommand;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo conform}, which {@code tools/compare-backtest} runs. */
@@ -19,6 +21,9 @@ public final class ConformCommand implements Subcommand {
 
   @Parameters(paramLabel = "FOLDER", arity = "1..*")
   List<Path> folders = List.of();
+
+  @Option(names = "--core", description = "old or new. With new, the oracle is left out.")
+  Core core = Core.OLD;
 
   @Override
   public Integer call() {
@@ -33,8 +38,10 @@ public final class ConformCommand implements Subcommand {
     try {
       var conformance = new Conformance(folder);
       instances.add(conformance.instances());
-      differences.addAll(conformance.checkOracle());
-      differences.addAll(conformance.checkBacktest());
+      if (core == Core.OLD) {
+        differences.addAll(conformance.checkOracle());
+      }
+      differences.addAll(conformance.checkBacktest(core));
     } catch (IOException | RuntimeException e) {
       differences.add(e.toString());
     }

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import obligo.backtest.Core;
 import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
@@ -40,7 +41,7 @@ final class Conformance {
   private final List<Line> expected;
 
   Conformance(Path path) throws IOException {
-    folder = WorkloadFolder.load(path);
+    folder = WorkloadFolder.loadAnyForms(path);
     rules = folder.ruleSet();
     ruleNames = rules.rules().stream().map(Rule::name).toList();
     expected = parse(Files.readString(path.resolve("expected.jsonl")));
@@ -70,9 +71,9 @@ final class Conformance {
   }
 
   /** Where what {@code backtest} prints differs from what is expected. */
-  List<String> checkBacktest() throws IOException {
+  List<String> checkBacktest(Core core) throws IOException {
     var printed = new ByteArrayOutputStream();
-    BacktestCommand.print(folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
+    BacktestCommand.print(core, folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
     return differences("backtest", parse(printed.toString(StandardCharsets.UTF_8)));
   }
 

@@ -3,11 +3,16 @@ package obligo.testbed.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.backtest.Core;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The expected verdicts of these folders were computed by VeriMon, a verified monitor. */
+/** The expected verdicts of the numbered folders were computed by VeriMon, a verified monitor. */
 class ConformanceTest {
   @ParameterizedTest
   @ValueSource(ints = {101, 102, 103, 104, 105, 106, 107, 108})
@@ -18,7 +23,20 @@ class ConformanceTest {
   @ParameterizedTest
   @ValueSource(ints = {101, 102, 103, 104, 105, 106, 107, 108})
   void backtestAgreesWithVeriMon(int number) throws IOException {
-    assertThat(folder(number).checkBacktest()).isEmpty();
+    assertThat(folder(number).checkBacktest(Core.OLD)).isEmpty();
+  }
+
+  static List<Path> allFolders() throws IOException {
+    try (Stream<Path> basic = Files.list(Path.of("src/test/resources/conformance"));
+        Stream<Path> more = Files.list(Path.of("src/test/resources/more-language"))) {
+      return Stream.concat(basic, more).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("allFolders")
+  void theNewCoreGivesTheExpectedVerdicts(Path folder) throws IOException {
+    assertThat(new Conformance(folder).checkBacktest(Core.NEW)).isEmpty();
   }
 
   private static Conformance folder(int number) throws IOException {

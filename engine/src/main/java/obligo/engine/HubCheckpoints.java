@@ -1,0 +1,60 @@
+package obligo.engine;
+
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import obligo.engine.global.GlobalOwner;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.verdicts.VerdictProducer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs a hub's residuals now and then. Its low watermark is announced only once the log has them,
+ * and every verdict that was given before them: until then a successor could need older epochs.
+ */
+final class HubCheckpoints {
+  private record Saving(long newsStamp, long lowWatermark) {}
+
+  private final MonitorContext context;
+  private final VerdictProducer producer;
+  private final LongConsumer announceLowWatermark;
+  private @Nullable Saving saving;
+  private byte[] last = new byte[0];
+  private long dueEpoch;
+  private long dueMs;
+
+  HubCheckpoints(
+      MonitorContext context, VerdictProducer producer, LongConsumer announceLowWatermark) {
+    this.context = context;
+    this.producer = producer;
+    this.announceLowWatermark = announceLowWatermark;
+  }
+
+  void restore(GlobalOwner owner) {
+    producer.checkpoint().map(Format.HUB_CHECKPOINT::open).ifPresent(owner::resume);
+  }
+
+  void step(GlobalOwner owner, long nowMs) {
+    long epoch = producer.pending().next();
+    if (saving == null && (epoch >= dueEpoch || nowMs >= dueMs)) {
+      dueEpoch = epoch + context.checkpointEpochs();
+      dueMs = nowMs + 2 * context.checkpointEpochs() * context.epochMs();
+      saving = save(owner);
+    }
+    if (saving != null && producer.logged(saving.newsStamp())) {
+      announceLowWatermark.accept(saving.lowWatermark());
+      saving = null;
+    }
+  }
+
+  private Saving save(GlobalOwner owner) {
+    ByteWriter out = new ByteWriter();
+    Format.HUB_CHECKPOINT.writeHeader(out);
+    long lowWatermark = owner.save(out);
+    if (!Arrays.equals(last, out.toByteArray())) {
+      last = out.toByteArray();
+      producer.saveCheckpoint(last);
+    }
+    return new Saving(producer.newsStamp(), lowWatermark);
+  }
+}

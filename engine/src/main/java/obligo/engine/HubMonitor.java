@@ -1,0 +1,252 @@
+package obligo.engine;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import obligo.control.ControlLink;
+import obligo.engine.global.GlobalOwner;
+import obligo.engine.hub.Router;
+import obligo.engine.rules.Plans;
+import obligo.engine.session.Sessions;
+import obligo.model.Layout;
+import obligo.protocol.Notice;
+import obligo.protocol.Obligations;
+import obligo.transport.Address;
+import obligo.transport.Wire;
+import obligo.verdicts.Partition;
+import obligo.verdicts.VerdictLogServer;
+import obligo.verdicts.VerdictProducer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
+ * the rules that no event triggers.
+ */
+public final class HubMonitor implements Monitor {
+  /** Answers come from every node at about the same time, and one pass serves them all. */
+  private static final int PROGRESS_EVERY_MS = 15;
+
+  /** Its own verdicts are logged at most this often. */
+  private static final int RECORD_EVERY_MS = 45;
+
+  /** How long an acknowledgement of a record may wait for a packet to ride on. */
+  private static final int ACKNOWLEDGE_MS = 300;
+
+  /** While so much waits for a slow log, further records are dropped, and sent again later. */
+  private static final long PROPOSAL_BYTES = 32L << 20;
+
+  /** A node that is further behind than the promised delay is shown as holding instances up. */
+  private static final int LATE_EPOCHS = 5;
+
+  private static final int OBLIGATIONS_A_STEP = 20_000;
+
+  private final MonitorContext context;
+  private final int self;
+  private final VerdictProducer producer;
+  private final VerdictLogServer logServer;
+  private final Sessions sessions;
+  private final Router router;
+  private final Plans plans;
+  private final Membership membership;
+  private final HubCheckpoints checkpoints;
+
+  /** The log server speaks when the log replies, between steps, when the time is not known. */
+  private final Queue<Runnable> fromLogServer = new ArrayDeque<>();
+
+  private @Nullable GlobalOwner owner;
+  private long nowMs;
+  private long progressAtMs = Long.MIN_VALUE;
+  private long recordAtMs = Long.MIN_VALUE;
+
+  public HubMonitor(MonitorContext context, Partition partition, ControlLink control, Wire wire) {
+    Layout layout = context.layout();
+    var host = new Host();
+    this.context = context;
+    self = context.self().participant();
+    producer = context.newProducer();
+    logServer =
+        new VerdictLogServer(
+            layout,
+            layout.partitionOf(self),
+            context.epochMs(),
+            PROPOSAL_BYTES,
+            partition,
+            control,
+            host);
+    sessions = new Sessions(layout, self, wire, host);
+    router = new Router(sessions, layout.partitionOf(self), layout.partitions());
+    plans = new Plans(context.rulebook(), context.planCache(), router::addPlan);
+    membership = new Membership(layout, self, sessions);
+    checkpoints =
+        new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
+  }
+
+  /** See {@link VerdictLogServer#startCold}. */
+  public void startCold(Runnable whenChecked) {
+    logServer.startCold(whenChecked);
+  }
+
+  @Override
+  public void receive(Address from, byte[] packet) {
+    sessions.transport().receive(from, packet);
+  }
+
+  @Override
+  public long step(long timeMs) {
+    nowMs = timeMs;
+    while (!fromLogServer.isEmpty()) {
+      fromLogServer.remove().run();
+    }
+    Producers.requireStanding(producer);
+    logServer.requireSound();
+    plans.follow(producer.rulebook());
+    if (owner == null && producer.leased()) {
+      owner = recover();
+    }
+    sessions.deliver(nowMs);
+    producer.noteAddressedAs(sessions.transport().addressedAs());
+    long nextMs = nowMs + context.epochMs();
+    if (owner != null) {
+      membership.keepInTouch(nowMs);
+      nextMs = Math.min(nextMs, router.step(nowMs, OBLIGATIONS_A_STEP));
+      sessions.deliverToSelf();
+      nextMs = Math.min(nextMs, progress(owner));
+    }
+    nextMs = Math.min(nextMs, record());
+    nextMs = Math.min(nextMs, logServer.step(nowMs));
+    nextMs = Math.min(nextMs, sessions.flush());
+    return fromLogServer.isEmpty() ? nextMs : nowMs;
+  }
+
+  private GlobalOwner recover() {
+    sessions.transport().open(producer.fencingToken(), nowMs);
+    var recovered =
+        new GlobalOwner(
+            context.layout(), self, plans, context.planCache(), producer.pending(), sessions);
+    checkpoints.restore(recovered);
+    return recovered;
+  }
+
+  /** Returns when to call again. */
+  private long progress(GlobalOwner owner) {
+    if (producer.congested()) {
+      return Long.MAX_VALUE;
+    }
+    Notice.Ended ended = membership.ended();
+    long allowed = context.throttle().allow(producer.pending().next(), ended.epoch() + 1);
+    // To start an epoch that a coming version may claim would cost this monitor its lease.
+    long end = Math.min(allowed, logServer.limitAt(plans.rulebook().version()));
+    if (nowMs < progressAtMs) {
+      return owner.hasNews() || producer.pending().next() < end ? progressAtMs : Long.MAX_VALUE;
+    }
+    boolean isBehind = owner.declare(end - 1, ended.anyClosed(), producer::logHasRoom);
+    if (isBehind || owner.hasNews()) {
+      progressAtMs = nowMs + PROGRESS_EVERY_MS;
+      owner.progress();
+    }
+    checkpoints.step(owner, nowMs);
+    return isBehind || owner.hasNews() ? progressAtMs : Long.MAX_VALUE;
+  }
+
+  /** Hands this hub's own instances and verdicts to the log. Returns when to call again. */
+  private long record() {
+    if ((producer.hasNews() && nowMs >= recordAtMs) || producer.retryAtMs() <= nowMs) {
+      recordAtMs = nowMs + RECORD_EVERY_MS;
+      producer.drain(
+          nowMs, message -> logServer.receive(self, context.self().replica(), message, nowMs));
+    }
+    return Math.min(producer.retryAtMs(), producer.hasNews() ? recordAtMs : Long.MAX_VALUE);
+  }
+
+  @Override
+  public MonitorStatus status() {
+    if (owner == null) {
+      return Producers.RECOVERING;
+    }
+    // A version that is on its way may bring instances of "on start", whatever the ledgers do.
+    boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
+    return Producers.status(
+        producer,
+        owner.waits(membership.ended().epoch() - LATE_EPOCHS),
+        hasAllVersions && logServer.hasCheckedEveryNode(),
+        nowMs);
+  }
+
+  @Override
+  public boolean hasLease() {
+    return owner != null;
+  }
+
+  @Override
+  public boolean logIsFull() {
+    return producer.logIsFull();
+  }
+
+  @Override
+  public Optional<String> whyTheLogWaits() {
+    return logServer.whyWaiting(nowMs);
+  }
+
+  @Override
+  public long workDone() {
+    return router.workDone() + (owner == null ? 0 : owner.workDone());
+  }
+
+  @Override
+  public Map<Integer, String> spoiled() {
+    return sessions.transport().spoiled();
+  }
+
+  /** Where the sessions and the log server reach this monitor. */
+  private final class Host implements Sessions.Host, VerdictLogServer.Listener {
+    @Override
+    public void accept(Obligations batch, long answeredThrough, Reply reply) {
+      router.accept(batch, answeredThrough, reply);
+    }
+
+    @Override
+    public void notice(int peer, Notice notice) {
+      membership.take(peer, notice, nowMs);
+    }
+
+    @Override
+    public void restarted(int peer) {
+      membership.brief(peer);
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      if (membership.listensTo(from.participant())) {
+        logServer.receive(from.participant(), from.replica(), message, nowMs);
+      }
+    }
+
+    @Override
+    public void enclose(int peer, Consumer<byte[]> logMessages) {}
+
+    @Override
+    public void send(int to, int replica, byte[] message, boolean urgent) {
+      long waitMs = urgent ? 0 : ACKNOWLEDGE_MS;
+      fromLogServer.add(
+          to == self
+              ? () -> producer.receive(message, nowMs)
+              : () ->
+                  sessions
+                      .transport()
+                      .sendLogMessage(new Address(to, replica), message, nowMs + waitMs));
+    }
+
+    @Override
+    public void sendToEveryReplica(int to, byte[] message) {
+      send(to, Address.EVERY_REPLICA, message, true);
+    }
+
+    @Override
+    public void leased(int participant, int replica, long fencingToken) {
+      fromLogServer.add(
+          () -> membership.learn(new Notice.Lease(participant, fencingToken, replica), nowMs));
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package obligo.engine.global;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import obligo.engine.rules.Plans;
+import obligo.logic.Evaluator;
+import obligo.logic.Residual;
+import obligo.model.Verdict;
+import obligo.planner.Plan;
+import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
+
+/** A rule of {@code on epoch}. Its instances are runs of epochs, and are judged all at once. */
+final class EpochRule extends GlobalRule {
+  /** The first epoch of each run of open instances, by its last. */
+  private final NavigableMap<Long, Long> open = new TreeMap<>();
+
+  private long start;
+  private long end = FOREVER;
+  private int allowance;
+
+  EpochRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
+    super(version, number, plan, pending, pastEpochs);
+  }
+
+  @Override
+  void follow(Plans plans) {
+    super.follow(plans);
+    start = plans.rulebook().version(version).start();
+    if (version < plans.rulebook().version()) {
+      end = plans.rulebook().version(version + 1).start();
+    }
+  }
+
+  /** The pending set has its instances of these epochs open. */
+  void declared(long first, long last) {
+    Long joined = open.remove(first - 1);
+    open.put(last, joined == null ? first : joined);
+    wake();
+  }
+
+  @Override
+  Residual oldest() {
+    return new Residual(
+        rule().formula(), open.isEmpty() ? nextEpoch() : open.firstEntry().getValue());
+  }
+
+  private long nextEpoch() {
+    return Math.max(start, pending.next());
+  }
+
+  @Override
+  long newestEpoch() {
+    return end == FOREVER ? FOREVER : end - 1;
+  }
+
+  @Override
+  int decide(int most, @Nullable String whyEnded) {
+    allowance = most;
+    if (!open.isEmpty()) {
+      new Evaluator()
+          .verdicts(
+              rule().formula(),
+              oldest().epoch(),
+              open.lastKey(),
+              facts,
+              (from, to, verdict) -> give(from, to, verdict, null));
+    }
+    if (whyEnded != null) {
+      give(0, FOREVER, Verdict.UNDECIDED, whyEnded);
+    }
+    if (allowance < most) {
+      oldest().trim(facts);
+    }
+    return most - allowance;
+  }
+
+  private void give(long from, long to, Verdict verdict, @Nullable String reason) {
+    while (allowance > 0) {
+      Map.Entry<Long, Long> run = open.ceilingEntry(from);
+      if (run == null || run.getValue() > to) {
+        return;
+      }
+      long first = Math.max(from, run.getValue());
+      long last = Math.min(Math.min(to, run.getKey()), first + allowance - 1);
+      for (long epoch = first; epoch <= last; epoch++, allowance--) {
+        record(requireNonNull(pending.epochInstances(epoch)), verdict, reason);
+      }
+      open.remove(run.getKey());
+      if (run.getValue() < first) {
+        open.put(first - 1, run.getValue());
+      }
+      if (last < run.getKey()) {
+        open.put(run.getKey(), last + 1);
+      }
+    }
+  }
+
+  @Override
+  long openBetween(long first, long last) {
+    return open.tailMap(first).entrySet().stream()
+        .mapToLong(
+            run -> Math.max(0, Math.min(last, run.getKey()) - Math.max(first, run.getValue()) + 1))
+        .sum();
+  }
+
+  @Override
+  boolean isOver() {
+    return open.isEmpty() && nextEpoch() >= end;
+  }
+}

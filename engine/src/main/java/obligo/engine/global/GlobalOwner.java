@@ -1,0 +1,203 @@
+package obligo.engine.global;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.rules.Plans;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
+import obligo.language.Trigger;
+import obligo.logic.Residual;
+import obligo.model.Layout;
+import obligo.planner.Plan;
+import obligo.planner.ResidualCodec;
+import obligo.planner.RulePlan;
+import obligo.protocol.Peers;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+
+/** Owns a hub's share of the rules of {@code on epoch} and {@code on start}. */
+public final class GlobalOwner {
+  private static final int EPOCHS_A_STEP = 256;
+  private static final int VERDICTS_A_TURN = 512;
+  private static final int WORK_A_STEP = 50_000;
+
+  private record Name(int version, int number) {}
+
+  private final Layout layout;
+  private final int self;
+  private final Plans plans;
+  private final PendingInstances pending;
+  private final long pastEpochs;
+  private final Asker asker;
+
+  /** A rule that has had its turn goes to the back, so a costly one holds up no other for long. */
+  private final SequencedMap<Name, GlobalRule> rules = new LinkedHashMap<>();
+
+  private int versionsSeen;
+  private long workDone;
+
+  /** Takes up what the pending set has open. */
+  public GlobalOwner(
+      Layout layout,
+      int self,
+      Plans plans,
+      PlanCache cache,
+      PendingInstances pending,
+      Peers peers) {
+    this.layout = layout;
+    this.self = self;
+    this.plans = plans;
+    this.pending = pending;
+    pastEpochs = cache.pastEpochs();
+    asker = new Asker(peers, self, cache.digestSecret());
+    followVersions();
+    pending.forEachRun((first, end) -> adopt(first, end - 1));
+    pending.pendingEpochs().forEach(each -> adopt(each, each.epoch()));
+  }
+
+  /**
+   * Starts the instances of epochs that have ended, and returns whether more could be started now.
+   *
+   * @param ended the last epoch whose instances may be started
+   * @param anyClosed whether any node has closed, which ends all its later epochs
+   * @param hasRoom whether the log has room for another epoch
+   */
+  public boolean declare(long ended, boolean anyClosed, BooleanSupplier hasRoom) {
+    followVersions();
+    pending.skipTo(Math.min(firstEpochWithInstances(), ended + 1));
+    long last = Math.min(ended, pending.next() + EPOCHS_A_STEP);
+    while (pending.next() <= last && hasRoom.getAsBoolean()) {
+      EpochInstances declared = pending.declareGlobal(pending.next());
+      if (declared != null) {
+        adopt(declared, declared.epoch());
+      }
+    }
+    while (pending.started() < versionsSeen) {
+      EpochInstances declared = pending.declareStart();
+      if (declared != null) {
+        adopt(declared, declared.epoch());
+      }
+    }
+    for (GlobalRule rule : rules.values()) {
+      if (rule instanceof StartRule start) {
+        start.noteEnded(anyClosed ? FOREVER : Math.max(ended, pending.next() - 1));
+      }
+    }
+    return pending.next() <= ended && hasRoom.getAsBoolean();
+  }
+
+  private long firstEpochWithInstances() {
+    return rules.values().stream()
+        .filter(rule -> rule instanceof EpochRule && !rule.isOver())
+        .mapToLong(rule -> Math.max(pending.next(), plans.rulebook().version(rule.version).start()))
+        .reduce(FOREVER, Math::min);
+  }
+
+  private void followVersions() {
+    Rulebook rulebook = plans.rulebook();
+    while (versionsSeen < rulebook.version()) {
+      rules.values().forEach(rule -> rule.follow(plans));
+      Plan plan = plans.version(++versionsSeen);
+      for (RulePlan rule : plan.rules()) {
+        if (rule.source().trigger() instanceof Trigger.OnEpoch
+            && layout.ownerOfGlobalRule(rule.source().name()) == self) {
+          add(new EpochRule(versionsSeen, rule.number(), plan, pending, pastEpochs));
+        }
+      }
+    }
+  }
+
+  private void add(GlobalRule rule) {
+    rule.follow(plans);
+    rules.put(new Name(rule.version, rule.number), rule);
+  }
+
+  /** The epochs from that of these instances to the last have the same ones open. */
+  private void adopt(EpochInstances instances, long last) {
+    int version = plans.rulebook().inForceAt(instances.epoch()).number();
+    for (int slot = 0; slot < instances.slots(0); slot++) {
+      if (!instances.isOpen(0, slot)) {
+        continue;
+      }
+      int number = instances.rule(0, slot);
+      if (rules.get(new Name(version, number)) instanceof EpochRule rule) {
+        rule.declared(instances.epoch(), last);
+      } else {
+        add(new StartRule(version, number, plans.version(version), pending, pastEpochs, instances));
+      }
+    }
+  }
+
+  public boolean hasNews() {
+    return rules.values().stream().anyMatch(GlobalRule::hasNews);
+  }
+
+  /** Judges some of the rules that have news. */
+  public void progress() {
+    long enough = workDone + WORK_A_STEP;
+    for (Map.Entry<Name, GlobalRule> entry : List.copyOf(rules.entrySet())) {
+      GlobalRule rule = entry.getValue();
+      if (rule.hasNews() && !rule.isOver() && workDone < enough) {
+        workDone += rule.progress(asker, VERDICTS_A_TURN);
+        rules.putLast(entry.getKey(), rule);
+      }
+      if (rule.isOver()) {
+        rule.close();
+        rules.remove(entry.getKey());
+      }
+    }
+    asker.flush();
+  }
+
+  public long workDone() {
+    return workDone;
+  }
+
+  /** The instances that wait for nodes which have not answered through this epoch. */
+  public Waits waits(long epoch) {
+    Waits waits = new Waits();
+    rules.values().forEach(rule -> rule.countWaits(epoch, waits));
+    return waits;
+  }
+
+  /**
+   * Writes the residuals of the rules of {@code on start}, and returns the first epoch that an
+   * owner which resumes from them could ask about.
+   *
+   * <pre>for each: | version | the rule's number | its residual |</pre>
+   */
+  public long save(ByteWriter out) {
+    long firstRead = plans.firstReadFrom(pending.next());
+    for (GlobalRule rule : rules.values()) {
+      if (rule instanceof StartRule start) {
+        if (!start.hasNews()) {
+          start.fold();
+        }
+        out.writeVarint(rule.version);
+        out.writeVarint(rule.number);
+        ResidualCodec.write(start.oldest(), rule.rule(), out);
+      }
+      firstRead = Math.min(firstRead, rule.firstRead());
+    }
+    return firstRead;
+  }
+
+  /** Reads what {@link #save} wrote, before the first {@link #progress}. */
+  public void resume(ByteReader in) {
+    while (in.hasMore()) {
+      var name = new Name(in.readInt(), in.readInt());
+      Residual residual = ResidualCodec.read(in, plans.version(name.version()).rule(name.number()));
+      if (rules.get(name) instanceof StartRule start) {
+        start.resume(residual);
+      }
+    }
+  }
+}

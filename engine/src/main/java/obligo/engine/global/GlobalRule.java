@@ -1,0 +1,176 @@
+package obligo.engine.global;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.language.Abandonments;
+import obligo.logic.Facts;
+import obligo.logic.Residual;
+import obligo.logic.SlotUse;
+import obligo.model.Epochs;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.planner.RulePlan;
+import obligo.protocol.Coverage;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
+
+/** The instances of one version of one rule that no event triggers, and their facts. */
+abstract sealed class GlobalRule permits EpochRule, StartRule {
+  /** Later steps pile up with the keys that have been seen, so a rule sheds them now and then. */
+  private static final int LOOKUPS_BEFORE_SHEDDING = 1_000;
+
+  private static final String RETIRED = "the rule was changed or removed";
+
+  final int version;
+  final int number;
+  final Facts facts;
+  final PendingInstances pending;
+  private final Plan plan;
+  private final List<SlotReader> readers = new ArrayList<>();
+  private RulePlan withSteps;
+  private int slotsAsked;
+  private long askedFrom;
+  private long lastChance = FOREVER;
+  private boolean isAbandoned;
+  private boolean hasNews = true;
+
+  GlobalRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
+    this.version = version;
+    this.number = number;
+    this.plan = plan;
+    this.pending = pending;
+    facts = new Facts(pastEpochs);
+    withSteps = plan.rule(number);
+    withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
+  }
+
+  /** What is left of the oldest instance that is open or still to come. */
+  abstract Residual oldest();
+
+  /** The epoch of the last instance that it can have. */
+  abstract long newestEpoch();
+
+  /**
+   * Gives at most so many verdicts, and returns how many it gave.
+   *
+   * @param whyEnded why the instances that the facts do not decide end too; null if they stay open
+   */
+  abstract int decide(int most, @Nullable String whyEnded);
+
+  /** How many open instances there are from one epoch to another. */
+  abstract long openBetween(long first, long last);
+
+  abstract boolean isOver();
+
+  final RulePlan rule() {
+    return plan.rule(number);
+  }
+
+  final long lastChance() {
+    return lastChance;
+  }
+
+  final void wake() {
+    hasNews = true;
+  }
+
+  final boolean hasNews() {
+    return hasNews;
+  }
+
+  void follow(Plans plans) {
+    lastChance = plans.lastChance(version, number);
+    isAbandoned = plans.isAbandoned(version, number);
+    wake();
+  }
+
+  /** Asks what has yet to be asked, and gives at most so many verdicts. Returns the work done. */
+  final long progress(Asker asker, int mostVerdicts) {
+    if (!isAbandoned) {
+      ask(asker);
+    }
+    readers.forEach(SlotReader::tellCoverage);
+    boolean isRetired = lastChance != FOREVER && readers.stream().allMatch(SlotReader::isComplete);
+    int given =
+        decide(mostVerdicts, isAbandoned ? Abandonments.REASON : isRetired ? RETIRED : null);
+    hasNews = given == mostVerdicts;
+    return 1L + given + facts.size();
+  }
+
+  private void ask(Asker asker) {
+    if (slotsAsked > rule().lookups().size() + LOOKUPS_BEFORE_SHEDDING && firstRead() > askedFrom) {
+      close();
+      withSteps = rule();
+      withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
+      slotsAsked = 0;
+      askedFrom = pending.next();
+    }
+    withSteps = withSteps.following(facts);
+    if (slotsAsked == withSteps.lookups().size()) {
+      return;
+    }
+    long[] first = oldest().keepFrom(facts);
+    for (; slotsAsked < first.length; slotsAsked++) {
+      Lookup lookup = withSteps.lookups().get(slotsAsked);
+      long from = Math.max(0, first[slotsAsked]);
+      long to = Epochs.plus(newestEpoch(), lookup.last());
+      if (from <= to && from != FOREVER) {
+        readers.add(asker.read(this, lookup, from, to));
+      }
+    }
+  }
+
+  final void close() {
+    readers.forEach(SlotReader::close);
+    readers.clear();
+  }
+
+  /** The first epoch that it would ask about if it began again from {@link #oldest}. */
+  final long firstRead() {
+    Residual oldest = oldest();
+    return SlotUse.of(oldest.formula(), oldest.epoch(), oldest.epoch()).stream()
+        .mapToLong(use -> Math.max(0, use.first()))
+        .reduce(FOREVER, Math::min);
+  }
+
+  /** With no reason, the facts are the evidence. */
+  final void record(EpochInstances instances, Verdict verdict, @Nullable String reason) {
+    Evidence evidence = null;
+    if (verdict != Verdict.MET) {
+      evidence =
+          new Evidence(
+              null,
+              reason != null
+                  ? reason
+                  : plan.reason(withSteps, oldest().formula(), instances.epoch(), facts, verdict));
+    }
+    pending.decide(instances, 0, instances.slotOf(0, number), verdict, evidence);
+  }
+
+  /**
+   * Counts the instances that read an epoch, up to this one, which a node has yet to answer for.
+   */
+  final void countWaits(long epoch, Waits waits) {
+    Map<Integer, Long> counted = new TreeMap<>();
+    for (SlotReader reader : readers) {
+      for (Coverage.Late late : reader.behind(epoch)) {
+        long waiting = openBetween(late.through() + 1 - reader.lookup().last(), epoch);
+        long before = counted.getOrDefault(late.node(), 0L);
+        if (waiting > before) {
+          counted.put(late.node(), waiting);
+          waits.add(late.node(), late.through(), rule().source().name(), waiting - before);
+        }
+      }
+    }
+  }
+}

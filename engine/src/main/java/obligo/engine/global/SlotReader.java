@@ -1,0 +1,100 @@
+package obligo.engine.global;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import obligo.logic.Facts;
+import obligo.planner.Lookup;
+import obligo.planner.Query;
+import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+import obligo.protocol.Matches;
+
+/** Puts the answers to one obligation into one slot of a rule's facts. */
+final class SlotReader {
+  private final GlobalRule rule;
+  private final Lookup lookup;
+  private final StandingBatch batch;
+  private final long from;
+  private final long to;
+  private final Int2IntMap stateAtNode = new Int2IntOpenHashMap(2);
+  private final Runnable leave;
+
+  SlotReader(
+      GlobalRule rule,
+      Lookup lookup,
+      StandingBatch batch,
+      StandingBatch.Subject subject,
+      long from,
+      long to) {
+    this.rule = rule;
+    this.lookup = lookup;
+    this.batch = batch;
+    this.from = from;
+    this.to = to;
+    stateAtNode.defaultReturnValue(Matches.OFF);
+    leave = batch.add(subject, from, to, this);
+  }
+
+  void close() {
+    leave.run();
+  }
+
+  void take(Matches matches, int row) {
+    Facts facts = rule.facts;
+    int node = matches.node(row);
+    long epoch = matches.epoch(row);
+    long value = matches.value(row);
+    if (epoch > last()) {
+      return;
+    }
+    if (!(lookup.query() instanceof Query.Events events)) {
+      int was = stateAtNode.put(node, (int) value);
+      int on = Boolean.compare(value == Matches.ON, was == Matches.ON);
+      int unknown = Boolean.compare(value == Matches.UNKNOWN, was == Matches.UNKNOWN);
+      facts.state(lookup.slot(), node, epoch, on, unknown);
+    } else if (events.reportsEvents()) {
+      facts.event(lookup.slot(), node, epoch, (int) value, events.eventOf(matches.report(row)));
+    } else {
+      facts.match(lookup.slot(), node, epoch, value);
+    }
+  }
+
+  /** Ends an answer, which has moved the coverage too. */
+  void take(List<Gap> gaps) {
+    if (lookup.query() instanceof Query.Events) {
+      gaps.forEach(gap -> rule.facts.gap(lookup.slot(), gap.node(), gap.from(), gap.to()));
+    }
+    rule.wake();
+  }
+
+  /** Tells the facts how far the nodes have answered. */
+  void tellCoverage() {
+    long through = Math.min(batch.coverage().through(), last());
+    rule.facts.heard(lookup.slot(), through);
+    for (Coverage.Late late : batch.coverage().late()) {
+      if (late.through() < through) {
+        rule.facts.late(lookup.slot(), late.node(), late.through());
+      }
+    }
+  }
+
+  boolean isComplete() {
+    return from > last() || batch.coverage().least() >= last();
+  }
+
+  Lookup lookup() {
+    return lookup;
+  }
+
+  /** The nodes that owe an answer for this epoch or an earlier one, with how far they have come. */
+  List<Coverage.Late> behind(long epoch) {
+    return from > epoch
+        ? List.of()
+        : batch.coverage().behind(batch.nodes(), Math.min(epoch, last()));
+  }
+
+  private long last() {
+    return Math.min(to, rule.lastChance());
+  }
+}

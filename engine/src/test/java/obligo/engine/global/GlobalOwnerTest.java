@@ -1,0 +1,102 @@
+package obligo.engine.global;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.rules.Plans;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.golden.Golden;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.verdicts.pending.PendingInstances;
+import org.junit.jupiter.api.Test;
+
+class GlobalOwnerTest {
+  private static final Layout LAYOUT = new Layout(List.of(0), 1);
+  private static final int HUB = 1;
+  private static final String TWICE = "rule twice on start expect count[0,900](tick at a) >= 2";
+
+  /** An owner whose router is the test. */
+  private static final class Hub implements Peers {
+    final List<Obligations> asked = new ArrayList<>();
+    final List<Listener> listeners = new ArrayList<>();
+    final PendingInstances pending;
+    final GlobalOwner owner;
+
+    Hub(String rules) {
+      var book =
+          Rulebook.of(
+              Rules.compile("event tick()\n" + rules, new Topology(List.of("a"), Map.of())));
+      var cache = new PlanCache(0, 0);
+      pending = new PendingInstances(LAYOUT, HUB, book);
+      owner = new GlobalOwner(LAYOUT, HUB, new Plans(book, cache, _ -> {}), cache, pending, this);
+      owner.declare(99, false, () -> true);
+    }
+
+    @Override
+    public Inquiry ask(int participant, Obligations batch, Listener listener) {
+      asked.add(batch);
+      listeners.add(listener);
+      return () -> listeners.remove(listener);
+    }
+
+    @Override
+    public boolean hasCredit(int participant) {
+      return true;
+    }
+
+    void answer(long tickAt, long through) {
+      Matches matches = new Matches();
+      matches.add(0, 0, tickAt, 1);
+      listeners.getFirst().answered(new Answers(matches, List.of(), Coverage.of(through)));
+      owner.progress();
+    }
+  }
+
+  @Test
+  void aSuccessorGoesOnFromTheStoredResidualAndAsksNothingEarlier() {
+    Hub first = new Hub(TWICE);
+    first.owner.progress();
+    first.answer(5, 49);
+    ByteWriter out = new ByteWriter();
+    Format.HUB_CHECKPOINT.writeHeader(out);
+    assertThat(first.owner.save(out)).isEqualTo(50);
+    Golden.of(Format.HUB_CHECKPOINT.id()).pin("one-more-tick.bin", out.toByteArray());
+
+    Hub successor = new Hub(TWICE);
+    successor.owner.resume(Format.HUB_CHECKPOINT.open(out.toByteArray()));
+    successor.owner.progress();
+    assertThat(successor.asked.getFirst().firstEpoch()).isEqualTo(50);
+    assertThat(successor.pending.openInstances()).isOne();
+    successor.answer(60, 60);
+    assertThat(successor.pending.openInstances()).isZero();
+    assertThat(successor.listeners).isEmpty();
+  }
+
+  @Test
+  void rulesOfEveryEpochShareOneObligationAndWaitOnlyForWhatTheyRead() {
+    Hub hub =
+        new Hub(
+            """
+        rule soon on epoch expect eventually[0,10] tick at a
+        rule quiet on epoch expect not tick at a
+        """);
+    hub.owner.progress();
+    hub.answer(45, 49);
+    assertThat(hub.asked).singleElement().extracting(Obligations::size).isEqualTo(1);
+    assertThat(hub.owner.waits(99).all().getFirst().instances())
+        .isEqualTo(Map.of("soon", 54L, "quiet", 50L));
+    assertThat(hub.owner.save(new ByteWriter())).isEqualTo(46);
+  }
+}
