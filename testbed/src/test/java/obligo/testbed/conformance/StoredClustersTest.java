@@ -51,7 +51,12 @@ class StoredClustersTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @ParameterizedTest
-  @CsvSource({"level-1/replicated, replicated", "level-1/local, local", "level-1/postponed, local"})
+  @CsvSource({
+    "level-1/replicated, replicated",
+    "level-1/local, local",
+    "level-1/operands, replicated",
+    "level-1/postponed, local"
+  })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
       throws Exception {
     unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
