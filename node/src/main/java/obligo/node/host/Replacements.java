@@ -91,7 +91,8 @@ final class Replacements implements Generations, IngestLease.Predecessors {
 
   private void note(Path mark) {
     try {
-      if (!noted.contains(mark) && !Files.exists(mark)) {
+      // That the mark exists proves nothing, since the sync of its name may have failed.
+      if (!noted.contains(mark)) {
         Files.createDirectories(marks);
         DurableFiles.sync(marks.resolve(".."));
         DurableFiles.replace(mark, "");

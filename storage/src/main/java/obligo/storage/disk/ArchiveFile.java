@@ -98,6 +98,11 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
     return readAll(in);
   }
 
+  /** A quick test, which goes by a chunk's length alone. */
+  public boolean seemsWholeIn(Path copy) {
+    return isChunk() ? copy.toFile().length() == bytes : isIntactIn(copy);
+  }
+
   public boolean isIntactIn(Path copy) {
     CRC32C crc = new CRC32C();
     try (InputStream in = new CheckedInputStream(Files.newInputStream(copy), crc)) {

@@ -44,6 +44,7 @@ public final class Disk {
   private final Path sealedLog;
   private final Path log;
   private final Path held;
+  private final FileSyncs syncs = new FileSyncs(DurableFiles::sync);
   private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
   private volatile FileTime logNamesSynced = FileTime.fromMillis(0);
@@ -131,6 +132,7 @@ public final class Disk {
     for (Path directory : List.of(archive, incoming, sealedLog, log, held)) {
       Files.createDirectories(directory);
     }
+    deleteDrafts();
     if (freeBytes() < ROOM_TO_START_BYTES) {
       throw new IOException("the disk under " + root + " is full");
     }
@@ -138,13 +140,23 @@ public final class Disk {
     Damaged damaged = new Damaged();
     Snapshot loaded = load(damaged);
     snapshot = loaded.withoutState();
-    recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged).run();
+    // The snapshot's name may not be durable yet, and the log that it replaces is about to go.
+    DurableFiles.sync(root);
+    recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged, syncs).run();
     keepInArchive(snapshot.catalog()::keeps);
     for (Path directory :
         List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
     }
     return loaded;
+  }
+
+  /** A sync of these may have failed, and then they read as whole though the disk lacks them. */
+  private void deleteDrafts() throws IOException {
+    deleteFrom(incoming, _ -> true);
+    for (Path directory : List.of(log, sealedLog, held)) {
+      deleteFrom(directory, file -> file.toString().endsWith(".next"));
+    }
   }
 
   /** Comes between {@link #recover} and the start of Ratis, which must not lose the log. */
@@ -245,17 +257,22 @@ public final class Disk {
   /** A download that a crash cut short may have left a part of a file that was not fetched now. */
   private List<ArchiveFile> adoptIfFetched(ArchiveFile file) throws IOException {
     Path copy = incomingPathOf(file);
-    if (file.isChunk() ? copy.toFile().length() != file.bytes() : !file.isIntactIn(copy)) {
+    if (!file.seemsWholeIn(copy)) {
       return List.of();
     }
     adopt(file);
     return filesListedIn(file);
   }
 
-  /** Moves a fetched file into the archive. */
+  /** Moves a fetched file into the archive, or deletes it: a second sync would prove nothing. */
   public void adopt(ArchiveFile file) throws IOException {
-    DurableFiles.sync(incomingPathOf(file));
-    Files.move(incomingPathOf(file), pathOf(file), StandardCopyOption.ATOMIC_MOVE);
+    Path copy = incomingPathOf(file);
+    try {
+      DurableFiles.sync(copy);
+      Files.move(copy, pathOf(file), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(copy);
+    }
   }
 
   /** Syncs the log's directory, if a file has come or gone since the last time. */

@@ -3,12 +3,11 @@ package obligo.storage.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -41,15 +40,17 @@ final class Salvage {
   private final Path sealed;
   private final TermIndex snapshot;
   private final Disk.Damaged damaged;
+  private final FileSyncs syncs;
   private long next;
   private long term;
   private int intactBytes;
 
-  Salvage(Path directory, Path sealed, TermIndex snapshot, Disk.Damaged damaged) {
+  Salvage(Path directory, Path sealed, TermIndex snapshot, Disk.Damaged damaged, FileSyncs syncs) {
     this.directory = directory;
     this.sealed = sealed;
     this.snapshot = snapshot;
     this.damaged = damaged;
+    this.syncs = syncs;
     this.term = snapshot.getTerm();
   }
 
@@ -152,14 +153,12 @@ final class Salvage {
       Files.delete(segment);
       return false;
     }
-    if (!whole) {
-      try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-        channel.truncate(intactBytes);
-      }
-    }
-    // A process that was killed may have written entries that it never synced.
-    DurableFiles.sync(segment);
-    if (!whole) {
+    if (whole) {
+      syncs.makeDurable(segment, file);
+    } else {
+      // Its last sync may have failed, even in another process. Its last entries are then only in
+      // the page cache, and marked clean, so nothing but a new write gets them to the disk.
+      DurableFiles.replace(segment, Arrays.copyOf(file, intactBytes));
       // Ratis would delete or overwrite an open file whose length it fails to learn.
       Files.move(segment, directory.resolve("log_" + first + "-" + (next - 1)));
     }

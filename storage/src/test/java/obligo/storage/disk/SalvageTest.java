@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import obligo.formats.UnreadableData;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -119,6 +120,52 @@ class SalvageTest {
     assertThatThrownBy(new Disk(root, GROUP)::recover).isInstanceOf(UnreadableData.class);
 
     assertThat(segment()).hasBinaryContent(file);
+  }
+
+  /** The second link stands for the disk's blocks, which the entry reached only in the cache. */
+  @Test
+  void anEntryWhoseSyncFailedIsWrittenAgainAndSoOutlivesThePageCache() throws IOException {
+    byte[] written = writeLargestEntry();
+    Path blocks = Files.createLink(root.resolve("blocks"), segment());
+
+    new Disk(root, GROUP).recover();
+    Files.write(blocks, new byte[written.length]);
+    new Disk(root, GROUP).recover();
+
+    assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
+  }
+
+  @Test
+  void noDraftOrDownloadIsKeptWhoseSyncMayHaveFailed() throws IOException {
+    var disk = new Disk(root, GROUP);
+    disk.recover();
+    Path download = Files.writeString(root.resolve("incoming/0.chunk"), "whole in the cache");
+    Path draft = Files.writeString(segment().resolveSibling("log_inprogress_0.next"), "the same");
+
+    disk.recover();
+
+    assertThat(download).doesNotExist();
+    assertThat(draft).doesNotExist();
+  }
+
+  @Test
+  void aClosedFileWhoseSyncFailedIsWrittenAgain() throws IOException {
+    byte[] written = writeLargestEntry();
+    Path blocks = Files.createLink(root.resolve("blocks"), segment());
+    var hasFailed = new AtomicBoolean();
+    var syncs =
+        new FileSyncs(
+            _ -> {
+              if (!hasFailed.getAndSet(true)) {
+                throw new IOException("Input/output error");
+              }
+            });
+
+    assertThatThrownBy(() -> syncs.makeDurable(segment(), written)).isInstanceOf(IOException.class);
+    syncs.makeDurable(segment(), written);
+    Files.write(blocks, new byte[written.length]);
+
+    assertThat(segment()).hasBinaryContent(written);
   }
 
   private byte[] writeLargestEntry() throws IOException {
