@@ -201,6 +201,73 @@ class PartitionTest {
     }
   }
 
+  @Test
+  void aGroupThatStartsOnATornCopyServesNothingUntilOneReplicaHasTheChunk() throws IOException {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      List<Path> copies = firstChunkOnceSaved(cluster);
+      cluster.killAll();
+      byte[] whole = Files.readAllBytes(copies.getFirst());
+      for (Path copy : copies) {
+        Files.write(copy, Arrays.copyOf(whole, whole.length / 2));
+      }
+
+      cluster.startAll();
+      await(
+          "all say why they have halted",
+          () -> {
+            assertThat(cluster.seats()).noneMatch(seat -> cluster.at(seat).status().serving());
+            return isTornEverywhere(cluster);
+          });
+
+      Files.write(copies.getLast(), whole);
+      assertGoesOnWhole(cluster);
+    }
+  }
+
+  @Test
+  void aRunningGroupHaltsOnceAReaderFindsAChunkThatNoReplicaHasIntact() throws IOException {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      List<Path> copies = firstChunkOnceSaved(cluster);
+      byte[] whole = Files.readAllBytes(copies.getFirst());
+      LogPartition leader = cluster.at(cluster.leader());
+      for (Path copy : copies) {
+        Cluster.flipByte(copy, 50);
+      }
+
+      assertThatThrownBy(() -> leader.read(0, 1)).isInstanceOf(IOException.class);
+      await("all say why they have halted", () -> isTornEverywhere(cluster));
+      await(
+          "none serves",
+          () -> cluster.seats().stream().noneMatch(seat -> cluster.at(seat).status().serving()));
+
+      Files.write(copies.getLast(), whole);
+      assertGoesOnWhole(cluster);
+    }
+  }
+
+  private static List<Path> firstChunkOnceSaved(Cluster<LogPartition> cluster) {
+    fill(cluster, 0, 2);
+    List<Path> folders =
+        cluster.seats().stream().map(seat -> cluster.disk(seat).resolve("partition-7")).toList();
+    await(
+        "it is saved",
+        () -> folders.stream().allMatch(it -> savedEnd(it.resolve("snapshot")) >= CHUNK));
+    return folders.stream().map(it -> it.resolve("archive/0.chunk")).toList();
+  }
+
+  private static boolean isTornEverywhere(Cluster<LogPartition> cluster) {
+    return cluster.seats().stream()
+        .allMatch(seat -> cluster.at(seat).whyHalted().orElse("").contains("archive/0.chunk"));
+  }
+
+  private static void assertGoesOnWhole(Cluster<LogPartition> cluster) {
+    logUpTo(cluster, 2 * CHUNK + 1);
+    for (int seat : cluster.seats()) {
+      assertHolds(cluster.at(seat), 0, 2 * CHUNK + 1);
+      assertThat(cluster.at(seat).whyHalted()).isEmpty();
+    }
+  }
+
   private static long savedEnd(Path snapshot) {
     try {
       return Snapshot.decode(Files.readAllBytes(snapshot)).orElseThrow().catalog().end().count();

@@ -5,9 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
@@ -23,15 +21,10 @@ import org.slf4j.LoggerFactory;
 final class Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final int PART_BYTES = 1 << 20;
-  private static final long NO_VERDICT = -1;
-  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
 
   private final Peers peers;
   private final Disk disk;
   private final BooleanSupplier closing;
-  private final AtomicLong suspect = new AtomicLong(NO_VERDICT);
-  private long scrubbedNanos = System.nanoTime();
-  private long nextToScrub;
   private int preferredSeat;
 
   Fetcher(Peers peers, Disk disk, BooleanSupplier closing) {
@@ -74,57 +67,8 @@ final class Fetcher {
     return file.filesListedIn(copy);
   }
 
-  void suspect(long verdict) {
-    suspect.set(verdict);
-  }
-
-  /** Checks the chunk that a reader stumbled on, or else now and then the next in turn. */
-  void scrub() throws IOException {
-    Catalog catalog = disk.snapshot().catalog();
-    long suspected = suspect.getAndSet(NO_VERDICT);
-    long now = System.nanoTime();
-    if (catalog.keeps(suspected)) {
-      repairPathTo(suspected, catalog);
-    } else if (now - scrubbedNanos > SCRUB_INTERVAL.toNanos()) {
-      scrubbedNanos = now;
-      long verdict = catalog.keeps(nextToScrub) ? nextToScrub : catalog.first().count();
-      nextToScrub = repairPathTo(verdict, catalog);
-    }
-  }
-
-  /**
-   * Repairs the lists above a verdict, and its chunk. Gives the end of the last that it reached.
-   */
-  private long repairPathTo(long verdict, Catalog catalog) throws IOException {
-    long[] end = {verdict};
-    catalog.walk(
-        file -> {
-          if (verdict < file.first() || verdict >= file.end()) {
-            return List.of();
-          }
-          end[0] = file.end();
-          return repair(file);
-        });
-    return end[0];
-  }
-
-  /** Gives the files that it lists, if it is intact now. */
-  private List<ArchiveFile> repair(ArchiveFile file) {
-    Path path = disk.pathOf(file);
-    try {
-      if (!file.isIntactIn(path)) {
-        fetchFile(file);
-        disk.adopt(file);
-        LOG.warn("{} was damaged, and is replaced with another replica's copy", path);
-      }
-      return disk.filesListedIn(file);
-    } catch (IOException e) {
-      LOG.warn("{} could not be checked or repaired: {}", path, e.getMessage());
-      return List.of();
-    }
-  }
-
-  private void fetchFile(ArchiveFile file) throws IOException {
+  /** Leaves an intact copy among the incoming files, or throws. */
+  void fetchFile(ArchiveFile file) throws IOException {
     Path copy = disk.incomingPathOf(file);
     Consumer<ByteWriter> name =
         request -> {

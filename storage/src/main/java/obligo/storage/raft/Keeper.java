@@ -41,6 +41,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Disk disk;
   private final Supplier<Optional<Duration>> slowSync;
   private final Fetcher fetcher;
+  private final Scrubber scrubber;
   private final Succession succession;
   private final Vigil vigil;
   private final Absences absences;
@@ -59,6 +60,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.peers = peers;
     this.disk = disk;
     this.fetcher = new Fetcher(peers, disk, this::isClosing);
+    this.scrubber = new Scrubber(disk, fetcher);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
     this.vigil = new Vigil(peers, settings.electionTimeout());
@@ -93,6 +95,10 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     isSnapshotWanted.set(true);
   }
 
+  Optional<String> whyTorn() {
+    return scrubber.complaint();
+  }
+
   Absences absences() {
     return absences;
   }
@@ -103,7 +109,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
 
   @Override
   public void refetch(long verdict) {
-    fetcher.suspect(verdict);
+    scrubber.suspect(verdict);
   }
 
   @Override
@@ -164,6 +170,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         RatisCache.allowEviction(started.log());
         measureRoom();
         isSnapshotDamaged = false;
+        scrubber.survey();
+        started.setLacksAFile(scrubber.lacksAFile());
         member = started;
         started.begin();
         fetched = tend(started);
@@ -200,7 +208,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       if (fetched.isPresent()) {
         return fetched;
       }
-      fetcher.scrub();
+      scrubber.scrub();
+      running.setLacksAFile(scrubber.lacksAFile());
       keepVigil(running, roundNanos());
     }
     return Optional.empty();

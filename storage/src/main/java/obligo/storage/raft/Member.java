@@ -59,6 +59,7 @@ public final class Member implements AutoCloseable {
   private volatile boolean closed;
   private volatile long heardNanos = System.nanoTime();
   private volatile boolean appending;
+  private volatile boolean lacksAFile;
   private volatile @Nullable Tenure tenure;
   private boolean begun;
   private long lastTermLed;
@@ -170,12 +171,13 @@ public final class Member implements AutoCloseable {
       return Phase.LEADING;
     }
     boolean caughtUp = !peers.alone() && applied().getIndex() >= 0 && gate.covers(applied());
-    return caughtUp ? Phase.FOLLOWING : Phase.CATCHING_UP;
+    return caughtUp && !lacksAFile ? Phase.FOLLOWING : Phase.CATCHING_UP;
   }
 
   /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */
   boolean mayStand(Ballot ballot) {
     return isHealthy()
+        && !lacksAFile
         && !headStart.holdsBack(ballot.last(), System.nanoTime())
         && gate.mayBack(ballot.term(), ballot.last(), ballot.preVote());
   }
@@ -214,6 +216,14 @@ public final class Member implements AutoCloseable {
     return tenure().filter(held -> held.term() == term);
   }
 
+  /** Without a file of its archive it still follows and votes, but neither leads nor serves. */
+  void setLacksAFile(boolean lacks) {
+    lacksAFile = lacks;
+    if (lacks) {
+      tenure().ifPresent(held -> held.end("it lacks a file of its archive"));
+    }
+  }
+
   /** Lets it lead, now that whoever hears of that can find this member. */
   synchronized void begin() {
     begun = true;
@@ -224,7 +234,11 @@ public final class Member implements AutoCloseable {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
     boolean leads =
-        isHealthy() && info.isLeader() && info.isLeaderReady() && info.getCurrentTerm() == term;
+        isHealthy()
+            && !lacksAFile
+            && info.isLeader()
+            && info.isLeaderReady()
+            && info.getCurrentTerm() == term;
     Tenure held = tenure;
     if (held != null && (!leads || held.term() != term || held.isOver())) {
       tenure = null;
@@ -258,7 +272,7 @@ public final class Member implements AutoCloseable {
 
   /** Whether Ratis still leads in a term whose tenure has ended. Only a new term mends that. */
   synchronized boolean leadsInVain() {
-    return tenure == null && division.getInfo().isLeader() && term() == lastTermLed;
+    return tenure == null && division.getInfo().isLeader() && (lacksAFile || term() == lastTermLed);
   }
 
   /** Gives up the lead, to that seat or to whoever wins the election. */

@@ -89,9 +89,13 @@ public final class Replica implements AutoCloseable {
     return keeper.member().map(Member::status).orElse(DOWN);
   }
 
-  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  /** If the gate holds its group up, or its archive is torn: why, and what an operator can do. */
   public Optional<String> whyHalted() {
-    return status().leaderSeat().isPresent() ? Optional.empty() : keeper.absences().explanation();
+    return keeper
+        .absences()
+        .explanation()
+        .filter(_ -> status().leaderSeat().isEmpty())
+        .or(keeper::whyTorn);
   }
 
   /** Completes once this replica has applied all that was committed before the call. */
@@ -154,7 +158,13 @@ public final class Replica implements AutoCloseable {
         keeper.checkSnapshotSoon();
         Fetcher.serve(disk.snapshotFile(), in, out);
       }
-      case CHUNK -> Fetcher.serve(disk.archiveFile(in.readInt(), in.readVarint()), in, out);
+      case CHUNK -> {
+        int level = in.readInt();
+        long verdict = in.readVarint();
+        // The asker's copy is bad. If ours is too, we must not lead in its place.
+        keeper.refetch(verdict);
+        Fetcher.serve(disk.archiveFile(level, verdict), in, out);
+      }
       case BARRIER, FRONTIER ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }
