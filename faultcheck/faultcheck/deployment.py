@@ -23,7 +23,7 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous, 
 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines),
         *(f"--busy={node}" for node in business.busy), *(f"--limit={name}={n}" for name, n in business.limits().items()),
-        f"--first-epoch={business.first_epoch}", *(["--no-past"] if business.first_epoch else []))
+        f"--first-epoch={business.first_epoch}", "--allow-two-sites", *(["--no-past"] if business.first_epoch else []))
     plan = json.loads((cluster / "deployment.json").read_text())
     if rendezvous:
         plan["settings"]["tuning"]["rendezvous"] = rendezvous

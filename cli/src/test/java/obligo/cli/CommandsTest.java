@@ -236,6 +236,30 @@ class CommandsTest {
   }
 
   @Test
+  void twoSitesNeedAWitnessOrTheOperatorsWord() {
+    String east = "--machine=m1,east";
+    String west = "--machine=m2,west";
+    var data = new DataFolder(folder.resolve("three"));
+
+    assertThat(run("place", RESPONSE, "--data", data.path(), east, west).err())
+        .contains("--witness", "--allow-two-sites");
+    assertThat(run("place", RESPONSE, "--data", data.path(), east, west, "--witness=w,west").err())
+        .contains("a site of its own");
+    assertThat(data.holdsCluster()).isFalse();
+    assertThat(
+            run("place", RESPONSE, "--data", folder.resolve("two"), east, west, "--allow-two-sites")
+                .status())
+        .isZero();
+
+    run("place", RESPONSE, "--data", data.path(), east, west, "--witness=w,north");
+    Deployment placed = data.deployment();
+    assertThat(placed.processesOn("w")).hasSize(1);
+    assertThat(placed.partitions())
+        .allMatch(
+            partition -> partition.seats().contains(placed.processesOn("w").getFirst().name()));
+  }
+
+  @Test
   void replaceMovesOnlyTheLostMachineAndCertifiesItsProcessesAnew() throws IOException {
     run("place", RESPONSE, "--data", folder, "--machine=m1", "--machine=m2", "--machine=m3");
     var data = new DataFolder(folder);

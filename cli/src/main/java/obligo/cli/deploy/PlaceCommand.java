@@ -53,6 +53,23 @@ public final class PlaceCommand implements Subcommand {
       description = "A machine. Its site is main and its host is its name, unless they are given.")
   List<String> machines = new ArrayList<>();
 
+  @Option(
+      names = "--witness",
+      paramLabel = "NAME,SITE[,HOST]",
+      description =
+          "A machine in a third site, which holds copies of the verdict log and no nodes.")
+  List<String> witnesses = new ArrayList<>();
+
+  /**
+   * Saves a machine in a third site (journal/w52-a-lost-site.md). It is off because the loss of one
+   * site then stops the log, and can lose verdicts. Turn it on only if there is no third site.
+   */
+  @Option(
+      names = "--allow-two-sites",
+      description =
+          "Do without a third site, though verdicts can then be lost with either of the two.")
+  boolean allowTwoSites;
+
   /**
    * What it gains, why it is off and when to use it: {@link Settings#insecure}. It has no journal
    * entry.
@@ -72,6 +89,7 @@ public final class PlaceCommand implements Subcommand {
   public Integer call() throws IOException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
     List<Machine> parsed = machines.stream().map(Machine::parse).toList();
+    List<Machine> all = withWitnesses(parsed);
     var target = new DataFolder(PrivateFiles.createFolders(data));
     if (target.holdsCluster()) {
       throw new BadInput(data + " holds a cluster already; use another --data");
@@ -94,7 +112,7 @@ public final class PlaceCommand implements Subcommand {
                         node -> rates.getOrDefault(node, 0.0),
                         parsed,
                         partitions),
-                    parsed,
+                    all,
                     partitions,
                     options
                         .settings(Settings.DEFAULT)
@@ -104,5 +122,24 @@ public final class PlaceCommand implements Subcommand {
     target.writeToken(target.operatorToken(deployment));
     System.out.println(target.deploymentFile());
     return 0;
+  }
+
+  private List<Machine> withWitnesses(List<Machine> forNodes) {
+    List<Machine> all = new ArrayList<>(forNodes);
+    for (Machine witness : witnesses.stream().map(Machine::parse).toList()) {
+      if (forNodes.stream().anyMatch(machine -> machine.site().equals(witness.site()))) {
+        throw new BadInput(
+            "the witness %s would be lost with site %s; put it in a site of its own"
+                .formatted(witness.name(), witness.site()));
+      }
+      all.add(witness);
+    }
+    if (all.stream().map(Machine::site).distinct().count() == 2 && !allowTwoSites) {
+      throw new BadInput(
+          "with two sites, one holds two of a partition's three copies, and verdicts can be lost"
+              + " with it. Add a machine in a third site with --witness NAME,SITE,HOST, or accept"
+              + " the risk with --allow-two-sites");
+    }
+    return all;
   }
 }

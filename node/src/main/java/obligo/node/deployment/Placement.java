@@ -23,9 +23,9 @@ import obligo.transport.Address;
 
 /**
  * Makes a deployment, given the machine that each node runs on. Every site gets its own partitions
- * and log processes, so that no acknowledgement and no verdict waits for another site. Log
- * processes go to the machines with the least load: list machines with no nodes to give them their
- * own.
+ * and log processes. A partition is led from its own site and copied to two others, so that no
+ * verdict is lost with a site. Log processes go to the machines with the least load: list machines
+ * with no nodes to give them their own.
  */
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
@@ -204,6 +204,10 @@ public final class Placement {
                 site,
                 members,
                 partitionsFor(members.size(), homes.size(), sites.size(), leastPartitions)));
+    placement.addWitnesses(sites.keySet());
+    List<Deployment.Partition> partitions =
+        PartitionSeats.acrossSites(placement.partitions, placement.processes);
+    placement.sizeFollowersLikeLeaders(partitions);
     Journals journals = new Journals(placement.processes, settings.journal().seats());
     List<Deployment.Node> nodes =
         homes.stream()
@@ -222,15 +226,17 @@ public final class Placement {
         settings,
         List.copyOf(placement.processes),
         nodes,
-        List.copyOf(placement.partitions));
+        partitions);
   }
 
   private void addLog(String site, List<Home> members, int count) {
-    long here = machines.stream().filter(machine -> machine.site().equals(site)).count();
+    int wanted = logProcesses(count, machinesIn(site), machines.size());
+    // With three sites, no site holds two copies of a partition, so none need borrow a machine.
+    boolean borrows = machines.stream().map(Machine::site).distinct().count() < Address.REPLICAS;
     List<String> logs =
         addLogProcesses(
             site,
-            logProcesses(count, here, machines.size()),
+            borrows ? wanted : (int) Math.min(wanted, machinesIn(site)),
             members.stream().anyMatch(Home::busy));
     int stride = logs.size() == Address.REPLICAS * count ? count : 1;
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
@@ -247,6 +253,35 @@ public final class Placement {
                   .mapToObj(seat -> logs.get(seat % logs.size()))
                   .toList()));
     }
+  }
+
+  /** Sites with no nodes get log processes too, for as long as the log is in fewer than three. */
+  private void addWitnesses(Set<String> sitesWithNodes) {
+    machines.stream()
+        .map(Machine::site)
+        .distinct()
+        .filter(site -> !sitesWithNodes.contains(site))
+        .limit(Math.max(0, Address.REPLICAS - sitesWithNodes.size()))
+        .forEach(
+            site ->
+                addLogProcesses(site, (int) Math.min(machinesIn(site), partitions.size()), false));
+  }
+
+  private long machinesIn(String site) {
+    return machines.stream().filter(machine -> machine.site().equals(site)).count();
+  }
+
+  /** Whoever takes over a partition of busy nodes must be sized for it. */
+  private void sizeFollowersLikeLeaders(List<Deployment.Partition> seated) {
+    List<String> busy =
+        processes.stream().filter(ProcessSpec::busy).map(ProcessSpec::name).toList();
+    List<String> heirs =
+        seated.stream()
+            .map(Deployment.Partition::seats)
+            .filter(seats -> busy.contains(seats.getFirst()))
+            .flatMap(List::stream)
+            .toList();
+    processes.replaceAll(process -> heirs.contains(process.name()) ? process.asBusy() : process);
   }
 
   /** Every replica applies every record, so each gets a process of its own where there is room. */

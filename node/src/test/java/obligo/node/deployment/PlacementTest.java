@@ -33,7 +33,8 @@ class PlacementTest {
 
   @ParameterizedTest
   @CsvSource({"400,16,100,4", "1200,48,300,4", "40,2,12,4", "13,2,12,1", "7,1,3,1"})
-  void everyGroupIsOnThreeMachinesOfItsOwnSite(int nodes, int busy, int machines, int sites) {
+  void everyJournalIsOnThreeMachinesOfTheSiteThatLeadsItsPartition(
+      int nodes, int busy, int machines, int sites) {
     Deployment deployment = plan(nodes, busy, machines, sites, Settings.DEFAULT);
 
     for (int participant = 0; participant < deployment.layout().participants(); participant++) {
@@ -41,10 +42,35 @@ class PlacementTest {
           deployment.seats(participant).stream().map(deployment::process).toList();
       String hub = deployment.seats(deployment.layout().hubOf(participant)).getFirst();
       assertThat(seats).extracting(ProcessSpec::machine).doesNotHaveDuplicates().hasSize(3);
-      assertThat(seats).extracting(ProcessSpec::site).containsOnly(deployment.process(hub).site());
+      if (!deployment.layout().isHub(participant)) {
+        assertThat(seats)
+            .extracting(ProcessSpec::site)
+            .containsOnly(deployment.process(hub).site());
+      }
     }
     Seats seats = new Seats(deployment);
     assertThat(deployment.nodes()).allMatch(node -> seats.heldBy(node.name()).size() <= 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400,16,100,4",
+    "1200,48,300,4",
+    "9,1,9,3",
+    "6,0,3,3",
+    "2,1,9,3",
+    "1,0,5,5",
+    "6,1,8,2"
+  })
+  void everyPartitionIsInThreeSitesOrAllThereAre(int nodes, int busy, int machines, int sites) {
+    Deployment deployment = plan(nodes, busy, machines, sites, Settings.DEFAULT);
+
+    for (Deployment.Partition partition : deployment.partitions()) {
+      List<ProcessSpec> seats = partition.seats().stream().map(deployment::process).toList();
+      assertThat(seats.stream().map(ProcessSpec::site).distinct()).hasSize(Math.min(3, sites));
+      assertThat(seats).extracting(ProcessSpec::machine).doesNotHaveDuplicates();
+      assertThat(seats).allMatch(seat -> seat.busy() || !seats.getFirst().busy());
+    }
   }
 
   @Test
