@@ -389,6 +389,15 @@ paths:
         "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/accepted-loss:
+    post:
+      operationId: acceptLoss
+      summary: Let the journals at this process go on, though they have lost epochs that they had saved.
+      x-role: operator
+      responses:
+        "200": {description: Noted until the process stops., content: {application/json: {schema: {type: object, properties: {}}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/alerter:
     post:
       operationId: alerterDelivers

@@ -169,6 +169,11 @@ public final class LiveSource {
     }
   }
 
+  /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
+  public void noteLoss(long nowMs) {
+    lostUntilMs = Math.max(lostUntilMs, nowMs);
+  }
+
   /** A post did not get as far as {@link #take}, and its writer may send it again. */
   public void refused(String why, long nowMs) {
     advanceTo(nowMs);

@@ -293,6 +293,11 @@ public final class Host implements AutoCloseable {
     }
   }
 
+  /** See {@link JournalLoss}. */
+  public void acceptLoss() {
+    journals().forEach(JournalReplica::acceptLoss);
+  }
+
   /** Chores that are done about once a second. */
   public void tend() {
     try {

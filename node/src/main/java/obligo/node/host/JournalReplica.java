@@ -59,6 +59,7 @@ public final class JournalReplica extends Replica {
 
   private final Journal journal;
   private final Optional<HttpSource> source;
+  private final JournalLoss loss = new JournalLoss();
   private final IngestGate gate = new IngestGate(this::warnOfOverflow);
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
@@ -130,6 +131,10 @@ public final class JournalReplica extends Replica {
 
   /** Saves all of the batches or none, unless the monitor is overloaded. */
   public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
+    Optional<String> doubt = whyUnsound();
+    if (doubt.isPresent()) {
+      return unavailable(doubt.get());
+    }
     Optional<String> overload = whyOverloaded(more);
     if (overload.isPresent()) {
       return CompletableFuture.completedFuture(new Outcome.Busy(overload.get()));
@@ -163,6 +168,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   void tend() {
+    loss.note(status().leaderSeat(), address.replica(), System.nanoTime());
     if (!leading()) {
       refusals.clear();
     }
@@ -204,7 +210,50 @@ public final class JournalReplica extends Replica {
   }
 
   public CompletableFuture<Outcome> position() {
-    return journal.position();
+    return whyUnsound().map(this::unavailable).orElseGet(journal::position);
+  }
+
+  private CompletableFuture<Outcome> unavailable(String why) {
+    return CompletableFuture.completedFuture(new Outcome.Unavailable(name() + ": " + why));
+  }
+
+  /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
+  Optional<String> whyUnsound() {
+    long nowNanos = System.nanoTime();
+    if (knowsTheRules() || isLocal()) {
+      return whatIsLost();
+    }
+    loss.note(status().leaderSeat(), address.replica(), nowNanos);
+    return loss.mayAwaitTheLog(nowNanos)
+        ? Optional.of("it has just started, and is asking the verdict log how far it had come")
+        : Optional.empty();
+  }
+
+  private Optional<String> whatIsLost() {
+    return lostEpochs().filter(_ -> !isLocal()).flatMap(loss::explanation);
+  }
+
+  /** The epochs that the verdict log has and the journal lacks, once the monitor has heard. */
+  Optional<JournalLoss.Epochs> lostEpochs() {
+    if (!(monitors.monitor().orElse(null) instanceof NodeMonitor monitor)) {
+      return Optional.empty();
+    }
+    // The journal is read second, since it only grows for as long as this replica leads.
+    return Optional.of(monitor.pressure())
+        .filter(NodeMonitor.Pressure::knowsTheRules)
+        .map(known -> cluster.offset().external(known.nextEpoch()) - 1)
+        .map(logged -> new JournalLoss.Epochs(savedHere().wholeEpochs(), logged))
+        .filter(lost -> lost.first() <= lost.last() && leading());
+  }
+
+  /** A local journal is meant to be lost with its disk, and then its ledger gets a 409. */
+  private boolean isLocal() {
+    return cluster.seats().of(address.participant()).size() == 1;
+  }
+
+  void acceptLoss() {
+    whatIsLost().ifPresent(what -> LOG.warn("An operator lets {} go on, though {}", name(), what));
+    loss.accept();
   }
 
   @Override
@@ -334,7 +383,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   Optional<String> whyHalted() {
-    return journal.whyHalted();
+    return journal.whyHalted().or(this::whatIsLost);
   }
 
   @Override

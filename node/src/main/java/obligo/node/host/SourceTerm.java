@@ -30,6 +30,9 @@ final class SourceTerm {
     /** Why nothing may be sealed yet, though posts are taken, if that is so. */
     Optional<String> whyNotReady();
 
+    /** Whether the verdict log has epochs that the journal lacks. */
+    boolean hasLostEpochs();
+
     /** Why it could not take these batches now, if that is so. */
     Optional<String> whyOverloaded(List<Batch> batches);
 
@@ -129,6 +132,9 @@ final class SourceTerm {
       source.finishedSaving(sealedMs, nowMs);
     }
     Optional<String> notReady = monitor.whyNotReady();
+    if (monitor.hasLostEpochs()) {
+      source.noteLoss(nowMs);
+    }
     if (unsavedSeal == null && notReady.isEmpty()) {
       seal(source.due(answeredUntilMs, nowMs), nowMs);
     }

@@ -42,8 +42,13 @@ record SourceTerms(
     @Override
     public Optional<String> whyNotReady() {
       return replica.knowsTheRules()
-          ? Optional.empty()
+          ? replica.whyUnsound()
           : Optional.of("its monitor has not heard from the verdict log");
+    }
+
+    @Override
+    public boolean hasLostEpochs() {
+      return replica.lostEpochs().isPresent();
     }
 
     @Override

@@ -76,6 +76,7 @@ public final class Api {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
+            post("/v1/accepted-loss", OPERATOR, (request, _) -> status.acceptLoss(request)),
             post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
             get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),

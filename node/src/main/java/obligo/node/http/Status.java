@@ -88,6 +88,11 @@ final class Status {
     request.json("{}");
   }
 
+  void acceptLoss(Request request) throws IOException {
+    host.acceptLoss();
+    request.json("{}");
+  }
+
   void lost(Request request, String process) throws IOException {
     host.giveUpOn(directory.deployment().process(process).name());
     request.json("{}");

@@ -26,12 +26,6 @@ final class Scrubber {
   /** An attempt may download two whole chunks in vain, so the pause after it is so much longer. */
   private static final int PAUSE_PER_ATTEMPT = 10;
 
-  private static final String TORN =
-      "its verdicts %d to %d cannot be read: %s is missing, cut short or damaged, and no other"
-          + " replica has sent a whole one. A replica serves nothing until it has all its verdicts."
-          + " If the others are sound, empty this one's folder. If not, put back every process from"
-          + " a copy that was made while all were stopped";
-
   private final Disk disk;
   private final Fetcher fetcher;
   private final AtomicLong suspect = new AtomicLong(NO_VERDICT);
@@ -141,12 +135,17 @@ final class Scrubber {
         LOG.error("{} cannot be mended, so this replica serves nothing: {}", path, e.getMessage());
       }
       lacking = file;
-      complaint =
-          Optional.of(
-              TORN.formatted(
-                  file.first(), file.end() - 1, disk.root().getParent().relativize(path)));
+      complaint = Optional.of(explain(file));
       return List.of();
     }
+  }
+
+  private String explain(ArchiveFile file) {
+    return ("its verdicts %d to %d cannot be read: %s is missing, cut short or damaged, and no other"
+            + " replica has sent a whole one. A replica serves nothing until it has all its verdicts."
+            + " If the others are sound, empty this one's folder. If not, put back every process from"
+            + " a copy that was made while all were stopped")
+        .formatted(file.first(), file.end() - 1, disk.root().relativize(disk.pathOf(file)));
   }
 
   private Catalog catalog() {

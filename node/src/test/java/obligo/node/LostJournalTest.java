@@ -1,0 +1,139 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.formats.Json;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(180)
+class LostJournalTest {
+  private static final List<String> SEATS = List.of("a", "b", "c");
+
+  @TempDir Path folder;
+
+  /** With no epoch kept, the three disks are empty. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(int kept) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      save(cluster, "{'node':'a','epoch':0,'through':1}");
+      if (kept > 0) {
+        changeTheJournal(
+            cluster, journal -> LocalServers.copy(journal, journal.resolveSibling("copy")));
+      }
+      save(
+          cluster, "{'node':'a','epoch':2,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
+      save(cluster, "{'node':'b','epoch':0,'through':1}");
+      save(cluster, "{'node':'b','epoch':2,'events':[{'type':'reply','id':1}]}");
+      Await.until("one is met", () -> verdicts(cluster).equals(List.of("2.0 met")));
+
+      changeTheJournal(
+          cluster,
+          journal -> {
+            Files.move(journal, journal.resolveSibling("lost"));
+            if (kept > 0) {
+              Files.move(journal.resolveSibling("copy"), journal);
+            }
+          });
+
+      String gap = "{'node':'a','epoch':%d,'through':2,'end':'gap'}".formatted(kept);
+      String loss = "lost epochs %d to 2".formatted(kept);
+      Await.until(
+          "the ledger is told",
+          () -> {
+            HttpResponse<String> answer = cluster.post("a", gap);
+            assertThat(answer.statusCode()).isIn(307, 503);
+            return answer.body().contains(loss);
+          });
+      assertThat(cluster.get("a", "/v1/nodes/a/position").body()).contains(loss);
+      assertThat(cluster.get("a", "/healthz").body()).contains("503", loss);
+      Await.until(
+          "status says so",
+          () -> cluster.status("b").stopped().getOrDefault("a", "").contains(loss));
+
+      acceptTheLoss(cluster);
+      save(cluster, gap);
+      save(cluster, "{'node':'a','epoch':3,'events':[{'type':'ask','id':3}]}");
+      save(cluster, "{'node':'b','epoch':3,'through':9}");
+      Await.until("all have verdicts", () -> verdicts(cluster).size() >= 3);
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder("2.0 met", "2.1 undecided", "3.0 broken");
+    }
+  }
+
+  @Test
+  void aSourceEndsItsLostEpochsAsGapsAndNotAsEmpty() throws IOException {
+    String source = "{'from': 'http', 'at': 'b', 'time': 'arrival'}";
+    try (var cluster = LocalServers.withSources(folder, source).startAll()) {
+      long first = cluster.deployment().settings().timetable().firstEpoch();
+      long lost = Math.max(first, loggedAtB(cluster)) + 10;
+      Await.until("the log has b's epochs", () -> loggedAtB(cluster) > lost + 2);
+
+      changeTheJournal(
+          cluster, ofA -> Files.move(ofA.resolveSibling("journal-1"), ofA.resolveSibling("lost")));
+      acceptTheLoss(cluster);
+      save(cluster, "{'node':'a','epoch':%d,'through':%d}".formatted(first, lost - 1));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(lost));
+
+      Await.until("it has a verdict", () -> !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).containsExactly(lost + ".0 undecided");
+    }
+  }
+
+  private static long loggedAtB(LocalServers cluster) {
+    return Json.parse(cluster.get("b", "/v1/process").body()).get("replicas").elements().stream()
+        .filter(replica -> replica.get("name").text().equals("b"))
+        .flatMap(replica -> replica.find("lead").stream())
+        .mapToLong(lead -> lead.get("logged_through").integer())
+        .findAny()
+        .orElse(-1);
+  }
+
+  private static void acceptTheLoss(LocalServers cluster) {
+    for (String seat : SEATS) {
+      var request = cluster.request(seat, "/v1/accepted-loss", cluster.token);
+      assertThat(cluster.send(request.POST(BodyPublishers.ofString("{}"))).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
+  private static void save(LocalServers cluster, String batch) {
+    assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
+  }
+
+  private static void changeTheJournal(LocalServers cluster, LocalServers.Change change)
+      throws IOException {
+    SEATS.parallelStream().forEach(cluster::stop);
+    for (String seat : SEATS) {
+      change.make(Path.of(cluster.deployment().process(seat).data(), "journal-0"));
+    }
+    SEATS.forEach(cluster::start);
+  }
+
+  private static List<String> verdicts(LocalServers cluster) {
+    return cluster
+        .get("log-0", "/v1/verdicts")
+        .body()
+        .lines()
+        .map(Json::parse)
+        .map(
+            it ->
+                "%d.%d %s"
+                    .formatted(
+                        it.get("epoch").integer(),
+                        it.get("index").integer(),
+                        it.get("verdict").text()))
+        .toList();
+  }
+}
