@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
+import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Topology;
@@ -72,22 +73,23 @@ public final class ClusterOptions {
       throws IOException, InterruptedException {
     var folder = new DataFolder(data);
     Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
-    Settings settings = settings(base);
+    Settings settings = settings(base, workload.ruleSet());
     if (folder.holdsCluster()) {
       Timetable born = base.timetable();
-      settings = settings.withTimetable(born.with(firstEpoch.resuming(born.offset())));
+      settings =
+          settings.withTimetable(born.with(firstEpoch.resuming(born.offset(), workload.ruleSet())));
     }
     return LocalCluster.start(workload, data, settings, busyNodes(workload.topology()));
   }
 
-  public Settings settings(Settings base) {
+  public Settings settings(Settings base, RuleSet rules) {
     IngestLimits changed = base.limits();
     for (var limit : limits.entrySet()) {
       changed = changed.with(IngestLimits.Limit.named(limit.getKey()), limit.getValue());
     }
 
     return base.withLimits(changed.check())
-        .withTimetable(base.timetable().with(firstEpoch.offset()))
+        .withTimetable(base.timetable().with(firstEpoch.offset(rules)))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
         .withDatagrams(!noDatagrams && base.datagrams());

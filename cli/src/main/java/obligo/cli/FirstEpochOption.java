@@ -1,8 +1,10 @@
 package obligo.cli;
 
+import java.time.Instant;
+import obligo.language.RuleSet;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
-import obligo.monitor.Tuning;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -12,7 +14,7 @@ public final class FirstEpochOption {
       names = "--first-epoch",
       paramLabel = "N",
       description =
-          "The epoch at which every ledger begins: 0 by default, or \"now\" for Unix time in tenths of a second.")
+          "The epoch at which every node begins: a number; or \"now\" or a time, for epochs that count from 1970. Default: 0, but with sources the present, or a trace's start.")
   @Nullable String given;
 
   /**
@@ -28,33 +30,33 @@ public final class FirstEpochOption {
   boolean noPast;
 
   /** For a new cluster, or for a run through a trace. */
-  public EpochOffset offset() {
-    return new EpochOffset(epochOr(0), !noPast);
+  public EpochOffset offset(RuleSet rules) {
+    return new EpochOffset(epoch(rules), !noPast);
   }
 
   /** For a cluster that is resumed. The command that started it also resumes it. */
-  EpochOffset resuming(EpochOffset born) {
+  EpochOffset resuming(EpochOffset born, RuleSet rules) {
     if (noPast && born.pastEpochs() > 0) {
       throw new BadInput(
           "this cluster was born without --no-past; keep that, or use another --data");
     }
-    return isNow() ? born : new EpochOffset(epochOr(born.firstEpoch()), born.hasPast());
+    return isNumber() ? new EpochOffset(epoch(rules), born.hasPast()) : born;
   }
 
-  private long epochOr(long usual) {
+  private long epoch(RuleSet rules) {
     if (given == null) {
-      return usual;
-    } else if (isNow()) {
-      return System.currentTimeMillis() / Tuning.DEFAULT.epochMs();
-    }
-    try {
+      return 0;
+    } else if (isNumber()) {
       return Long.parseLong(given);
-    } catch (NumberFormatException e) {
-      throw new BadInput("--first-epoch takes a number, or the word now", e);
     }
+    Instant time =
+        given.equals("now")
+            ? Instant.now()
+            : TypedTime.parse("--first-epoch, if not a number or now,", given);
+    return Sources.timesOf(rules).epochAt(time.toEpochMilli());
   }
 
-  private boolean isNow() {
-    return "now".equals(given);
+  private boolean isNumber() {
+    return given != null && given.matches("[-+]?[0-9]{1,18}");
   }
 }

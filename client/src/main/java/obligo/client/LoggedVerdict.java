@@ -1,5 +1,6 @@
 package obligo.client;
 
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -13,6 +14,7 @@ import obligo.model.Verdict;
  * @param node absent, like the index, for a rule of {@code on epoch} or {@code on start}
  * @param trigger the triggering event's type and fields; empty unless the verdict has evidence
  * @param cursor resuming from it gives all that follows this verdict
+ * @param time when its epoch began, if the cluster's epochs are times of day
  */
 public record LoggedVerdict(
     String rule,
@@ -23,4 +25,5 @@ public record LoggedVerdict(
     Verdict verdict,
     Map<String, Object> trigger,
     Optional<String> reason,
-    Cursor cursor) {}
+    Cursor cursor,
+    Optional<Instant> time) {}

@@ -267,7 +267,8 @@ public final class Subscriber implements AutoCloseable {
                   verdict,
                   why.map(Evidence::trigger).map(events::members).orElse(Map.of()),
                   why.map(Evidence::reason),
-                  cursorAt(frame, reader.covered())));
+                  cursorAt(frame, reader.covered()),
+                  names.timetable().map(times -> times.start(epoch))));
         };
     replay(frame, reader, sink);
   }

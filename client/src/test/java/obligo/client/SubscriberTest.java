@@ -255,7 +255,7 @@ class SubscriberTest {
   }
 
   private static byte[] stream(VerdictQuery query) {
-    VerdictFilter filter = query.filter(StubJournal.VOCABULARY.topology(), Versions.of(VERSION));
+    VerdictFilter filter = query.filter(StubJournal.VOCABULARY, Versions.of(VERSION));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.writeBytes(new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
     out.writeBytes(VERSION.encode());

@@ -35,7 +35,8 @@ public final class JsonLines {
   private JsonLines() {}
 
   public static JsonParser parser(byte[] body) {
-    return PARSERS.createParser(ObjectReadContext.empty(), body);
+    int start = ByteOrderMark.lengthIn(body);
+    return PARSERS.createParser(ObjectReadContext.empty(), body, start, body.length - start);
   }
 
   /** Closing the parser closes the stream. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import obligo.model.DeclaredType;
+import obligo.model.EpochTimes;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.Schema;
@@ -30,6 +31,7 @@ public final class SchemaJson {
           vocabulary.topology().nodes().forEach(out::writeString);
           out.writeEndArray();
           out.writeBooleanProperty("allows_undeclared", vocabulary.allowsUndeclared());
+          vocabulary.timetable().ifPresent(it -> out.writeNumberProperty("epoch_ms", it.epochMs()));
           out.writeArrayPropertyStart("events");
           for (EventType type : vocabulary.schema().types()) {
             out.writeStartObject().writeStringProperty("name", type.name());
@@ -58,7 +60,15 @@ public final class SchemaJson {
     return new Vocabulary(
         new Schema(List.copyOf(types)),
         new Topology(nodes, Map.of()),
-        document.get("allows_undeclared").bool());
+        document.get("allows_undeclared").bool(),
+        document.find("epoch_ms").map(SchemaJson::timetable));
+  }
+
+  private static EpochTimes timetable(Json epochMs) {
+    if (epochMs.integer() < 1) {
+      throw epochMs.bad("must be positive");
+    }
+    return new EpochTimes(0, epochMs.integer());
   }
 
   private static DeclaredType fieldType(Json name) {

@@ -146,7 +146,7 @@ public final class VerdictBlock {
             }
           };
       while (reader.beginStretch()) {
-        Passing passing = filter.passing(reader.node, reader.verdict);
+        Passing passing = filter.passing(reader.node, reader.epoch, reader.verdict);
         if (passing == Passing.NONE) {
           reader.passOver();
         } else if (passing == Passing.ALL && reader.covered >= skip) {

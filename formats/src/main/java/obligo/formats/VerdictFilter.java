@@ -17,8 +17,8 @@ public interface VerdictFilter {
 
   boolean test(int rule, int node, long epoch, Verdict verdict);
 
-  /** What can be told of a node's verdicts of one kind, without reading them. */
-  default Passing passing(int node, Verdict verdict) {
+  /** What can be told of a node's verdicts of one epoch and kind, without reading them. */
+  default Passing passing(int node, long epoch, Verdict verdict) {
     return equals(ALL) ? Passing.ALL : Passing.UNKNOWN;
   }
 }

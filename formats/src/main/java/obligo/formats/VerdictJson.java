@@ -31,6 +31,8 @@ public final class VerdictJson implements VerdictSink {
   private final OutputStream out;
   private final StringBuilder lines = new StringBuilder();
   private byte[] bytes = {};
+  private long timedEpoch = -1;
+  private String time = "";
 
   public VerdictJson(Vocabulary vocabulary, Versions versions, OutputStream out) {
     this.vocabulary = vocabulary;
@@ -98,6 +100,7 @@ public final class VerdictJson implements VerdictSink {
       lines.append(",\"reason\":");
       appendText(evidence.reason());
     }
+    appendTime(epoch);
     lines.append("}\n");
     if (lines.length() >= BUFFER_CHARS) {
       try {
@@ -121,6 +124,15 @@ public final class VerdictJson implements VerdictSink {
     }
     EventJson json = events;
     lines.append(",\"trigger\":").append(Json.write(out -> json.write(trigger, out)));
+  }
+
+  /** Verdicts come in runs of one epoch, so its time is spelt out once for each run. */
+  private void appendTime(long epoch) {
+    if (epoch != timedEpoch && vocabulary.timetable().isPresent()) {
+      timedEpoch = epoch;
+      time = ",\"time\":\"" + vocabulary.timetable().get().startText(epoch) + '"';
+    }
+    lines.append(time);
   }
 
   private void appendFlatTrigger(Event trigger, EventType type) {

@@ -2,6 +2,7 @@ package obligo.formats;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -10,9 +11,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
-import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 
@@ -27,40 +28,65 @@ public record VerdictQuery(
     Set<Verdict> only,
     Set<String> rules,
     Set<String> nodes,
-    OptionalInt partition) {
+    OptionalInt partition,
+    TimeRange times) {
 
   /** Every verdict that is in the log now. */
   public static final VerdictQuery ALL =
-      new VerdictQuery(Optional.empty(), false, Set.of(), Set.of(), Set.of(), OptionalInt.empty());
+      new VerdictQuery(
+          Optional.empty(),
+          false,
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          OptionalInt.empty(),
+          TimeRange.ALL);
 
   /** Among {@link #nodes}, this stands for the instances that no event triggers. */
   public static final String NO_NODE = "-";
 
   private static final List<String> PARAMETERS =
-      List.of("after", "follow", "only", "rule", "node", "partition");
+      List.of("after", "follow", "only", "rule", "node", "partition", "since", "until");
 
   public VerdictQuery after(Cursor cursor) {
-    return new VerdictQuery(Optional.of(cursor), follow, only, rules, nodes, partition);
+    return new VerdictQuery(Optional.of(cursor), follow, only, rules, nodes, partition, times);
   }
 
   public VerdictQuery following() {
-    return new VerdictQuery(after, true, only, rules, nodes, partition);
+    return new VerdictQuery(after, true, only, rules, nodes, partition, times);
   }
 
   public VerdictQuery withOnly(Verdict... verdicts) {
-    return new VerdictQuery(after, follow, Set.copyOf(List.of(verdicts)), rules, nodes, partition);
+    return new VerdictQuery(
+        after, follow, Set.copyOf(List.of(verdicts)), rules, nodes, partition, times);
   }
 
   public VerdictQuery withRules(String... names) {
-    return new VerdictQuery(after, follow, only, Set.copyOf(List.of(names)), nodes, partition);
+    return new VerdictQuery(
+        after, follow, only, Set.copyOf(List.of(names)), nodes, partition, times);
   }
 
   public VerdictQuery withNodes(String... names) {
-    return new VerdictQuery(after, follow, only, rules, Set.copyOf(List.of(names)), partition);
+    return new VerdictQuery(
+        after, follow, only, rules, Set.copyOf(List.of(names)), partition, times);
   }
 
   public VerdictQuery withPartition(int number) {
-    return new VerdictQuery(after, follow, only, rules, nodes, OptionalInt.of(number));
+    return new VerdictQuery(after, follow, only, rules, nodes, OptionalInt.of(number), times);
+  }
+
+  /** Only instances whose epochs end after this time. The cluster must have a timetable. */
+  public VerdictQuery since(Instant time) {
+    return within(new TimeRange(Optional.of(time), times.until()));
+  }
+
+  /** Only instances whose epochs begin before this time. */
+  public VerdictQuery until(Instant time) {
+    return within(new TimeRange(times.since(), Optional.of(time)));
+  }
+
+  private VerdictQuery within(TimeRange range) {
+    return new VerdictQuery(after, follow, only, rules, nodes, partition, range);
   }
 
   /** Reads decoded parameters. Several values of one are separated by commas. */
@@ -83,6 +109,8 @@ public record VerdictQuery(
           withOnly(Arrays.stream(values).map(VerdictQuery::verdict).toArray(Verdict[]::new));
       case "rule" -> withRules(values);
       case "node" -> withNodes(values);
+      case "since" -> since(TimeRange.parse(name, value));
+      case "until" -> until(TimeRange.parse(name, value));
       case "partition" -> withPartition(Integer.parseInt(matching(name, value, "[0-9]{1,5}")));
       default ->
           throw new BadInput("no parameter " + Json.quote(name) + "; there are " + PARAMETERS);
@@ -106,6 +134,8 @@ public record VerdictQuery(
     add(query, "rule", List.copyOf(rules));
     add(query, "node", List.copyOf(nodes));
     partition.ifPresent(number -> query.add("partition=" + number));
+    add(query, "since", times.since().map(Instant::toString).stream().toList());
+    add(query, "until", times.until().map(Instant::toString).stream().toList());
     return query.toString();
   }
 
@@ -129,31 +159,37 @@ public record VerdictQuery(
     return after.map(cursor -> cursor.position(number)).orElse(LogPosition.NOT_BEGUN);
   }
 
-  /** The filter of {@code only}, {@code rule} and {@code node}. It sees versions added later. */
-  public VerdictFilter filter(Topology topology, Versions versions) {
-    if (only.isEmpty() && rules.isEmpty() && nodes.isEmpty()) {
+  /**
+   * The filter of {@code only}, {@code rule}, {@code node} and the times. It sees versions added
+   * later.
+   */
+  public VerdictFilter filter(Vocabulary vocabulary, Versions versions) {
+    if (only.isEmpty() && rules.isEmpty() && nodes.isEmpty() && times.equals(TimeRange.ALL)) {
       return VerdictFilter.ALL;
     }
+    LongPredicate epochs = times.epochs(vocabulary.timetable());
     BitSet wanted = new BitSet();
     boolean wantsNoNode = nodes.contains(NO_NODE);
     for (String name : nodes.stream().filter(name -> !name.equals(NO_NODE)).toList()) {
       wanted.set(
-          topology
+          vocabulary
+              .topology()
               .number(name)
               .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name))));
     }
     return new VerdictFilter() {
       @Override
       public boolean test(int rule, int node, long epoch, Verdict verdict) {
-        return passing(node, verdict) != Passing.NONE
+        return passing(node, epoch, verdict) != Passing.NONE
             && (rules.isEmpty() || rules.contains(versions.ruleName(rule, epoch)));
       }
 
       @Override
-      public Passing passing(int node, Verdict verdict) {
+      public Passing passing(int node, long epoch, Verdict verdict) {
         boolean some =
             (nodes.isEmpty() || (node == VerdictSink.NONE ? wantsNoNode : wanted.get(node)))
-                && (only.isEmpty() || only.contains(verdict));
+                && (only.isEmpty() || only.contains(verdict))
+                && epochs.test(epoch);
         return !some ? Passing.NONE : rules.isEmpty() ? Passing.ALL : Passing.UNKNOWN;
       }
     };

@@ -1,5 +1,7 @@
 package obligo.formats;
 
+import java.util.Optional;
+import obligo.model.EpochTimes;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
@@ -7,8 +9,15 @@ import obligo.model.Topology;
  * What it takes to read or write an event: the declarations, and the names of the nodes.
  *
  * @param allowsUndeclared whether a batch may hold events of other types, which only take an index
+ * @param timetable present if epochs count from 1970, so that verdicts have times
  */
-public record Vocabulary(Schema schema, Topology topology, boolean allowsUndeclared) {
+public record Vocabulary(
+    Schema schema, Topology topology, boolean allowsUndeclared, Optional<EpochTimes> timetable) {
+  /** For epochs that are only numbers. */
+  public Vocabulary(Schema schema, Topology topology, boolean allowsUndeclared) {
+    this(schema, topology, allowsUndeclared, Optional.empty());
+  }
+
   /** Allows declared types only. */
   public Vocabulary(Schema schema, Topology topology) {
     this(schema, topology, false);
@@ -17,8 +26,12 @@ public record Vocabulary(Schema schema, Topology topology, boolean allowsUndecla
   /** With whichever schema is the later one. Events are only ever added. */
   public Vocabulary widened(Schema other) {
     return other.types().size() > schema.types().size()
-        ? new Vocabulary(other, topology, allowsUndeclared)
+        ? new Vocabulary(other, topology, allowsUndeclared, timetable)
         : this;
+  }
+
+  public Vocabulary withTimetable(Optional<EpochTimes> other) {
+    return new Vocabulary(schema, topology, allowsUndeclared, other);
   }
 
   public String nodeName(int node) {

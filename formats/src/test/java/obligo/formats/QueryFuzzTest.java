@@ -38,7 +38,7 @@ class QueryFuzzTest {
 
   private static void read(String name, String value) {
     VerdictQuery query = VerdictQuery.parse(Map.of(name, value));
-    var _ = query.filter(Samples.VOCABULARY.topology(), new Versions());
+    var _ = query.filter(Samples.VOCABULARY, new Versions());
     Cursor start = query.start(3);
     assertThat(Cursor.parse(start.toString())).isEqualTo(start);
   }

@@ -89,7 +89,7 @@ class VerdictFormsTest {
             case 1 -> VerdictQuery.ALL.withOnly(MET, UNDECIDED);
             default -> VerdictQuery.ALL;
           };
-      VerdictFilter filter = query.filter(Samples.VOCABULARY.topology(), VERSIONS);
+      VerdictFilter filter = query.filter(Samples.VOCABULARY, VERSIONS);
       List<Given> all = Stream.concat(first.stream().skip(skip), second.stream()).toList();
       List<Integer> expected =
           IntStream.range(0, all.size())
@@ -158,10 +158,7 @@ class VerdictFormsTest {
   @Test
   void aFilterFindsARuleUnderEachOfItsNumbers() {
     VerdictFilter filter =
-        VerdictQuery.ALL
-            .withRules("b")
-            .withNodes("r1")
-            .filter(Samples.VOCABULARY.topology(), VERSIONS);
+        VerdictQuery.ALL.withRules("b").withNodes("r1").filter(Samples.VOCABULARY, VERSIONS);
 
     assertThat(filter.test(1, 1, 9, MET)).isTrue();
     assertThat(filter.test(0, 1, 10, MET)).isTrue();
@@ -189,7 +186,7 @@ class VerdictFormsTest {
             () -> {
               VerdictQuery query = VerdictQuery.parse(Map.of(name, value));
               query.start(2);
-              query.filter(Samples.VOCABULARY.topology(), VERSIONS);
+              query.filter(Samples.VOCABULARY, VERSIONS);
             })
         .isInstanceOf(BadInput.class)
         .hasMessageContaining(complaint);

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import obligo.formats.ByteOrderMark;
 import obligo.model.BadInput;
 
 /**
@@ -55,14 +56,18 @@ public final class FolderListing {
     return found.isEmpty() ? folder.resolve(name) : found.getFirst();
   }
 
-  /** Opens a file, and unpacks it if its name ends in {@code .gz}. */
+  /** Opens a file of text, and unpacks it if its name ends in {@code .gz}. */
   public static InputStream open(Path file) {
     try {
       InputStream bytes = Files.newInputStream(file);
       try {
-        return hasEnding(file, ".gz") ? new GZIPInputStream(bytes, 1 << 16) : bytes;
+        return ByteOrderMark.skip(
+            hasEnding(file, ".gz") ? new GZIPInputStream(bytes, 1 << 16) : bytes);
       } catch (IOException e) {
         bytes.close();
+        if (!hasEnding(file, ".gz")) {
+          throw e;
+        }
         throw new BadInput(file + " is not a gzip file; mend it, or take .gz off its name", e);
       }
     } catch (IOException e) {

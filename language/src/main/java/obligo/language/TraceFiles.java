@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import obligo.formats.BatchJson;
 import obligo.formats.NodeBatch;
@@ -28,7 +29,12 @@ public final class TraceFiles implements AutoCloseable {
 
   /** Each node's batches, in the order of the topology. A node with no file has none. */
   public List<Iterator<Batch>> ledgers() throws IOException {
-    Map<String, Path> files = TraceFolder.files(folder);
+    return ledgersWithout(Set.of());
+  }
+
+  /** The same, but for the entries of {@code trace/} that the caller reads itself. */
+  public List<Iterator<Batch>> ledgersWithout(Set<Path> readElsewhere) throws IOException {
+    Map<String, Path> files = TraceFolder.filesWithout(folder, readElsewhere);
     List<Iterator<Batch>> ledgers = new ArrayList<>();
     for (String node : folder.topology().nodes()) {
       Path file = files.get(node);

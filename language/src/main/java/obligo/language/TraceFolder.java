@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
@@ -22,8 +23,15 @@ public final class TraceFolder {
    * @throws BadInput for any other file, since a misnamed one would leave its node without events
    */
   public static Map<String, Path> files(WorkloadFolder folder) {
+    return filesWithout(folder, Set.of());
+  }
+
+  static Map<String, Path> filesWithout(WorkloadFolder folder, Set<Path> readElsewhere) {
     Map<String, Path> byNode = new HashMap<>();
     for (Path file : FolderListing.entries(FolderListing.entry(folder.path(), "trace"))) {
+      if (readElsewhere.contains(file)) {
+        continue;
+      }
       String node = nodeOf(file, folder.topology());
       Path other = byNode.put(node, file);
       if (other != null) {

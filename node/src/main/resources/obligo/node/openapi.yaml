@@ -92,6 +92,8 @@ paths:
         - {name: only, in: query, description: Verdicts separated by commas., schema: {type: string}, example: "met,broken"}
         - {name: rule, in: query, description: Rules separated by commas. Each must be in some version of the rules., schema: {type: string}, example: answered}
         - {name: node, in: query, description: Triggering nodes separated by commas. A dash is the instances that no event triggers., schema: {type: string}, example: "a,c"}
+        - {name: since, in: query, description: "Only instances from this time on. The cluster's epochs must be times of day.", schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Only instances before this time., schema: {type: string, format: date-time}}
         - {name: partition, in: query, description: Read only this partition., schema: {type: integer}}
       responses:
         "200":
@@ -698,6 +700,7 @@ components:
       required: [nodes, allows_undeclared, events]
       properties:
         nodes: {$ref: "#/components/schemas/Texts"}
+        epoch_ms: {type: integer, format: int64, description: "The length of an epoch, if epochs count from 1970."}
         allows_undeclared: {type: boolean}
         events:
           type: array
@@ -724,6 +727,7 @@ components:
         index: {type: integer}
         verdict: {type: string, enum: [met, broken, undecided]}
         version: {type: integer, description: The version of the rules.}
+        time: {type: string, format: date-time, description: "When its epoch began, if epochs count from 1970."}
         cursor: {type: string}
         trigger: {$ref: "#/components/schemas/Event"}
         reason: {type: string}

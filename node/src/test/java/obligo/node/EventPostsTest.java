@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import obligo.formats.Json;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.Trouble;
 import org.junit.jupiter.api.AfterAll;
@@ -43,7 +44,8 @@ class EventPostsTest {
 
   @Test
   void eventsPostedAtAnyProcessAreSavedOnceAcrossAFailoverAndGetTheirVerdicts() {
-    String first = ask(1, Instant.now());
+    Instant time = Instant.now();
+    String first = ask(1, time);
     assertThat(post("log-0", "a/events?writer=w", first + "{'type': 'noise'}").body())
         .isEqualToIgnoringWhitespace("{\"saved\":1,\"late\":0,\"repeated\":0,\"passed_over\":1}");
 
@@ -63,6 +65,15 @@ class EventPostsTest {
         "the late event is judged",
         () -> post("a", "a/events?writer=w", "").statusCode() == 200 && verdicts().count() == 2);
     assertThat(verdicts()).allMatch(line -> line.contains("\"broken\""));
+    Instant start = Instant.ofEpochMilli(time.toEpochMilli() / 100 * 100);
+    assertThat(
+            cluster
+                .get("c", "/v1/verdicts?since=" + time + "&until=" + start.plusMillis(100))
+                .body()
+                .lines())
+        .map(line -> Instant.parse(Json.parse(line).get("time").text()))
+        .containsExactly(start);
+    assertThat(cluster.get("c", "/v1/verdicts?until=" + start).body()).isEmpty();
     ClusterStatus status = cluster.status("c");
     assertThat(Objects.requireNonNull(status.nodes().getFirst().source()).records().saved())
         .isEqualTo(2);

@@ -13,7 +13,7 @@ public final class Durations {
 
   private Durations() {}
 
-  static OptionalLong parseMs(String text) {
+  public static OptionalLong parseMs(String text) {
     Matcher parts = FORM.matcher(text);
     return parts.matches()
         ? OptionalLong.of(Long.parseLong(parts.group(1)) * UNIT_MS[UNITS.indexOf(parts.group(2))])

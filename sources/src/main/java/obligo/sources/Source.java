@@ -3,6 +3,7 @@ package obligo.sources;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import obligo.model.EpochTimes;
+import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 
@@ -58,6 +59,12 @@ public record Source(
     public long recoveryMs() {
       return 2 * retryMs + 10_000;
     }
+  }
+
+  /** The same source, for just one of its nodes. */
+  public Source narrowedTo(int node, Topology topology) {
+    return new Source(
+        topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff);
   }
 
   public boolean isByArrival() {

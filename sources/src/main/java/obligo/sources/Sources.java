@@ -49,6 +49,20 @@ public record Sources(List<Source> all) {
     return new EpochTimes(0, rules.epochMillis());
   }
 
+  /** Empty if there are no sources. */
+  public Optional<EpochTimes> timetable() {
+    return all.stream().map(Source::times).findAny();
+  }
+
+  /** For a command that knows only batches. */
+  public static void requireNone(WorkloadFolder folder, String command) {
+    if (!of(folder).isEmpty()) {
+      throw new BadInput(
+          "%s takes only traces of batches, and %s has sources; use backtest, or post the records to a cluster"
+              .formatted(command, folder.path()));
+    }
+  }
+
   public boolean isEmpty() {
     return all.isEmpty();
   }

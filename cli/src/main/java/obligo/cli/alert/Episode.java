@@ -67,7 +67,8 @@ record Episode(
 
   private static String line(LoggedVerdict verdict) {
     String instance =
-        verdict.node().map(node -> node + ", ").orElse("")
+        verdict.time().map(time -> time + ", ").orElse("")
+            + verdict.node().map(node -> node + ", ").orElse("")
             + "epoch "
             + verdict.epoch()
             + (verdict.index().isPresent() ? ", index " + verdict.index().getAsInt() : "");

@@ -9,15 +9,16 @@ import obligo.backtest.Backtest;
 import obligo.backtest.Core;
 import obligo.cli.FirstEpochOption;
 import obligo.cli.Subcommand;
+import obligo.cli.trace.Trace;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
 import obligo.formats.Versions;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
-import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
+import obligo.sources.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,12 +47,19 @@ public final class BacktestCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    print(monitors.core, monitors.load(folder), firstEpoch.offset(), allowUndeclared, System.out);
+    WorkloadFolder workload = monitors.load(folder);
+    System.err.print(
+        print(
+            monitors.core,
+            workload,
+            firstEpoch.offset(workload.ruleSet()),
+            allowUndeclared,
+            System.out));
     return 0;
   }
 
-  /** Writes every verdict of a folder as a line of JSON. */
-  public static void print(
+  /** Writes every verdict of a folder as a line of JSON, and returns its {@link Trace#report}. */
+  public static String print(
       Core core,
       WorkloadFolder folder,
       EpochOffset offset,
@@ -63,11 +71,12 @@ public final class BacktestCommand implements Subcommand {
     List<String> names = rules.rules().stream().map(Rule::name).toList();
     var lines =
         new VerdictJson(
-            vocabulary,
+            vocabulary.withTimetable(Sources.of(folder).timetable()),
             Versions.of(new VerdictFrame.Version(1, 0, names, rules.schema())),
             new BufferedOutputStream(out, 1 << 16));
-    try (var files = new TraceFiles(folder, vocabulary)) {
-      Backtest.run(core, rules, offset, files.ledgers(), lines);
+    try (var trace = new Trace(folder, vocabulary, offset)) {
+      Backtest.run(core, rules, trace.offset(), trace.ledgers(), lines);
+      return trace.report();
     } finally {
       lines.flush();
     }

@@ -97,6 +97,7 @@ public final class CheckCommand implements Subcommand {
   }
 
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
+    Sources.requireNone(workload, "check --sample");
     Floorplan floorplan;
     Settings settings = Settings.DEFAULT;
     if (deploymentFile != null) {

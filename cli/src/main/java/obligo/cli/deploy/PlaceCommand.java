@@ -115,7 +115,7 @@ public final class PlaceCommand implements Subcommand {
                     all,
                     partitions,
                     options
-                        .settings(Settings.DEFAULT)
+                        .settings(Settings.DEFAULT, workload.ruleSet())
                         .withClientTls(!insecure)
                         .withInsecure(insecure),
                     PortPlan.counting())));

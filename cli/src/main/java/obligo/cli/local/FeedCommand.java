@@ -12,6 +12,7 @@ import obligo.cli.cluster.Feed;
 import obligo.language.TraceFolder;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.sources.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,6 +45,9 @@ public final class FeedCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
+    if (named.isEmpty()) {
+      Sources.requireNone(workload, "feed without --node");
+    }
     List<Integer> nodes = nodes(workload);
     new Feed(Connection.to(new DataFolder(data)), workload, pace, close)
         .run(nodes, () -> {}, _ -> {});

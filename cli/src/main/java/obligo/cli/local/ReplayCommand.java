@@ -24,6 +24,7 @@ import obligo.node.baseline.Baseline;
 import obligo.node.baseline.TraceBaseline;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
+import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,12 +55,13 @@ public final class ReplayCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
+    Sources.requireNone(workload, "replay");
     if (reportFile != null) {
       Report.requireWritable(reportFile);
     }
     // A trace is history, so no epoch of it is too far ahead.
     IngestLimits limits = IngestLimits.DEFAULT.with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX);
-    Settings settings = options.settings(Settings.DEFAULT.withLimits(limits));
+    Settings settings = options.settings(Settings.DEFAULT.withLimits(limits), workload.ruleSet());
     var lines = new LineCounter(System.out);
     var steady = new SteadyPart();
     Traffic traffic;

@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import obligo.backtest.Backtest;
+import obligo.cli.trace.Trace;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
-import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
@@ -40,7 +40,7 @@ final class BacktestSources implements Sources {
       RuleSet rules,
       Vocabulary vocabulary,
       EpochOffset offset,
-      TraceFiles trace,
+      Trace trace,
       Investigation.Wanted wanted)
       throws IOException {
     this.rules = rules;
@@ -61,8 +61,8 @@ final class BacktestSources implements Sources {
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
-    try (var trace = new TraceFiles(folder, vocabulary)) {
-      var sources = new BacktestSources(rules, vocabulary, offset, trace, wanted);
+    try (var trace = new Trace(folder, vocabulary, offset)) {
+      var sources = new BacktestSources(rules, vocabulary, trace.offset(), trace, wanted);
       var investigation = new Investigation(sources, wanted);
       sources.backtest.keepWholeJournals();
       sources.backtest.runUntil(() -> sources.verdict != null);

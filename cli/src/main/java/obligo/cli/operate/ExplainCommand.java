@@ -58,7 +58,7 @@ public final class ExplainCommand implements Subcommand {
   public Integer call() throws IOException {
     if (folder != null) {
       WorkloadFolder loaded = WorkloadFolder.load(folder);
-      EpochOffset offset = firstEpoch.offset();
+      EpochOffset offset = firstEpoch.offset(loaded.ruleSet());
       inquiry.print(
           BacktestSources.explain(loaded, offset, wanted(loaded, offset)), InquiryText::of);
       return 0;

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.StandardOutput;
 import obligo.cli.Subcommand;
+import obligo.cli.TypedTime;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import picocli.CommandLine.Command;
@@ -40,6 +41,15 @@ public final class VerdictsCommand implements Subcommand {
   @Option(names = "--node", paramLabel = "NAME", description = "Only those that it triggered.")
   List<String> nodes = new ArrayList<>();
 
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Only instances from then on: 14:00 today, an ISO 8601 time, or 15m ago.")
+  String since = "";
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Only instances before then.")
+  String until = "";
+
   @Override
   public Integer call() throws IOException {
     VerdictQuery query =
@@ -47,6 +57,8 @@ public final class VerdictsCommand implements Subcommand {
             Map.of(
                 "follow", String.valueOf(follow),
                 "after", after,
+                "since", since.isEmpty() ? "" : TypedTime.parse("--since", since).toString(),
+                "until", until.isEmpty() ? "" : TypedTime.parse("--until", until).toString(),
                 "only", String.join(",", only),
                 "rule", String.join(",", rules),
                 "node", String.join(",", nodes)));

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import obligo.cli.trace.Trace;
 import obligo.formats.Vocabulary;
 import obligo.language.BasicForms;
 import obligo.language.FieldTest;
@@ -16,9 +17,9 @@ import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
-import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.model.Layout;
@@ -54,7 +55,7 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
     var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
     Rulebook rulebook = Rulebook.of(folder.ruleSet());
     var vocabulary = new Vocabulary(folder.ruleSet().schema(), folder.topology(), true);
-    try (var files = new TraceFiles(folder, vocabulary)) {
+    try (var files = new Trace(folder, vocabulary, EpochOffset.NONE)) {
       List<Iterator<Batch>> ledgers = files.ledgers();
       List<Rates> rates =
           IntStream.range(0, ledgers.size())

@@ -77,7 +77,8 @@ class EpisodesTest {
         Verdict.BROKEN,
         Map.of(),
         Optional.empty(),
-        cursor(number, 0));
+        cursor(number, 0),
+        Optional.empty());
   }
 
   /** In the history that all verdicts here have. */

@@ -55,7 +55,8 @@ public record Cluster(
         new PlanCache(
             HexFormat.fromHexDigitsToLong(deployment.digestSecret()),
             deployment.settings().timetable().offset().pastEpochs()),
-        new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
+        new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes())
+            .withTimetable(deployment.settings().timetable().timesOfDay(rules.epochMillis())),
         deployment.settings().timetable().offset(),
         new EpochTimes(deployment.settings().timetable().originMs(), rules.epochMillis()),
         sources,

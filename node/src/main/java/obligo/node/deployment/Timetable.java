@@ -1,5 +1,7 @@
 package obligo.node.deployment;
 
+import java.time.Duration;
+import java.util.Optional;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
@@ -37,6 +39,17 @@ public record Timetable(long firstEpoch, long originMs, boolean hasPast) {
       throw new BadInput("the first epoch would begin in the future, at " + times.start(first));
     }
     return new Timetable(first, times.originMs(), hasPast);
+  }
+
+  /**
+   * Present if epochs count from 1970: with sources, or the first epoch {@code now}. In the second
+   * case the origin is off by the moments that the cluster's birth took.
+   */
+  public Optional<EpochTimes> timesOfDay(long epochMs) {
+    boolean isUnix =
+        Math.abs(originMs) <= 60_000 + epochMs
+            && firstEpoch > Duration.ofDays(365).toMillis() / epochMs;
+    return isUnix ? Optional.of(new EpochTimes(0, epochMs)) : Optional.empty();
   }
 
   /** The epoch that is under way at a time, and never one before the first. */

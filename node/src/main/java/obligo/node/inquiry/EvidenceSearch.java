@@ -46,11 +46,11 @@ public final class EvidenceSearch {
   private record Unmet(Set<Integer> nodes) implements VerdictFilter {
     @Override
     public boolean test(int rule, int node, long epoch, Verdict verdict) {
-      return passing(node, verdict) == Passing.ALL;
+      return passing(node, epoch, verdict) == Passing.ALL;
     }
 
     @Override
-    public Passing passing(int node, Verdict verdict) {
+    public Passing passing(int node, long epoch, Verdict verdict) {
       return verdict != Verdict.MET && nodes.contains(node) ? Passing.ALL : Passing.NONE;
     }
   }

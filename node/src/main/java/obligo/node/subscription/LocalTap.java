@@ -85,7 +85,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private int versionsSent;
 
     Reader(VerdictQuery query, LogPosition from, long end) {
-      this.filter = query.filter(cluster.vocabulary().topology(), versions);
+      this.filter = query.filter(cluster.vocabulary(), versions);
       this.position = from;
       this.end = end;
       if (!query.startIn(replica.number()).hasBegun()) {

@@ -1,0 +1,91 @@
+package obligo.cli.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import obligo.language.FolderListing;
+import obligo.model.BadInput;
+import obligo.sources.RecordCsv;
+import obligo.sources.RecordJson;
+import obligo.sources.RecordMaker;
+import obligo.sources.RecordReader;
+import obligo.sources.SourceRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One writer's records, of which a first reading has found the times.
+ *
+ * @param disorderMs how far any record is behind the latest one before it
+ */
+record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, long disorderMs) {
+  static final Pattern NAME =
+      Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
+
+  private static final int HEADER_CHARS = 1 << 16;
+
+  /** Empty if no record of it has a time. */
+  static Optional<RecordFile> survey(Path path, RecordMaker maker) {
+    long earliestMs = Long.MAX_VALUE;
+    long latestMs = 0;
+    long disorderMs = 0;
+    try (RecordReader records = open(path, maker)) {
+      for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
+        if (each.timeNs() != SourceRecord.NO_TIME) {
+          earliestMs = Math.min(earliestMs, each.timeMs());
+          latestMs = Math.max(latestMs, each.timeMs());
+          disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
+        }
+      }
+    }
+    return latestMs == 0
+        ? Optional.empty()
+        : Optional.of(new RecordFile(path, maker, earliestMs, latestMs, disorderMs));
+  }
+
+  static @Nullable SourceRecord next(RecordReader records, Path path) {
+    try {
+      return records.next();
+    } catch (BadInput e) {
+      throw new BadInput(path + ": " + e.getMessage(), e);
+    }
+  }
+
+  static RecordReader open(Path path, RecordMaker maker) {
+    Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
+    if (!name.matches() || Files.isDirectory(path)) {
+      throw new BadInput(
+          path
+              + " would not be read; end its name with .jsonl, .csv or .tsv, and .gz if it is packed, or move it away");
+    } else if (name.group(2).toLowerCase(Locale.ROOT).contains("json")) {
+      return new RecordJson(maker).open(FolderListing.open(path), FolderListing.open(path));
+    }
+    return new RecordCsv(
+        maker,
+        new InputStreamReader(FolderListing.open(path), UTF_8.newDecoder()),
+        separatorOf(path));
+  }
+
+  /**
+   * Spreadsheets in many countries write semicolons. The first that the header has is the file's.
+   */
+  private static char separatorOf(Path path) {
+    try (InputStream bytes = FolderListing.open(path)) {
+      return (char)
+          new String(bytes.readNBytes(HEADER_CHARS), UTF_8)
+              .chars()
+              .filter(c -> ",;\t|".indexOf(c) >= 0)
+              .findFirst()
+              .orElse(',');
+    } catch (IOException e) {
+      throw new BadInput("cannot read " + path + ": " + e.getMessage(), e);
+    }
+  }
+}

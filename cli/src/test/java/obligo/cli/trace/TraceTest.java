@@ -1,0 +1,148 @@
+package obligo.cli.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.backtest.Core;
+import obligo.cli.author.BacktestCommand;
+import obligo.formats.Json;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.EpochOffset;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraceTest {
+  private static final long NOON_MS = 1_896_091_200_000L;
+  private static final String SOURCE =
+      "'from': 'http', 'at': 'all', 'time': '/ts', 'unit': 'ms', 'id': '/n', 'lateness': '2s'";
+
+  @TempDir Path folder;
+  private String report = "";
+
+  @BeforeEach
+  void writeRules() throws IOException {
+    write("topology.json", "{'nodes': ['till', 'bank']}");
+    write(
+        "rules.obl",
+        "event sale(n: int) event paid(n: int) rule r on s: sale at till expect eventually[0,10] paid(n == s.n) at bank");
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': 'any'}]}");
+  }
+
+  @Test
+  void lateAndRepeatedRecordsOfSeveralFilesGiveTheVerdictsOfTheSortedOnes() throws IOException {
+    var sales = List.of(new StringBuilder(), new StringBuilder());
+    var payments = new StringBuilder("\ufeffn;type;ts\r\n");
+    for (int slot = 0; slot < 20_000; slot++) {
+      // Every fiftieth comes 8 s late, and every hundredth comes on time too.
+      for (int n :
+          slot % 100 == 0
+              ? List.of(slot, slot - 800)
+              : List.of(slot % 50 == 0 ? slot - 800 : slot)) {
+        if (n >= 0 && n < 19_000) {
+          sales
+              .get(n % 3 / 2)
+              .append("{'type': 'sale', 'n': %d, 'ts': %d}\n".formatted(n, NOON_MS + 10L * n));
+        }
+        if (n >= 0 && n % 7 != 0) {
+          payments.append("%d;paid;%d\r\n".formatted(n, NOON_MS + 10L * n + 1000));
+        }
+      }
+    }
+    write("trace/till/a.jsonl", sales.get(0).toString());
+    write("trace/till/b.ndjson", sales.get(1) + "{'type': 'noise'}");
+    write("trace/Bank.CSV", payments + ";;\r\n");
+
+    assertThat(new HashSet<>(backtest()))
+        .isEqualTo(
+            IntStream.range(0, 19_000)
+                .mapToObj(n -> n / 10 + "." + n % 10 + (n % 7 == 0 ? " broken" : " met"))
+                .collect(Collectors.toSet()));
+    assertThat(report)
+        .contains(
+            "till: 19,000 events from 2030-01-31T12:00:00Z",
+            "190 repeated, 1 passed over",
+            "190 out of order, by up to 7990ms");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"'any' | broken", "['w'] | undecided"})
+  void silenceAfterAFilesEndIsAbsenceOnlyWhereTheClockSeals(String writers, String verdict)
+      throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': " + writers + "}]}");
+    write("trace/till.csv", "type,n,ts\nsale,1,%d\ntick,,%d".formatted(NOON_MS, NOON_MS + 5000));
+    write("trace/bank.jsonl", "");
+    assertThat(backtest()).containsExactly("0.0 " + verdict);
+  }
+
+  @Test
+  void oneFileServesAGroup() throws IOException {
+    write(
+        "sources.json",
+        "{'sources': [{" + SOURCE + ", 'writers': 'any', 'node': '/at/host', 'fields': '/data'}]}");
+    write(
+        "trace/all.tsv",
+        "type\tn\tdata.n\tts\tat.host\npaid\tx\t1\t%d\tbank\nsale\ty\t1\t%d\ttill"
+            .formatted(NOON_MS + 900, NOON_MS));
+    assertThat(backtest()).containsExactly("0.0 met");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          till.csv   | kind,n,ts                         | line 1: sources.json points to the column "type"
+          till.csv   | type,n,ts/sale,x,1896091200000    | line 2: field "n" of sale must be a whole number
+          till.csv   | type,n,ts/sale,1,5,1896091200000  | line 2: it has 4 cells
+          till.csv   | type,n,ts/sale,1,1896091200       | check the source's "unit"
+          till.jsonl | /{'type': 'sale'                  | line 2: not JSON
+          till.log   | x                                 | would not be read
+          all.jsonl  | {}                                | is for a group
+          shop.jsonl | {}                                | is not named after a node
+          """)
+  void aBadFileIsNamedWithTheCause(String name, String text, String cause) throws IOException {
+    write("trace/" + name, text.replace('/', '\n'));
+    assertThatThrownBy(this::backtest)
+        .isInstanceOf(BadInput.class)
+        .hasMessageContainingAll(name, cause);
+  }
+
+  private List<String> backtest() throws IOException {
+    var out = new ByteArrayOutputStream();
+    report =
+        BacktestCommand.print(Core.OLD, WorkloadFolder.load(folder), EpochOffset.NONE, false, out);
+    return out.toString(UTF_8)
+        .lines()
+        .map(Json::parse)
+        .map(
+            it ->
+                (it.get("epoch").integer() - NOON_MS / 100)
+                    + "."
+                    + it.get("index").integer()
+                    + " "
+                    + it.get("verdict").text())
+        .toList();
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).resolveSibling(""));
+    Files.writeString(folder.resolve(name), text.replace('\'', '"'));
+  }
+}

@@ -1,0 +1,150 @@
+package obligo.sources;
+
+import de.siegmar.fastcsv.reader.CloseableIterator;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import obligo.formats.Json;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * A source's records as the rows of a table, whose first row names the columns. The pointer {@code
+ * /meta/at} means the column {@code meta.at}.
+ */
+public final class RecordCsv implements RecordReader {
+  private final RecordMaker maker;
+  private final CloseableIterator<CsvRecord> rows;
+  private final Map<String, Integer> columns = new HashMap<>();
+  private final Map<JsonPointer, String> names = new IdentityHashMap<>();
+  private List<String> header = List.of();
+  private List<String> row = List.of();
+  private long line = 1;
+
+  public RecordCsv(RecordMaker maker, Reader text, char separator) {
+    this.maker = maker;
+    rows =
+        CsvReader.builder()
+            .fieldSeparator(separator)
+            .allowExtraFields(true)
+            .allowMissingFields(true)
+            .ofCsvRecord(text)
+            .iterator();
+  }
+
+  @Override
+  public @Nullable SourceRecord next() {
+    try {
+      if (header.isEmpty() && nextRow()) {
+        readHeader();
+      }
+      return nextRow() ? readRecord() : null;
+    } catch (UncheckedIOException e) {
+      boolean isCoding = e.getCause() instanceof CharacterCodingException;
+      throw new BadInput(
+          isCoding ? "it is not UTF-8 text; save it as UTF-8" : "cannot be read: " + e.getCause(),
+          e);
+    } catch (CsvParseException e) {
+      throw new BadInput(
+          "after line "
+              + line
+              + ": not CSV: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+          e);
+    } catch (BadInput e) {
+      throw new BadInput(where() + e.getMessage(), e);
+    }
+  }
+
+  /** Passes over the empty rows that spreadsheets leave. */
+  private boolean nextRow() {
+    while (rows.hasNext()) {
+      CsvRecord next = rows.next();
+      row = next.getFields();
+      line = next.getStartingLineNumber();
+      if (!row.stream().allMatch(String::isBlank)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void readHeader() {
+    header = row.stream().map(String::strip).toList();
+    for (int column = 0; column < header.size(); column++) {
+      if (columns.put(header.get(column), column) != null && !header.get(column).isEmpty()) {
+        throw new BadInput("two columns are called " + Json.quote(header.get(column)));
+      }
+    }
+    Source.Shape shape = maker.shape();
+    for (JsonPointer pointer :
+        Arrays.asList(shape.type(), shape.time(), shape.id(), shape.node())) {
+      if (pointer != null && !columns.containsKey(nameOf(pointer))) {
+        throw new BadInput(
+            "sources.json points to the column %s, but the first row, which must name the columns, has %s"
+                .formatted(Json.quote(nameOf(pointer)), Json.quote(String.join(", ", header))));
+      }
+    }
+  }
+
+  private SourceRecord readRecord() {
+    if (row.stream().skip(header.size()).anyMatch(cell -> !cell.isBlank())) {
+      throw new BadInput(
+          "it has %d cells, and the first row %d; put quotes round a cell that holds a separator"
+              .formatted(row.size(), header.size()));
+    }
+    Source.Shape shape = maker.shape();
+    String prefix = shape.fields().matches() ? "" : nameOf(shape.fields()) + ".";
+    return maker.make(
+        new RecordMaker.Parts(
+            part(shape.type()), part(shape.time()), part(shape.id()), part(shape.node())),
+        type -> maker.events().ofTexts(type, field -> cell(prefix + field)),
+        Long.MAX_VALUE);
+  }
+
+  private @Nullable String part(@Nullable JsonPointer pointer) {
+    String cell = pointer == null ? null : cell(nameOf(pointer));
+    return cell == null ? null : cell.strip();
+  }
+
+  private @Nullable String cell(String name) {
+    Integer column = columns.get(name);
+    return column == null ? null : column < row.size() ? row.get(column) : "";
+  }
+
+  private String nameOf(JsonPointer pointer) {
+    return names.computeIfAbsent(
+        pointer,
+        _ ->
+            Stream.iterate(pointer, rest -> !rest.matches(), JsonPointer::tail)
+                .map(JsonPointer::getMatchingProperty)
+                .collect(Collectors.joining(".")));
+  }
+
+  @Override
+  public long line() {
+    return line;
+  }
+
+  @Override
+  public void close() {
+    try {
+      rows.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
