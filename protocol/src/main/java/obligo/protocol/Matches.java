@@ -26,6 +26,7 @@ public final class Matches {
   private static final int WIDTH = 3;
 
   private final LongArrayList words = new LongArrayList();
+  private final LongArrayList keys = new LongArrayList();
   private final List<Values> reports = new ArrayList<>();
 
   public void add(int obligation, int node, long epoch, long value) {
@@ -37,6 +38,25 @@ public final class Matches {
     words.add(epoch);
     words.add(value);
     reports.add(report);
+  }
+
+  /** Adds a row of a {@link Feed}. Either all rows of an answer have keys, or none has. */
+  public void addFed(long keyHigh, int keyLow, int node, long epoch, long value, Values report) {
+    keys.add(keyHigh);
+    keys.add(keyLow);
+    add(0, node, epoch, value, report);
+  }
+
+  public boolean hasKeys() {
+    return !keys.isEmpty();
+  }
+
+  public long keyHigh(int row) {
+    return keys.getLong(2 * row);
+  }
+
+  public int keyLow(int row) {
+    return (int) keys.getLong(2 * row + 1);
   }
 
   public int size() {

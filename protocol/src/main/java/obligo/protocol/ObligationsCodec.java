@@ -17,8 +17,8 @@ import obligo.planner.Values;
  *
  * <pre>
  * batch    = count, steps between nodes, count, questions, count, rows
- * question = its number in the session [, name (16 bytes), need: if that number is new]
- * row      = question * 2 + has arguments, key (16 bytes), step of from, length [, arguments]
+ * question = its number in the session [, name (16 bytes), need, is feed: if that is new]
+ * row      = question * 2 + has arguments, key (12 bytes), step of from, length [, arguments]
  * </pre>
  */
 final class ObligationsCodec {
@@ -44,7 +44,7 @@ final class ObligationsCodec {
       boolean hasArguments = !batch.arguments(row).equals(Values.NONE);
       out.writeVarint(2L * batch.question(row) + (hasArguments ? 1 : 0));
       out.writeLong(batch.keyHigh(row));
-      out.writeLong(batch.keyLow(row));
+      KeyCoding.writeLow(out, (int) batch.keyLow(row));
       out.writeZigzag(batch.from(row) - (row == 0 ? 0 : batch.from(row - 1)));
       EpochCoding.writeEnd(out, batch.from(row), batch.to(row));
       if (hasArguments) {
@@ -60,6 +60,7 @@ final class ObligationsCodec {
     if (known == null) {
       question.query().write(out);
       out.writeText(question.need().name());
+      out.writeBool(question.isFeed());
     }
   }
 
@@ -75,7 +76,7 @@ final class ObligationsCodec {
     for (int left = in.readCount(); left > 0; left--) {
       int head = in.readBelow(2 * asked.length);
       long high = in.readLong();
-      long low = in.readLong();
+      long low = Integer.toUnsignedLong(KeyCoding.readLow(in));
       from = EpochCoding.readNear(in, from);
       long to = EpochCoding.readEnd(in, from);
       batch.add(
@@ -94,7 +95,7 @@ final class ObligationsCodec {
               .filter(each -> each.name().equals(name))
               .findAny()
               .orElseThrow(() -> in.bad("a question has an unknown need"));
-      questions.add(new Question(query, need));
+      questions.add(new Question(query, need, in.readBool()));
     }
     return questions.get(number);
   }

@@ -3,19 +3,36 @@ package obligo.engine.hub;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import obligo.model.Epochs;
 
 /** What has news that a router's next step must pass on. Nothing else is looked at. */
 final class Agenda {
+  private static final int HORIZON_EPOCHS = 64;
+
   private final Set<GroupInquiry> inquiries = new LinkedHashSet<>();
   private final SequencedSet<RoutedBatch> batches = new LinkedHashSet<>();
+  private long dueMs = Long.MAX_VALUE;
+  private long newestEpoch = -1;
   private long workDone;
 
   void wake(GroupInquiry inquiry) {
     inquiries.add(inquiry);
+    dueMs = Long.MIN_VALUE;
   }
 
   void wake(RoutedBatch batch) {
     batches.add(batch);
+    dueMs = Long.MIN_VALUE;
+  }
+
+  /** Notes that some node has reached an epoch. */
+  void noteEpoch(long epoch) {
+    newestEpoch = epoch < Epochs.FOREVER ? Math.max(newestEpoch, epoch) : newestEpoch;
+  }
+
+  /** An epoch that no node is likely to have reached. It guides routes, and never an answer. */
+  long horizon() {
+    return newestEpoch < 0 ? Epochs.MAX : newestEpoch + HORIZON_EPOCHS;
   }
 
   void charge(long work) {
@@ -26,8 +43,13 @@ final class Agenda {
     return workDone;
   }
 
-  /** Sends the answers that are due, and returns when to be called again. */
-  long answer(long nowMs) {
+  /** When {@link #answer} has something to do. */
+  long dueMs() {
+    return dueMs;
+  }
+
+  /** Publishes coverage, and sends the answers that are due. */
+  void answer(long nowMs) {
     long nextMs = Long.MAX_VALUE;
     for (var each = inquiries.iterator(); each.hasNext(); ) {
       long deadlineMs = each.next().publish(nowMs);
@@ -40,6 +62,6 @@ final class Agenda {
       batches.removeFirst().answer();
       workDone++;
     }
-    return nextMs;
+    dueMs = nextMs;
   }
 }

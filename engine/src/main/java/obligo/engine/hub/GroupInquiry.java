@@ -86,6 +86,7 @@ final class GroupInquiry {
         }
       }
       coverage.advance(member, answers.coverage().through(), dueEpochs.lastThrough(telling));
+      agenda.noteEpoch(answers.coverage().through());
       agenda.wake(GroupInquiry.this);
       agenda.charge(1L + answers.matches().size());
     }

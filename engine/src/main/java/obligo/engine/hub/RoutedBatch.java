@@ -1,5 +1,7 @@
 package obligo.engine.hub;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,10 +10,12 @@ import java.util.TreeMap;
 import obligo.engine.join.DueEpochs;
 import obligo.engine.join.Findings;
 import obligo.model.Epochs;
+import obligo.planner.Query;
 import obligo.protocol.Answerer.Reply;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's batch at a hub. Its rows may take different routes, and those that take the same one
@@ -19,6 +23,7 @@ import obligo.protocol.Obligations;
  */
 final class RoutedBatch {
   private final Obligations rows;
+  private final @Nullable Query[] queries;
   private final Reply reply;
   private final Findings findings;
   private final DueEpochs dueEpochs;
@@ -27,7 +32,9 @@ final class RoutedBatch {
   private Coverage told = Coverage.NOTHING;
   private boolean ended;
 
-  RoutedBatch(Obligations rows, Reply reply) {
+  /** It is given the queries of those of its questions that a rendezvous could answer. */
+  RoutedBatch(Obligations rows, @Nullable Query[] queries, Reply reply) {
+    this.queries = queries;
     this.rows = rows;
     this.reply = reply;
     findings = new Findings(rows);
@@ -36,6 +43,10 @@ final class RoutedBatch {
 
   Obligations rows() {
     return rows;
+  }
+
+  Query queryOf(int row) {
+    return requireNonNull(queries[rows.question(row)]);
   }
 
   Findings findings() {

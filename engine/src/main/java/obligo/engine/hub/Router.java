@@ -4,21 +4,33 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
 import obligo.protocol.Answerer;
+import obligo.protocol.Feed;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers obligations about groups. Batches that arrive close together are routed in one
- * <b>round</b>, which asks each member once for all of them. No round waits for a member.
+ * Answers obligations about groups. Each {@link Flow} of them is either {@linkplain Forwarding
+ * forwarded} to every member, or joined with the members' feeds at a {@link Rendezvous}.
+ *
+ * <p>It works in <b>rounds</b>, so that what arrives close together shares its messages. A round
+ * takes whatever has come, and waits for nobody.
  */
 public final class Router implements Answerer {
   /** The least time between two rounds. */
-  static final long ROUND_MS = 30;
+  static final long ROUND_MS = 20;
+
+  private static final long DEFAULT_FED_BYTES = 256L << 20;
 
   /** Batches that begin so many epochs apart are not merged, lest an old one delay a new one. */
   private static final int ERA_EPOCHS = 256;
@@ -35,17 +47,37 @@ public final class Router implements Answerer {
   }
 
   private final Peers peers;
+  private final int partition;
+  private final int partitions;
+  private final long fedBytes;
+  private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private final Map<IntList, Map<FeedCatalogue.Entry, Flow>> flowsByGroup = new HashMap<>();
+
+  /** The flows that have a rendezvous open. */
+  private final Set<Flow> fedFlows = new LinkedHashSet<>();
+
   private long nextRoundMs = Long.MIN_VALUE;
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
-    this.peers = peers;
+    this(peers, partition, partitions, DEFAULT_FED_BYTES);
   }
 
-  /** Learns a version of the rules. */
-  public void addPlan(Plan plan) {}
+  /** The same, with a bound on the heap that it takes to keep what members have fed. */
+  public Router(Peers peers, int partition, int partitions, long fedBytes) {
+    this.peers = peers;
+    this.partition = partition;
+    this.partitions = partitions;
+    this.fedBytes = fedBytes;
+    feeds = new FeedCatalogue(partition, partitions);
+  }
+
+  /** Learns a version of the rules. Obligations of versions that it lacks are forwarded. */
+  public void addPlan(Plan plan) {
+    feeds.add(plan);
+  }
 
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
@@ -54,16 +86,20 @@ public final class Router implements Answerer {
   }
 
   /**
-   * Routes about so many new obligations, and sends the answers that are due.
+   * Runs a round if one is due, which routes about so many new obligations at most.
    *
    * @return when to call again if nothing arrives: {@code nowMs} if work is left
    */
   public long step(long nowMs, int budget) {
-    if (!arrivals.isEmpty() && nowMs >= nextRoundMs) {
-      route(budget);
+    if (nowMs >= dueMs()) {
+      long open = Math.max(1, fedFlows.stream().mapToInt(Flow::openCount).sum());
+      fedFlows.forEach(flow -> flow.tend(fedBytes / open));
+      fedFlows.removeIf(flow -> flow.openCount() == 0);
+      routeArrivals(budget);
+      agenda.answer(nowMs);
       nextRoundMs = arrivals.isEmpty() ? nowMs + ROUND_MS : nowMs;
     }
-    return Math.min(agenda.answer(nowMs), arrivals.isEmpty() ? Long.MAX_VALUE : nextRoundMs);
+    return dueMs();
   }
 
   /** A running count: about one unit for each obligation, match and answer. */
@@ -71,25 +107,79 @@ public final class Router implements Answerer {
     return agenda.workDone();
   }
 
-  private void route(int budget) {
+  private long dueMs() {
+    return arrivals.isEmpty() ? Math.max(nextRoundMs, agenda.dueMs()) : nextRoundMs;
+  }
+
+  private void routeArrivals(int budget) {
     Map<Destination, Forwarding> round = new LinkedHashMap<>();
     for (long routed = 0; routed < budget && !arrivals.isEmpty(); ) {
       Arrival arrival = arrivals.remove();
-      if (arrival.reply.isCancelled()) {
-        continue;
-      }
-      routed += arrival.batch.size();
-      var batch = new RoutedBatch(arrival.batch, arrival.reply);
-      arrival.reply.onCancel(() -> agenda.wake(batch));
-      agenda.wake(batch);
-      IntList rest = IntArrayList.toList(IntStream.range(0, arrival.batch.size()));
-      if (!rest.isEmpty()) {
-        round
-            .computeIfAbsent(
-                Destination.of(arrival.batch), _ -> new Forwarding(arrival.batch.nodes(), agenda))
-            .add(batch, rest);
+      if (!arrival.reply.isCancelled()) {
+        routed += arrival.batch.size();
+        route(arrival.batch, arrival.reply, round);
       }
     }
     round.values().forEach(forwarding -> forwarding.send(peers));
+  }
+
+  private void route(Obligations rows, Reply reply, Map<Destination, Forwarding> round) {
+    var flowsOfGroup = flowsByGroup.computeIfAbsent(IntList.of(rows.nodes()), _ -> new HashMap<>());
+    @Nullable Query[] queries = new Query[rows.questions().size()];
+    @Nullable Flow[] flows = new Flow[queries.length];
+    for (int question = 0; question < queries.length; question++) {
+      QueryName name = rows.questions().get(question).query();
+      FeedCatalogue.Entry entry = feeds.entryOf(name);
+      if (entry != null && rows.nodes().length > 1) {
+        queries[question] = feeds.query(name);
+        flows[question] = flowsOfGroup.computeIfAbsent(entry, _ -> newFlow(rows.nodes(), entry));
+      }
+    }
+    var batch = new RoutedBatch(rows, queries, reply);
+    reply.onCancel(() -> agenda.wake(batch));
+    agenda.wake(batch);
+    IntList forwarded = joinAtHub(batch, flows);
+    if (!forwarded.isEmpty()) {
+      round
+          .computeIfAbsent(Destination.of(rows), _ -> new Forwarding(rows.nodes(), agenda))
+          .add(batch, forwarded);
+    }
+  }
+
+  /** Gives each row to its flow's rendezvous, and returns the rows that have none. */
+  private IntList joinAtHub(RoutedBatch batch, @Nullable Flow[] flows) {
+    Obligations rows = batch.rows();
+    Map<Rendezvous, IntList> legs = new LinkedHashMap<>();
+    IntList rest = new IntArrayList();
+    for (int row = 0; row < rows.size(); row++) {
+      Flow flow = flows[rows.question(row)];
+      Rendezvous rendezvous = null;
+      if (flow != null && KeyDigest.partition(rows.keyHigh(row), partitions) == partition) {
+        rendezvous = flow.route(rows.from(row), rows.to(row), agenda.horizon());
+      }
+      (rendezvous == null ? rest : legs.computeIfAbsent(rendezvous, _ -> new IntArrayList()))
+          .add(row);
+    }
+    legs.forEach((rendezvous, ofLeg) -> rendezvous.add(batch, ofLeg));
+    for (Flow flow : flows) {
+      if (flow != null && flow.openCount() > 0) {
+        fedFlows.add(flow);
+      }
+    }
+    return rest;
+  }
+
+  private Flow newFlow(int[] members, FeedCatalogue.Entry entry) {
+    return new Flow(
+        members.length,
+        entry.longestPast,
+        from ->
+            new Rendezvous(peers, agenda, entry.feed.toBatch(members, from), storeFor(entry.feed)));
+  }
+
+  private static Rendezvous.Store storeFor(Feed feed) {
+    return feed.queries().getFirst() instanceof Query.Events events
+        ? new FedEvents(events.index(), feed.fields())
+        : new FedStates();
   }
 }

@@ -3,6 +3,7 @@ package obligo.engine.join;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.logic.Facts;
+import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.Values;
@@ -117,8 +118,12 @@ public final class Findings {
   public void add(Gap gap, long fromEpoch) {
     long from = Math.max(gap.from(), Math.max(firstEpoch, fromEpoch));
     if (from <= Math.min(gap.to(), lastEpoch)) {
+      // A close stays apart, since it tells how far its node came.
       boolean continues =
-          !gaps.isEmpty() && gaps.getLast().node() == gap.node() && gaps.getLast().to() == from - 1;
+          gap.to() < Epochs.FOREVER
+              && !gaps.isEmpty()
+              && gaps.getLast().node() == gap.node()
+              && gaps.getLast().to() == from - 1;
       gaps.add(new Gap(gap.node(), continues ? gaps.removeLast().from() : from, gap.to()));
     }
   }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.model.Event;
 import obligo.planner.Index;
 import obligo.planner.Query;
@@ -14,8 +15,8 @@ import obligo.protocol.Gap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of consecutive epochs, with a row for each index that files one. Rows are sorted by
- * the digest of their key, then by epoch, node and position. A run never changes.
+ * The events of some epochs, with a row for each index that files one. Rows are sorted by the
+ * digest of their key, then by epoch, node and position. A run never changes.
  *
  * <pre>
  * row   | digest, high 64 | index 32 | digest, low 32 | epoch 64 | node 32 | position 32 |
@@ -36,13 +37,10 @@ public final class Run {
    * @param reads how many reads of the journal they took. An empty stretch takes one
    */
   public record Span(long from, long to, int reads, List<Gap> gaps) {
-    Span followedBy(Span later) {
-      if (later.from != to + 1) {
-        throw new IllegalArgumentException(later + " does not follow " + this);
-      }
+    Span and(Span later) {
       List<Gap> all = new ArrayList<>(gaps);
       all.addAll(later.gaps);
-      return new Span(from, later.to, reads + later.reads, all);
+      return new Span(Math.min(from, later.from), Math.max(to, later.to), reads + later.reads, all);
     }
   }
 
@@ -84,11 +82,11 @@ public final class Run {
     return query.reportsEvents() || !query.filter().isEmpty();
   }
 
-  /** The rows of both, where {@code later} begins just after {@code earlier}. */
+  /** The rows of both. */
   public static Run merge(Run earlier, Run later) {
     var merged =
         new Run(
-            earlier.span.followedBy(later.span),
+            earlier.span.and(later.span),
             earlier.size + later.size,
             earlier.eventBytes + later.eventBytes);
     int left = 0;
@@ -124,6 +122,31 @@ public final class Run {
 
   public long low(int row) {
     return words[row * WIDTH + 1];
+  }
+
+  public boolean isOf(int row, Index index) {
+    return low(row) == filedLow(low(row), index);
+  }
+
+  /** The first word of the digest of a row's key, given the row's index. */
+  public long keyHigh(int row, Index index) {
+    return filedHigh(high(row), index);
+  }
+
+  /** No earlier row has a key of this partition. */
+  public int startOfPartition(int partition, int partitions) {
+    return firstWithPrefix((partition << KEPT_BITS) / partitions);
+  }
+
+  /** Neither this row nor a later one has a key of this partition. */
+  public int endOfPartition(int partition, int partitions) {
+    return firstWithPrefix(Math.ceilDiv((partition + 1) << KEPT_BITS, partitions));
+  }
+
+  private int firstWithPrefix(long prefix) {
+    return prefix == 1 << KEPT_BITS
+        ? size
+        : seek(0, prefix << (Long.SIZE - KEPT_BITS), Long.MIN_VALUE, 0);
   }
 
   public long epoch(int row) {
@@ -246,6 +269,13 @@ public final class Run {
 
     public int size() {
       return size;
+    }
+
+    /** A run that spans the epochs of its rows, and knows of no gaps. */
+    public Run build() {
+      var epochs =
+          IntStream.range(0, size).mapToLong(row -> words[row * WIDTH + 2]).summaryStatistics();
+      return build(new Span(epochs.getMin(), epochs.getMax(), 0, List.of()));
     }
 
     /** Digests are uniform, so counting by their first bits leaves little to sort. */

@@ -47,6 +47,16 @@ public final class Watches {
     return met;
   }
 
+  /** Has every watch meet the run, and returns how many there are. */
+  public int meetAll(Run run) {
+    for (int watch = 0; watch < size; watch++) {
+      if (watchers[watch].wants(row(watch))) {
+        watchers[watch].meet(row(watch), run);
+      }
+    }
+    return size;
+  }
+
   private int probe(long high, Run run) {
     int met = 0;
     int previous = NONE;

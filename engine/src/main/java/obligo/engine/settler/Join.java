@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import obligo.engine.join.Run;
@@ -25,6 +27,7 @@ final class Join {
 
   private final Watches watches = new Watches();
   private final Map<OpenBatch, Member> members = new LinkedHashMap<>();
+  private final Set<OpenBatch> feeds = new LinkedHashSet<>();
   private final NavigableSet<Member> sleepers =
       new TreeSet<>(
           Comparator.<Member>comparingLong(member -> member.due)
@@ -59,10 +62,14 @@ final class Join {
     }
     var member = new Member(batch, serials++);
     members.put(batch, member);
-    for (int row = 0; row < batch.size(); row++) {
-      if (batch.wantsEvents(row, through + 1)) {
-        watches.add(batch.filedHigh(row), member, row);
+    if (batch instanceof KeyedBatch keyed) {
+      for (int row = 0; row < keyed.size(); row++) {
+        if (keyed.wantsEvents(row, through + 1)) {
+          watches.add(keyed.filedHigh(row), member, row);
+        }
       }
+    } else {
+      feeds.add(batch);
     }
     member.sleepUntil(batch.due());
   }
@@ -71,6 +78,7 @@ final class Join {
     Member member = members.remove(batch);
     if (member != null) {
       sleepers.remove(member);
+      feeds.remove(batch);
       member.batch = null;
     }
   }
@@ -78,6 +86,9 @@ final class Join {
   /** Takes the next epochs, and returns how many obligations met an event. */
   int take(Run run) {
     int met = watches.probe(run);
+    for (OpenBatch feed : feeds) {
+      met += feed.findEvents(run);
+    }
     if (!run.span().gaps().isEmpty()) {
       members.forEach(
           (batch, member) -> {
@@ -124,7 +135,7 @@ final class Join {
         } else {
           member.sleepUntil(batch.due());
         }
-      } else if (batch.unsent() < MOST_UNSENT) {
+      } else if (batch.findings().size() < MOST_UNSENT) {
         member.wake();
       } else {
         remove(batch);
@@ -156,12 +167,12 @@ final class Join {
 
     @Override
     public boolean wants(int row) {
-      return batch != null && batch.wantsEvents(row, through + 1);
+      return batch instanceof KeyedBatch keyed && keyed.wantsEvents(row, through + 1);
     }
 
     @Override
     public void meet(int row, Run run) {
-      requireNonNull(batch).match(row, run);
+      ((KeyedBatch) requireNonNull(batch)).match(row, run);
       wake();
     }
 

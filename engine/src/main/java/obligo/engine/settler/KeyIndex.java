@@ -40,6 +40,9 @@ final class KeyIndex {
 
   /** Adds the next epochs, and returns how many rows it moved. */
   int add(Run run) {
+    if (run.span().from() != next) {
+      throw new IllegalArgumentException(run.span() + " does not begin at " + next);
+    }
     append(run);
     int moved = 0;
     while (runs.size() > 1 && shouldMerge(runs.get(runs.size() - 2), runs.getLast())) {

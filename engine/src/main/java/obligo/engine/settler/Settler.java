@@ -16,6 +16,7 @@ import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
+import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
@@ -177,10 +178,24 @@ public final class Settler implements Answerer {
       }
       asked.add(query);
     }
-    var batch = new OpenBatch(node, request, asked, states);
+    OpenBatch batch = open(request, asked);
+    workDone += request.batch().size();
     request.reply().onCancel(() -> cancelled.add(batch));
     behind.add(batch);
     return true;
+  }
+
+  private OpenBatch open(Request request, List<Query> asked) {
+    if (!Feed.isFeed(request.batch())) {
+      return new KeyedBatch(node, request, asked, states);
+    }
+    Feed feed = Feed.of(request.batch(), asked);
+    return switch (asked.getFirst()) {
+      case Query.Events events -> new EventFeed(request, feed, events.index());
+      case Query.States state ->
+          new StateFeed(node, request, feed, states.historyOf(state.state()));
+      case Query.Part part -> throw new IllegalArgumentException("nobody feeds " + part.subject());
+    };
   }
 
   private void dropCancelled() {
@@ -219,10 +234,9 @@ public final class Settler implements Answerer {
         continue;
       }
       while (workDone < limit && !batch.isComplete() && isIndexed(batch.through() + 1)) {
-        batch.lookUp(index.runOf(batch.through() + 1));
-        workDone += batch.size();
+        workDone += batch.lookUp(index.runOf(batch.through() + 1));
       }
-      workDone += 1L + batch.unsent();
+      workDone += 1L + batch.findings().size();
       batch.answer();
       if (!batch.hasEnded()) {
         place(batch);
@@ -237,7 +251,6 @@ public final class Settler implements Answerer {
   private void place(OpenBatch batch) {
     if (batch.through() >= live.through()) {
       live.add(batch);
-      workDone += batch.size();
     } else if (isIndexed(batch.through() + 1)) {
       behind.add(batch);
     } else if (scan == null || !scan.admit(batch)) {

@@ -1,8 +1,11 @@
 package obligo.engine.settler;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
@@ -10,6 +13,7 @@ import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 
@@ -25,12 +29,16 @@ final class StateHistory {
     void value(long epoch, int value);
   }
 
+  /** A row of a {@link Feed}. */
+  record Change(long epoch, long keyHigh, int keyLow, int value) {}
+
   /** 96 bits of a digest, which is what the checkpoints of format level 1 hold. */
   private record Key(long high, int low) {}
 
   private static final Timeline NO_EVENTS = new Timeline();
 
-  private final Map<Key, Timeline> keys = new LinkedHashMap<>();
+  /** In the order of their last events, so that recent changes are found at the end. */
+  private final SequencedMap<Key, Timeline> keys = new LinkedHashMap<>();
 
   /** It always has an entry before {@code first}. */
   private final Timeline resets;
@@ -87,6 +95,12 @@ final class StateHistory {
   }
 
   private void reset(int value) {
+    int last = resets.size() - 1;
+    if (resets.value(last) == value
+        && (keys.isEmpty() || keys.lastEntry().getValue().lastEpoch() < resets.epoch(last))) {
+      return;
+    }
+
     resets.set(next, value);
     lastChange = next;
   }
@@ -96,8 +110,10 @@ final class StateHistory {
       digest.field(event, key.get(i));
     }
     digest.finish();
-    keys.computeIfAbsent(new Key(digest.high(), (int) digest.low()), _ -> new Timeline())
-        .set(next, value);
+    var digested = new Key(digest.high(), (int) digest.low());
+    Timeline own = keys.computeIfAbsent(digested, _ -> new Timeline());
+    own.set(next, value);
+    keys.putLast(digested, own);
     lastChange = next;
   }
 
@@ -116,6 +132,43 @@ final class StateHistory {
       sink.value(epoch, outlasts(own, event, reset) ? own.value(event) : resets.value(reset));
       epoch = Math.min(own.epoch(event + 1), resets.epoch(reset + 1));
     }
+  }
+
+  /**
+   * What a feed tells of some epochs, for the keys that it has chosen.
+   *
+   * @param isStart whether the reader knows nothing yet, and so needs the values at {@code from}
+   */
+  List<Change> changes(long from, long to, boolean isStart, LongPredicate chosen) {
+    List<Change> changes = new ArrayList<>();
+    if (from < first) {
+      changes.add(new Change(from, 0, 0, Feed.RESET + Matches.UNKNOWN));
+      changes.addAll(to < first ? List.of() : changes(first, to, true, chosen));
+      return changes;
+    }
+    int reset = resets.lastThrough(from);
+    for (int at = isStart ? reset : resets.lastThrough(from - 1) + 1;
+        resets.epoch(at) <= to;
+        at++) {
+      changes.add(
+          new Change(Math.max(from, resets.epoch(at)), 0, 0, Feed.RESET + resets.value(at)));
+    }
+    for (var entry : keys.reversed().entrySet()) {
+      Key key = entry.getKey();
+      Timeline own = entry.getValue();
+      if (!isStart && own.lastEpoch() < from) {
+        break;
+      }
+      if (chosen.test(key.high)) {
+        int inForce = own.lastThrough(from);
+        int at = isStart && outlasts(own, inForce, reset) ? inForce : own.lastThrough(from - 1) + 1;
+        for (; own.epoch(at) <= to; at++) {
+          changes.add(new Change(Math.max(from, own.epoch(at)), key.high, key.low, own.value(at)));
+        }
+      }
+    }
+    changes.sort(Comparator.comparingLong(Change::epoch));
+    return changes;
   }
 
   private boolean outlasts(Timeline own, int event, int reset) {
@@ -142,6 +195,10 @@ final class StateHistory {
     next = Math.clamp(epoch, first, next);
     resets.dropFrom(next);
     keys.values().forEach(own -> own.dropFrom(next));
+    keys.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().lastEpoch()))
+        .toList()
+        .forEach(entry -> keys.putLast(entry.getKey(), entry.getValue()));
     lastChange = next - 1;
   }
 

@@ -23,6 +23,11 @@ final class Timeline {
     return entry < size ? entries[entry] >> VALUE_BITS : Long.MAX_VALUE;
   }
 
+  /** The epoch of the last entry, or -1. */
+  long lastEpoch() {
+    return size == 0 ? -1 : epoch(size - 1);
+  }
+
   int value(int entry) {
     return (int) entries[entry] & VALUE_MASK;
   }

@@ -1,0 +1,126 @@
+package obligo.engine.settler;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.engine.join.Run;
+import obligo.planner.Query;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
+
+/** Answers obligations, each of which is about one key. */
+final class KeyedBatch extends OpenBatch {
+  private static final byte NOT_TOLD = -1;
+
+  private final int node;
+  private final Obligations rows;
+
+  /** Each question has an entry in one of these two. */
+  private final Query.@Nullable Events[] queries;
+
+  private final @Nullable StateHistory[] histories;
+
+  /** For a state's row, the value last told. */
+  private final byte[] told;
+
+  private final IntArrayList stateRows = new IntArrayList(0);
+
+  /** {@code asked} has the query of each of the batch's questions. */
+  KeyedBatch(int node, Request request, List<Query> asked, NodeStates states) {
+    super(request);
+    this.node = node;
+    rows = request.batch();
+
+    queries = new Query.Events[asked.size()];
+    histories = new StateHistory[asked.size()];
+    for (int question = 0; question < queries.length; question++) {
+      switch (asked.get(question)) {
+        case Query.Events events -> queries[question] = events;
+        case Query.States state -> histories[question] = states.historyOf(state.state());
+        case Query.Part part ->
+            throw new IllegalArgumentException("a settler cannot judge " + part.subject());
+      }
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      if (queries[rows.question(row)] == null) {
+        stateRows.add(row);
+      }
+    }
+    told = new byte[rows.size()];
+    Arrays.fill(told, request.answeredThrough() < 0 ? (byte) Matches.OFF : NOT_TOLD);
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  @Override
+  boolean hasStatesThrough(long epoch) {
+    for (StateHistory history : histories) {
+      if (history != null && history.next() <= epoch) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether a row could use a matching event of this epoch or a later one. */
+  boolean wantsEvents(int row, long epoch) {
+    return findings().wants(row, epoch) && queries[rows.question(row)] != null;
+  }
+
+  /** The first half of the digest under which a row's events are filed. */
+  long filedHigh(int row) {
+    return Run.filedHigh(rows.keyHigh(row), queryOf(row).index());
+  }
+
+  private Query.Events queryOf(int row) {
+    return requireNonNull(queries[rows.question(row)]);
+  }
+
+  @Override
+  int findEvents(Run run) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (wantsEvents(row, through() + 1)) {
+        match(row, run);
+      }
+    }
+    return rows.size();
+  }
+
+  /** Finds what a run has for one row that {@link #wantsEvents}. */
+  void match(int row, Run run) {
+    findings().search(row, queryOf(row), run, through() + 1);
+  }
+
+  @Override
+  void findStates(long epoch) {
+    for (int i = 0; i < stateRows.size(); i++) {
+      readState(stateRows.getInt(i), epoch);
+    }
+  }
+
+  private void readState(int row, long epoch) {
+    StateHistory history = requireNonNull(histories[rows.question(row)]);
+    long from = Math.max(rows.from(row), through() + 1);
+    long to = Math.min(rows.to(row), epoch);
+    boolean isTold = from > rows.from(row) && told[row] != NOT_TOLD;
+    if (from > to || (isTold && history.lastChange() < from)) {
+      return;
+    }
+    history.read(
+        rows.keyHigh(row),
+        rows.keyLow(row),
+        from,
+        to,
+        (since, value) -> {
+          if (told[row] != value) {
+            told[row] = (byte) value;
+            findings().matches().add(row, node, since, value);
+          }
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package obligo.engine.settler;
+
+import obligo.engine.join.Run;
+import obligo.planner.Values;
+import obligo.protocol.Feed;
+
+/** Answers a {@link Feed} of a state. */
+final class StateFeed extends OpenBatch {
+  private final int node;
+  private final Feed feed;
+  private final StateHistory history;
+  private boolean hasBegun;
+
+  StateFeed(int node, Request request, Feed feed, StateHistory history) {
+    super(request);
+    this.node = node;
+    this.feed = feed;
+    this.history = history;
+  }
+
+  @Override
+  int findEvents(Run run) {
+    return 1;
+  }
+
+  @Override
+  void findStates(long epoch) {
+    for (var change : history.changes(through() + 1, epoch, !hasBegun, feed::has)) {
+      findings()
+          .matches()
+          .addFed(
+              change.keyHigh(), change.keyLow(), node, change.epoch(), change.value(), Values.NONE);
+    }
+    hasBegun = true;
+  }
+
+  @Override
+  boolean hasStatesThrough(long epoch) {
+    return history.next() > epoch;
+  }
+}
