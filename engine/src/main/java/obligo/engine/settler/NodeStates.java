@@ -47,6 +47,10 @@ final class NodeStates {
     histories.computeIfAbsent(state.name(), _ -> StateHistory.startingAt(first, value));
   }
 
+  boolean areAllDeclared() {
+    return declared.size() == histories.size();
+  }
+
   StateHistory historyOf(State state) {
     return requireNonNull(histories.get(state.name()));
   }

@@ -62,6 +62,7 @@ public final class Settler implements Answerer {
   private final Join live;
   private KeyIndex index;
   private @Nullable Scan scan;
+  private boolean hasPlan;
   private long longestPast;
   private long workDone;
 
@@ -98,6 +99,7 @@ public final class Settler implements Answerer {
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
   public void addPlan(Plan plan) {
+    hasPlan = true;
     plan.ruleSet().states().forEach(states::declare);
     boolean outdatesIndex = false;
     for (Query query : plan.queries()) {
@@ -160,10 +162,22 @@ public final class Settler implements Answerer {
   }
 
   /**
+   * Whether it has the rules that declare its states. Until then it cannot bring them up to date,
+   * so the journal must not be trimmed, and it is an error to take a checkpoint.
+   */
+  public boolean knowsItsStates() {
+    return hasPlan && states.areAllDeclared();
+  }
+
+  /**
    * What a successor needs besides the journal from {@code keepFrom} on. Nobody may ask about an
    * earlier epoch any more: states are unknown there.
    */
   public byte[] checkpoint(long keepFrom) {
+    if (!knowsItsStates()) {
+      throw new IllegalStateException(
+          "A checkpoint would lose the states that are not yet declared");
+    }
     long first = Math.min(keepFrom, saved.next());
     replayStates(first, Long.MAX_VALUE);
     return states.checkpoint(first);

@@ -115,8 +115,8 @@ final class CheckedBatch implements Peers.Listener {
             row.need == Need.ANY ? row.told.isEmpty() && reached >= row.to : reached >= row.from;
         require(
             !isDue || of(coverage, node) >= Math.min(reached, row.to),
-            "node " + node + " is at " + reached + ", but not in " + coverage,
-            row);
+            "an answer is overdue",
+            List.of(node, reached, coverage, row));
         check(row, node, of(coverage, node), reached);
       }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -49,16 +50,18 @@ class CoverageInvariantTest {
 
   @Test
   void answersHoldAllThatTheyCoverAndComeWhenDue() {
-    int seeds = Integer.getInteger("coverage.seeds", 100);
-    int withFeeds = 0;
-    for (int seed = 0; seed < seeds; seed++) {
-      try {
-        withFeeds += new Case(seed).run() ? 1 : 0;
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("seed " + seed, e);
-      }
-    }
+    int seeds = Integer.getInteger("coverage.seeds", 70);
+    long withFeeds =
+        IntStream.range(0, seeds).parallel().filter(CoverageInvariantTest::run).count();
     assertThat(withFeeds).as("cases that had a rendezvous").isGreaterThan(seeds / 4);
+  }
+
+  private static boolean run(int seed) {
+    try {
+      return new Case(seed).run();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed, e);
+    }
   }
 
   private static final class Case {

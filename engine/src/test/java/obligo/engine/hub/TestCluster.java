@@ -121,8 +121,10 @@ final class TestCluster implements Peers {
     }
 
     void checkpointAndTrim(long keepFrom) {
-      checkpoint = settler.checkpoint(keepFrom);
-      journal.releaseBefore(keepFrom);
+      if (settler.knowsItsStates()) {
+        checkpoint = settler.checkpoint(keepFrom);
+        journal.releaseBefore(keepFrom);
+      }
     }
 
     /** The successor has yet to learn the rules. */
