@@ -1,0 +1,42 @@
+package obligo.engine.catchup;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import obligo.protocol.Obligations;
+import obligo.protocol.Question;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SharedRowsTest {
+  private final Obligations batch = new Obligations(new int[] {0});
+  private final SharedRows shared = new SharedRows(batch);
+
+  @Test
+  void aHotKeyTakesFewRowsAndEachCoversItsReaders() {
+    for (int epoch = 0; epoch < 1_000; epoch++) {
+      for (int event = 0; event < 100; event++) {
+        int row = add(Need.COUNTS, 7, epoch, epoch + 30);
+        assertThat(batch.from(row) <= epoch && batch.to(row) >= epoch + 30).isTrue();
+      }
+    }
+    assertThat(batch.size()).isLessThan(15);
+  }
+
+  @Test
+  void aQuestionThatOneMatchEndsIsSharedOnlyForTheSameWindow() {
+    assertThat(List.of(add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 1, 31))).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void keysThatShareHalfADigestAreKeptApart() {
+    IntStream.range(0, 200).forEach(i -> assertThat(add(Need.COUNTS, i % 100, 0, 30)).isEqualTo(i % 100));
+  }
+
+  private int add(Need need, long keyHigh, int from, int to) {
+    return shared.add(batch.number(new Question(new QueryName(1, 2), need)), keyHigh, 5, Values.NONE, from, to);
+  }
+}

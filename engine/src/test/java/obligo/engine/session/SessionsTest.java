@@ -1,0 +1,163 @@
+package obligo.engine.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.model.Epochs;
+import obligo.model.Layout;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import obligo.protocol.Answerer;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Matches;
+import obligo.protocol.Notice;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.protocol.Question;
+import obligo.transport.Address;
+import obligo.transport.Wire;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SessionsTest {
+  private static final Layout LAYOUT = new Layout(List.of(0, 0), 1);
+  private static final int NODE = 1;
+  private static final int HUB = 2;
+
+  private final List<Party> parties = new ArrayList<>();
+  private final List<String> heard = new ArrayList<>();
+  private long nowMs;
+
+  SessionsTest() {
+    for (int participant = 0; participant < LAYOUT.participants(); participant++) {
+      parties.add(new Party(participant, 1));
+    }
+  }
+
+  @Test
+  void aNodesSuccessorIsAskedOnlyForTheRest() {
+    ask(NODE, 1);
+    answer(NODE, 7);
+    restart(NODE);
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(7L);
+    answer(NODE, 9);
+    assertThat(heard).containsExactly("through 7", "through 9");
+  }
+
+  @Test
+  void aLostHubsAnswersAreVoid() {
+    ask(HUB, 1);
+    answer(HUB, 7);
+    restart(HUB);
+    assertThat(parties.get(HUB).resumedAfter).containsExactly(-1L);
+    answer(HUB, 3);
+    assertThat(heard).containsExactly("through 7", "voided", "through 3");
+  }
+
+  @Test
+  void aBatchThatHasEndedIsNotAskedAgain() {
+    ask(NODE, 1);
+    answer(NODE, Epochs.FOREVER);
+    restart(NODE);
+    assertThat(parties.get(NODE).replies).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatCrossesACancellationIsDropped() {
+    ask(NODE, 1).cancel();
+    answer(NODE, 7);
+    assertThat(heard).isEmpty();
+    assertThat(parties.get(NODE).replies.getFirst().isCancelled()).isTrue();
+  }
+
+  @Test
+  void anAskersRestartCancelsItsBatches() {
+    ask(NODE, 1);
+    restart(0);
+    ask(NODE, 1);
+    assertThat(parties.get(NODE).replies).map(Answerer.Reply::isCancelled).containsExactly(true, false);
+  }
+
+  @Test
+  void coverageThatGoesBackSpoilsTheSession() {
+    ask(NODE, 1);
+    answer(NODE, 7);
+    answer(NODE, 6);
+    assertThat(heard).containsExactly("through 7");
+    assertThat(parties.getFirst().sessions.transport().spoiled()).containsOnlyKeys(NODE);
+  }
+
+  @Test
+  void creditIsKeptForEachPeerAndComesBackOnceTheBytesHaveLeft() {
+    Sessions asker = parties.getFirst().sessions;
+    var _ = asker.ask(NODE, batchOf(60_000), new Recorder());
+    assertThat(List.of(asker.hasCredit(NODE), asker.hasCredit(HUB))).containsExactly(false, true);
+    run();
+    assertThat(asker.hasCredit(NODE)).isTrue();
+  }
+
+  private Peers.Inquiry ask(int participant, int rows) {
+    Peers.Inquiry inquiry = parties.getFirst().sessions.ask(participant, batchOf(rows), new Recorder());
+    run();
+    return inquiry;
+  }
+
+  private static Obligations batchOf(int rows) {
+    var batch = new Obligations(new int[] {NODE});
+    int question = batch.number(new Question(new QueryName(1, 2), Need.COUNTS));
+    IntStream.range(0, rows).forEach(key -> batch.add(question, key, key, Values.NONE, 0, 30));
+    return batch;
+  }
+
+  private void answer(int participant, long through) {
+    parties.get(participant).replies.getLast().send(new Answers(new Matches(), List.of(), Coverage.of(through)));
+    run();
+  }
+
+  private void restart(int participant) {
+    parties.set(participant, new Party(participant, 2));
+    parties.forEach(party -> party.sessions.transport().meet(participant, 2, 0, nowMs));
+    run();
+  }
+
+  private void run() {
+    for (long endMs = nowMs + 1_000; nowMs < endMs; nowMs += 10) {
+      for (Party party : parties) {
+        party.sessions.deliver(nowMs);
+        var _ = party.sessions.flush();
+      }
+    }
+  }
+
+  private final class Recorder implements Peers.Listener {
+    @Override public void answered(Answers answers) { heard.add("through " + answers.coverage().least()); }
+
+    @Override public void voided() { heard.add("voided"); }
+  }
+
+  private final class Party implements Sessions.Host {
+    final Sessions sessions;
+    final List<Reply> replies = new ArrayList<>();
+    final List<Long> resumedAfter = new ArrayList<>();
+
+    Party(int self, long fencingToken) {
+      Wire wire = (to, packet) -> parties.get(to.participant()).sessions.transport().receive(new Address(self, 0), packet);
+      sessions = new Sessions(LAYOUT, self, wire, this);
+      sessions.transport().open(fencingToken, nowMs);
+    }
+
+    @Override public void accept(Obligations batch, long answeredThrough, Reply reply) { resumedAfter.add(answeredThrough); replies.add(reply); }
+
+    @Override public void notice(int peer, Notice notice) {}
+
+    @Override public void restarted(int peer) {}
+
+    @Override public void logMessage(Address from, byte[] message) {}
+
+    @Override public void enclose(int peer, Consumer<byte[]> logMessages) {}
+  }
+}

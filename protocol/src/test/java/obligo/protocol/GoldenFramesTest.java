@@ -1,0 +1,82 @@
+package obligo.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.logic.Facts;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import org.junit.jupiter.api.Test;
+
+import static obligo.model.Epochs.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import obligo.golden.Golden;
+import obligo.golden.Mutations;
+
+class GoldenFramesTest {
+  private static final Layout LAYOUT = new Layout(List.of(0, 0, 1, 1), 2);
+
+  @Test
+  void framesKeepTheirBytes() {
+    Golden.of(Format.MONITOR_FRAMES.id()).pin("session.bin", write(frames()));
+  }
+
+  @Test
+  void whatIsReadIsWhatWasWritten() {
+    assertThat(read(write(frames()))).usingRecursiveComparison().isEqualTo(frames());
+  }
+
+  @Test
+  void damagedFramesAreReadOrRefusedAsBadInput() {
+    var mutations = new Mutations();
+    byte[] good = write(frames());
+    mutations.check(20_000, () -> mutations.damage(good), bytes -> {
+      Throwable thrown = catchThrowable(() -> read(bytes));
+      if (thrown != null) {
+        assertThat(thrown).isInstanceOf(BadInput.class);
+      }
+    });
+  }
+
+  private static List<Frame> frames() {
+    var values = new Values(new long[] {-7}, new String[] {"é"});
+    var batch = new Obligations(new int[] {0, 2, 3});
+    batch.add(batch.number(new Question(new QueryName(1, -2), Need.ANY)), -3, 4, Values.NONE, 17, 47);
+    batch.add(batch.number(new Question(new QueryName(5, 6), Need.EVENTS)), 7, 8, values, 0, FOREVER);
+    var matches = new Matches();
+    matches.add(0, Facts.ANY_NODE, 22, 3);
+    matches.add(1, 3, 5, 0, values);
+    var coverage = new Coverage(30, List.of(new Coverage.Late(2, -1)));
+    return List.of(
+        new Frame.Ask(0, -1, batch),
+        new Frame.Ask(1, 20, batch),
+        new Frame.Answer(0, 0, new Answers(matches, List.of(new Gap(0, 9, 9), new Gap(3, 28, FOREVER)), coverage)),
+        new Frame.Answer(0, 1, new Answers(new Matches(), List.of(), Coverage.EVERYTHING)),
+        new Frame.Cancel(1),
+        new Notice.Lease(5, 9, 2),
+        new Notice.Ended(-1, true),
+        new Notice.LowWatermark(FOREVER));
+  }
+
+  private static byte[] write(List<Frame> frames) {
+    var out = new ByteWriter();
+    var codec = new FrameCodec(LAYOUT);
+    frames.forEach(frame -> codec.write(out, frame));
+    return out.toByteArray();
+  }
+
+  private static List<Frame> read(byte[] bytes) {
+    var codec = new FrameCodec(LAYOUT);
+    List<Frame> frames = new ArrayList<>();
+    for (var in = new ByteReader(bytes); in.hasMore(); ) {
+      frames.add(codec.read(in));
+    }
+    return frames;
+  }
+}
