@@ -23,5 +23,9 @@
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-golden</artifactId>
+    </dependency>
   </dependencies>
 </project>

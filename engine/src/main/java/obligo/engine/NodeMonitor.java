@@ -1,5 +1,6 @@
 package obligo.engine;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import obligo.engine.catchup.EventOwner;
@@ -180,6 +181,11 @@ public final class NodeMonitor implements Monitor {
   @Override
   public Map<Integer, String> spoiled() {
     return transport.spoiled();
+  }
+
+  /** For the simulator: names the instances that sleep, though their answers prove a verdict. */
+  public List<String> auditSleepers() {
+    return owner == null ? List.of() : owner.auditSleepers();
   }
 
   /** Where the sessions reach this monitor. */

@@ -59,6 +59,9 @@ public enum Format {
   /** What monitors say to each other. */
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 16),
 
+  /** What the new core's monitors say in their sessions. */
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 1),
+
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
 

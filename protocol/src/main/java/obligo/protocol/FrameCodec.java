@@ -2,6 +2,7 @@ package obligo.protocol;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.model.Layout;
 
 /**
@@ -9,7 +10,7 @@ import obligo.model.Layout;
  * frames, each a byte for its kind followed by its fields. Numbers are varints.
  */
 public final class FrameCodec {
-  private static final int VERSION = 1;
+
   private static final int REPLICAS = 3;
 
   private static final int ASK = 0;
@@ -31,7 +32,7 @@ public final class FrameCodec {
   public void write(ByteWriter out, Frame frame) {
     if (!hasBegun) {
       hasBegun = true;
-      out.writeByte(VERSION);
+      Format.MONITOR_FRAMES.writeHeader(out);
     }
     switch (frame) {
       case Frame.Ask ask -> {
@@ -70,10 +71,10 @@ public final class FrameCodec {
 
   /** Throws {@link obligo.model.BadInput} if the frame is malformed, which ends the session. */
   public Frame read(ByteReader in) {
-    if (!hasBegun && in.readByte() != VERSION) {
-      throw in.bad("the peer does not speak version " + VERSION + " of the monitors' protocol");
+    if (!hasBegun) {
+      hasBegun = true;
+      Format.MONITOR_FRAMES.readHeader(in);
     }
-    hasBegun = true;
     return switch (in.readByte()) {
       case ASK -> new Frame.Ask(in.readVarint(), EpochCoding.read(in), obligations.read(in));
       case CANCEL -> new Frame.Cancel(in.readVarint());

@@ -1,10 +1,16 @@
 package obligo.protocol;
 
+import static obligo.model.Epochs.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
+import obligo.golden.Golden;
+import obligo.golden.Mutations;
 import obligo.logic.Facts;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -12,12 +18,6 @@ import obligo.planner.Need;
 import obligo.planner.QueryName;
 import obligo.planner.Values;
 import org.junit.jupiter.api.Test;
-
-import static obligo.model.Epochs.FOREVER;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import obligo.golden.Golden;
-import obligo.golden.Mutations;
 
 class GoldenFramesTest {
   private static final Layout LAYOUT = new Layout(List.of(0, 0, 1, 1), 2);
@@ -36,19 +36,24 @@ class GoldenFramesTest {
   void damagedFramesAreReadOrRefusedAsBadInput() {
     var mutations = new Mutations();
     byte[] good = write(frames());
-    mutations.check(20_000, () -> mutations.damage(good), bytes -> {
-      Throwable thrown = catchThrowable(() -> read(bytes));
-      if (thrown != null) {
-        assertThat(thrown).isInstanceOf(BadInput.class);
-      }
-    });
+    mutations.check(
+        20_000,
+        () -> mutations.damage(good),
+        bytes -> {
+          Throwable thrown = catchThrowable(() -> read(bytes));
+          if (thrown != null) {
+            assertThat(thrown).isInstanceOf(BadInput.class);
+          }
+        });
   }
 
   private static List<Frame> frames() {
     var values = new Values(new long[] {-7}, new String[] {"é"});
     var batch = new Obligations(new int[] {0, 2, 3});
-    batch.add(batch.number(new Question(new QueryName(1, -2), Need.ANY)), -3, 4, Values.NONE, 17, 47);
-    batch.add(batch.number(new Question(new QueryName(5, 6), Need.EVENTS)), 7, 8, values, 0, FOREVER);
+    batch.add(
+        batch.number(new Question(new QueryName(1, -2), Need.ANY)), -3, 4, Values.NONE, 17, 47);
+    batch.add(
+        batch.number(new Question(new QueryName(5, 6), Need.EVENTS)), 7, 8, values, 0, FOREVER);
     var matches = new Matches();
     matches.add(0, Facts.ANY_NODE, 22, 3);
     matches.add(1, 3, 5, 0, values);
@@ -56,7 +61,10 @@ class GoldenFramesTest {
     return List.of(
         new Frame.Ask(0, -1, batch),
         new Frame.Ask(1, 20, batch),
-        new Frame.Answer(0, 0, new Answers(matches, List.of(new Gap(0, 9, 9), new Gap(3, 28, FOREVER)), coverage)),
+        new Frame.Answer(
+            0,
+            0,
+            new Answers(matches, List.of(new Gap(0, 9, 9), new Gap(3, 28, FOREVER)), coverage)),
         new Frame.Answer(0, 1, new Answers(new Matches(), List.of(), Coverage.EVERYTHING)),
         new Frame.Cancel(1),
         new Notice.Lease(5, 9, 2),

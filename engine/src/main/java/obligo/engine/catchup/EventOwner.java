@@ -150,6 +150,11 @@ public final class EventOwner {
     return owed == null ? Epochs.FOREVER : owed.epoch;
   }
 
+  /** Names the instances that have no news, though their answers prove a verdict. */
+  public List<String> auditSleepers() {
+    return jobs.auditSleepers();
+  }
+
   public Waits waits() {
     var waits = new Waits();
     jobs.countWaits(journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS, waits);

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.Waits;
@@ -154,6 +155,22 @@ final class Job {
         }
       }
     }
+  }
+
+  Stream<String> oversleepers() {
+    return IntStream.range(0, rows.size())
+        .filter(row -> rows.isOpen(row) && !woken.get(row) && isProved(row))
+        .mapToObj(
+            row ->
+                "an instance of %s in epoch %d is proved, but sleeps"
+                    .formatted(rows.rule[row].source().name(), rows.epoch[row]));
+  }
+
+  private boolean isProved(int row) {
+    RulePlan rule = rows.rule[row];
+    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
+    rule.lookups().forEach(lookup -> read(row, lookup));
+    return owner.evaluator().forecast(rule.formula(), rows.epoch[row], facts).isProved();
   }
 
   private void judge(int row, Routes routes) {

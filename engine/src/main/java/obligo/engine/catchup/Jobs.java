@@ -93,6 +93,10 @@ final class Jobs {
     return all.stream().mapToLong(Job::firstOpenEpoch).min().orElse(Epochs.FOREVER);
   }
 
+  List<String> auditSleepers() {
+    return all.stream().flatMap(Job::oversleepers).toList();
+  }
+
   void countWaits(long epoch, Waits waits) {
     all.forEach(job -> job.countWaits(epoch, waits));
   }

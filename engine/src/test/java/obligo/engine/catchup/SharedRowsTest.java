@@ -1,5 +1,7 @@
 package obligo.engine.catchup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.planner.Need;
@@ -8,8 +10,6 @@ import obligo.planner.Values;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SharedRowsTest {
   private final Obligations batch = new Obligations(new int[] {0});
@@ -28,15 +28,18 @@ class SharedRowsTest {
 
   @Test
   void aQuestionThatOneMatchEndsIsSharedOnlyForTheSameWindow() {
-    assertThat(List.of(add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 1, 31))).containsExactly(0, 0, 1);
+    assertThat(List.of(add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 0, 30), add(Need.ANY, 7, 1, 31)))
+        .containsExactly(0, 0, 1);
   }
 
   @Test
   void keysThatShareHalfADigestAreKeptApart() {
-    IntStream.range(0, 200).forEach(i -> assertThat(add(Need.COUNTS, i % 100, 0, 30)).isEqualTo(i % 100));
+    IntStream.range(0, 200)
+        .forEach(i -> assertThat(add(Need.COUNTS, i % 100, 0, 30)).isEqualTo(i % 100));
   }
 
   private int add(Need need, long keyHigh, int from, int to) {
-    return shared.add(batch.number(new Question(new QueryName(1, 2), need)), keyHigh, 5, Values.NONE, from, to);
+    return shared.add(
+        batch.number(new Question(new QueryName(1, 2), need)), keyHigh, 5, Values.NONE, from, to);
   }
 }

@@ -1,5 +1,7 @@
 package obligo.engine.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,8 +22,6 @@ import obligo.protocol.Question;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SessionsTest {
   private static final Layout LAYOUT = new Layout(List.of(0, 0), 1);
@@ -79,7 +79,9 @@ class SessionsTest {
     ask(NODE, 1);
     restart(0);
     ask(NODE, 1);
-    assertThat(parties.get(NODE).replies).map(Answerer.Reply::isCancelled).containsExactly(true, false);
+    assertThat(parties.get(NODE).replies)
+        .map(Answerer.Reply::isCancelled)
+        .containsExactly(true, false);
   }
 
   @Test
@@ -101,7 +103,8 @@ class SessionsTest {
   }
 
   private Peers.Inquiry ask(int participant, int rows) {
-    Peers.Inquiry inquiry = parties.getFirst().sessions.ask(participant, batchOf(rows), new Recorder());
+    Peers.Inquiry inquiry =
+        parties.getFirst().sessions.ask(participant, batchOf(rows), new Recorder());
     run();
     return inquiry;
   }
@@ -114,7 +117,11 @@ class SessionsTest {
   }
 
   private void answer(int participant, long through) {
-    parties.get(participant).replies.getLast().send(new Answers(new Matches(), List.of(), Coverage.of(through)));
+    parties
+        .get(participant)
+        .replies
+        .getLast()
+        .send(new Answers(new Matches(), List.of(), Coverage.of(through)));
     run();
   }
 
@@ -134,9 +141,15 @@ class SessionsTest {
   }
 
   private final class Recorder implements Peers.Listener {
-    @Override public void answered(Answers answers) { heard.add("through " + answers.coverage().least()); }
+    @Override
+    public void answered(Answers answers) {
+      heard.add("through " + answers.coverage().least());
+    }
 
-    @Override public void voided() { heard.add("voided"); }
+    @Override
+    public void voided() {
+      heard.add("voided");
+    }
   }
 
   private final class Party implements Sessions.Host {
@@ -145,19 +158,33 @@ class SessionsTest {
     final List<Long> resumedAfter = new ArrayList<>();
 
     Party(int self, long fencingToken) {
-      Wire wire = (to, packet) -> parties.get(to.participant()).sessions.transport().receive(new Address(self, 0), packet);
+      Wire wire =
+          (to, packet) ->
+              parties
+                  .get(to.participant())
+                  .sessions
+                  .transport()
+                  .receive(new Address(self, 0), packet);
       sessions = new Sessions(LAYOUT, self, wire, this);
       sessions.transport().open(fencingToken, nowMs);
     }
 
-    @Override public void accept(Obligations batch, long answeredThrough, Reply reply) { resumedAfter.add(answeredThrough); replies.add(reply); }
+    @Override
+    public void accept(Obligations batch, long answeredThrough, Reply reply) {
+      resumedAfter.add(answeredThrough);
+      replies.add(reply);
+    }
 
-    @Override public void notice(int peer, Notice notice) {}
+    @Override
+    public void notice(int peer, Notice notice) {}
 
-    @Override public void restarted(int peer) {}
+    @Override
+    public void restarted(int peer) {}
 
-    @Override public void logMessage(Address from, byte[] message) {}
+    @Override
+    public void logMessage(Address from, byte[] message) {}
 
-    @Override public void enclose(int peer, Consumer<byte[]> logMessages) {}
+    @Override
+    public void enclose(int peer, Consumer<byte[]> logMessages) {}
   }
 }

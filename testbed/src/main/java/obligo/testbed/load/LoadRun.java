@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
+import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
@@ -93,6 +94,11 @@ final class LoadRun {
     this.codec = new BatchBytes(load.rules().schema(), layout.nodes());
     this.cpu = CpuUsage.none(layout.participants());
     this.events = new long[layout.participants()];
+  }
+
+  /** Call it before the run. */
+  void use(Core core) {
+    cluster.use(core);
   }
 
   /** Call it before the run. */

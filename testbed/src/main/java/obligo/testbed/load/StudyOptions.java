@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.backtest.Capacity;
+import obligo.backtest.Core;
 import obligo.cli.report.Report;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -79,7 +80,7 @@ public final class StudyOptions {
   @Nullable Path report;
 
   /** Runs the study, prints its results and returns the exit status. */
-  public int run(Sizing sizing, Settings settings) throws IOException {
+  public int run(Sizing sizing, Settings settings, Core core) throws IOException {
     if (!(cores > 0 && linkMbits > 0)) {
       throw new BadInput("--cores and --link-mbits must be more than 0");
     }
@@ -87,7 +88,8 @@ public final class StudyOptions {
       Report.requireWritable(report);
     }
     Capacity capacity = Capacity.ONE_CORE.withCores(cores).withLinkMbits(linkMbits);
-    var study = new TrafficStudy(settings, capacity, Optional.ofNullable(kind).map(this::plan));
+    var study =
+        new TrafficStudy(settings, capacity, Optional.ofNullable(kind).map(this::plan), core);
     long startNanos = System.nanoTime();
     Consumer<String> progress =
         line ->

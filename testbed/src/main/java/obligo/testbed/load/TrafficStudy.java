@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.backtest.Capacity;
+import obligo.backtest.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -17,7 +18,11 @@ import obligo.testbed.workload.Sizing;
  * @param capacity of each monitor
  */
 public record TrafficStudy(
-    Settings settings, Capacity capacity, Optional<Disturbance> disturbance) {
+    Settings settings, Capacity capacity, Optional<Disturbance> disturbance, Core core) {
+
+  public TrafficStudy(Settings settings, Capacity capacity, Optional<Disturbance> disturbance) {
+    this(settings, capacity, disturbance, Core.OLD);
+  }
 
   /** The seconds of the sizing come after a warm-up. */
   public StudyResults run(Sizing steady, Strain strain, Consumer<String> progress) {
@@ -54,6 +59,7 @@ public record TrafficStudy(
 
   private Measurements measure(Load load, Consumer<String> progress) {
     var run = new LoadRun(load, settings, capacity, /* parallel= */ true);
+    run.use(core);
     disturbance.ifPresent(run::plan);
     run.run(
         load.phases().warmupSeconds(),

@@ -84,8 +84,11 @@ final class IdleCheck {
   }
 
   private static List<String> sleepersOf(Monitor monitor) {
-    return monitor instanceof NodeMonitor node
-        ? node.auditSleepers()
-        : ((HubMonitor) monitor).auditSleepers();
+    return switch (monitor) {
+      case NodeMonitor node -> node.auditSleepers();
+      case HubMonitor hub -> hub.auditSleepers();
+      case obligo.engine.NodeMonitor node -> node.auditSleepers();
+      default -> List.of();
+    };
   }
 }

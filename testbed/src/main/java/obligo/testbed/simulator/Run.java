@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
+import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.language.RuleSet;
@@ -87,6 +88,11 @@ final class Run {
 
   Run changing(List<Operators.Change> changes) {
     changes.forEach(operators::plan);
+    return this;
+  }
+
+  Run on(Core core) {
+    cluster.use(core);
     return this;
   }
 

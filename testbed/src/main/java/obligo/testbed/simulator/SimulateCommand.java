@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import obligo.backtest.Core;
 import obligo.cli.Subcommand;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
@@ -57,6 +58,16 @@ public final class SimulateCommand implements Subcommand {
       description =
           "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
+
+  /**
+   * The new core knows the whole language. It is off because clusters do not run it yet. Turn it on
+   * to test or measure it: see journal/new-core-layout.md.
+   */
+  @Option(
+      names = "--core",
+      paramLabel = "old|new",
+      description = "Whose monitors run. Default: old, as in clusters.")
+  Core core = Core.OLD;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
   boolean healthy;
@@ -115,6 +126,9 @@ public final class SimulateCommand implements Subcommand {
     if (seeds < 1) {
       throw new BadInput("--seeds must be at least 1");
     }
+    if (core == Core.NEW && (mode == Mode.HOSTILE || mode == Mode.CRAMPED)) {
+      throw new BadInput("the modes hostile and cramped work only with --core old");
+    }
     if (!shrink && keep == null) {
       return runCampaign(seed, chosen);
     }
@@ -122,7 +136,7 @@ public final class SimulateCommand implements Subcommand {
       throw new BadInput(
           "--shrink and --keep work on one seed, in any mode but loaded and hostile");
     }
-    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
+    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))).on(core));
   }
 
   private int study() throws IOException {
@@ -140,13 +154,14 @@ public final class SimulateCommand implements Subcommand {
             usual.checkpointEpochs(),
             usual.routerThreads());
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
-    return study.run(sizes.sizing(), settings);
+    return study.run(sizes.sizing(), settings, core);
   }
 
   private int runCampaign(long seed, Optional<Mode> chosen) {
     var shown = new AtomicInteger();
     var campaign =
         new Campaign(
+            core,
             chosen,
             failure ->
                 System.out.println(

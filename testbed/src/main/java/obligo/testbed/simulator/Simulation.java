@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Core;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Position;
@@ -23,11 +24,15 @@ final class Simulation {
   private Simulation() {}
 
   static Run.Result run(long seed, Mode mode) {
+    return run(seed, mode, Core.OLD);
+  }
+
+  static Run.Result run(long seed, Mode mode, Core core) {
     return switch (mode) {
-      case LOADED -> runLoaded(seed);
+      case LOADED -> runLoaded(seed, core);
       case HOSTILE -> new HostileRun(seed).run();
       case CRAMPED -> new CrampedRun(seed).run();
-      default -> run(Scenario.of(seed, mode));
+      default -> run(Scenario.of(seed, mode).on(core));
     };
   }
 
@@ -52,7 +57,10 @@ final class Simulation {
 
   static Run.Result run(Scenario scenario, Patience patience) {
     RuleSet rules = scenario.workload().compile();
-    var run = new Run(rules, scenario.workload().batches(), scenario.trouble()).with(patience);
+    var run =
+        new Run(rules, scenario.workload().batches(), scenario.trouble())
+            .on(scenario.core())
+            .with(patience);
     if (scenario.mode().isSkewed()) {
       run.checkIdleness(new Trace(scenario.workload().batches()));
     }
@@ -69,7 +77,7 @@ final class Simulation {
   }
 
   /** The naive oracle is too slow for so many events, so the workload's own is used. */
-  private static Run.Result runLoaded(long seed) {
+  private static Run.Result runLoaded(long seed, Core core) {
     Dice dice = new Dice(seed);
     var sizing =
         new Sizing(
@@ -88,6 +96,7 @@ final class Simulation {
             .toList();
     Trouble trouble = Trouble.of(seed, Mode.LOADED, sizing.nodes(), sizing.epochs());
     return new Run(workload.rules(), batches, trouble)
+        .on(core)
         .run((log, _, _) -> check(log, scorecard, sizing + "\n  " + trouble));
   }
 

@@ -1,0 +1,24 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import obligo.backtest.Core;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Longer campaigns are {@code ./obligo simulate --core new --seeds K}. */
+class NewCoreSimulatorTest {
+  @ParameterizedTest
+  @EnumSource(
+      names = {"HEALTHY", "SILENT", "FAULTY", "SIEGE", "CHANGING", "DECLARING", "GROUPS", "SKEWED"})
+  void theNewCoreKeepsEveryPromise(Mode mode) {
+    List<Campaign.Failure> failures = new ArrayList<>();
+    var campaign = new Campaign(Core.NEW, Optional.of(mode), failures::add);
+    campaign.run(1, 12);
+    assertThat(failures).isEmpty();
+    assertThat(campaign.verdicts()).isPositive();
+  }
+}
