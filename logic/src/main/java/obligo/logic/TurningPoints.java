@@ -44,10 +44,12 @@ final class TurningPoints {
   }
 
   void add(long fact, long[] offsets) {
-    for (long offset : offsets) {
-      long end = Math.min(last, fact - offset + 1);
-      for (long epoch = Math.max(first, fact - offset - 1); epoch <= end; epoch++) {
-        epochs.add(epoch);
+    // The offsets ascend, so the epochs descend, and none need be added twice.
+    long unseen = last;
+    for (int i = 0; i < offsets.length && unseen >= first && epochs.size() <= last - first; i++) {
+      unseen = Math.min(unseen, fact - offsets[i] + 1);
+      while (unseen >= Math.max(first, fact - offsets[i] - 1)) {
+        epochs.add(unseen--);
       }
     }
   }

@@ -1,5 +1,7 @@
 package obligo.testbed.oracle;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -25,18 +27,18 @@ import obligo.planner.Values;
 
 /**
  * Judges one instance with the planner and the logic, but with no monitors: it answers the lookups
- * straight from the trace, an epoch at a time. All nodes close after the trace's last epoch.
+ * straight from the trace, an epoch at a time. All nodes close after the trace's last epoch. A node may lag, by so many ticks.
  */
 final class PlannedJudge {
-  private final Trace trace;
+  private final Trace trace; private final int[] lags;
   private final Occurrence trigger;
   private final Facts facts = new Facts();
   private final PlannedJudge[] parts;
   private RulePlan rule;
   private Formula formula;
 
-  private PlannedJudge(Trace trace, RulePlan rule, Occurrence trigger) {
-    this.trace = trace;
+  private PlannedJudge(Trace trace, int[] lags, RulePlan rule, Occurrence trigger) {
+    this.trace = trace; this.lags = lags;
     this.rule = rule;
     this.trigger = trigger;
     formula = rule.formula();
@@ -46,46 +48,56 @@ final class PlannedJudge {
 
   /** The verdict, and the first epoch that proves it. It folds after every so many epochs. */
   static Oracle.Ruling rule(Plan plan, Trace trace, Instance instance, int foldEvery) {
+    return rule(plan, trace, instance, foldEvery, new int[trace.nodes()]);
+  }
+
+  static Oracle.Ruling rule(Plan plan, Trace trace, Instance instance, int foldEvery, int[] lags) {
     Event event =
-        instance.triggered()
-            ? trace.at(instance.node(), instance.epoch()).events().get(instance.index())
-            : null;
+        instance.triggered() ? trace.at(instance.node(), instance.epoch()).events().get(instance.index()) : null;
     var trigger = new Occurrence(event, instance.node(), instance.epoch(), instance.index());
-    var judge = new PlannedJudge(trace, plan.rule(instance.rule()), trigger);
+    var judge = new PlannedJudge(trace, lags, plan.rule(instance.rule()), trigger);
+    int mostLag = Arrays.stream(lags).max().orElseThrow();
     Forecast last = null;
-    for (long epoch = 0; epoch <= trace.length(); epoch++) {
+    long[] wakes = {};
+    for (long tick = 0; tick <= trace.length() + mostLag; tick++) {
       int known = judge.facts.size();
-      judge.hear(epoch);
-      if (epoch < instance.epoch()) {
+      judge.hear(tick);
+      if (tick < instance.epoch()) {
         continue;
       }
       Forecast forecast = judge.forecast();
-      if (last != null
-          && judge.facts.size() == known
-          && epoch < trace.length()
-          && !judge.hasParts()) {
-        requireKept(last, forecast, epoch);
+      if (last != null && judge.facts.size() == known && !judge.hasParts() && !judge.anyReaches(tick, trace.length())) {
+        if (mostLag == 0) {
+          requireKept(last, forecast, tick);
+        } else if (forecast.isProved() && !judge.anyReaches(tick, wakes)) {
+          throw new AssertionError("it slept through tick " + tick + ": " + Arrays.toString(wakes));
+        }
       }
       if (forecast.isProved()) {
-        var _ =
-            plan.reason(
-                judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
-        return new Oracle.Ruling(forecast.verdict(), epoch);
+        var _ = plan.reason(judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
+        return new Oracle.Ruling(forecast.verdict(), tick);
       }
-      if (epoch % foldEvery == foldEvery - 1) {
+      if (tick % foldEvery == foldEvery - 1) {
         judge.fold();
       }
       last = forecast;
+      wakes = mostLag == 0 ? wakes : new Evaluator().wakeEpochs(judge.formula, instance.epoch(), judge.facts);
     }
     throw new AssertionError("it has no verdict, though all nodes have closed");
   }
 
   private static void requireKept(Forecast before, Forecast after, long epoch) {
-    if (!after.equals(
-        before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
-      throw new AssertionError(
-          "silence in epoch " + epoch + " turned " + before + " into " + after);
+    if (!after.equals(before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
+      throw new AssertionError("silence in epoch " + epoch + " turned " + before + " into " + after);
     }
+  }
+
+  private boolean anyReaches(long tick, long... epochs) {
+    return IntStream.of(lags).anyMatch(lag -> Arrays.binarySearch(epochs, tick - lag) >= 0);
+  }
+
+  private long through(int node, long tick) {
+    return tick - lags[node] >= trace.length() ? Epochs.FOREVER : tick - lags[node];
   }
 
   private boolean hasParts() {
@@ -104,54 +116,55 @@ final class PlannedJudge {
     formula = residual.formula();
   }
 
-  private void hear(long epoch) {
-    rule.lookups().forEach(lookup -> answer(lookup, epoch));
+  private void hear(long tick) {
+    rule.lookups().forEach(lookup -> answer(lookup, tick));
     for (int slot = rule.lookups().size(); ; slot++) {
       rule = rule.following(facts);
       if (slot == rule.lookups().size()) {
         return;
       }
-      for (long past = 0; past <= epoch; past++) {
+      for (long past = 0; past <= tick; past++) {
         answer(rule.lookups().get(slot), past);
       }
     }
   }
 
-  private void answer(Lookup lookup, long epoch) {
-    long through = epoch == trace.length() ? Epochs.FOREVER : epoch;
-    facts.heard(lookup.slot(), through);
-    boolean read =
-        through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
-    if ((!read && lookup.query() instanceof Query.Events)
-        || !lookup.isWorthAsking(trigger.event())) {
+  private void answer(Lookup lookup, long tick) {
+    List<Integer> members = members(lookup.place());
+    long furthest = members.stream().mapToLong(node -> through(node, tick)).max().orElseThrow();
+    facts.heard(lookup.slot(), furthest);
+    members.stream().filter(node -> through(node, tick) < furthest).forEach(node -> facts.late(lookup.slot(), node, through(node, tick)));
+    if (lookup.query() instanceof Query.Part part) {
+      answerPart(lookup.slot(), part, argumentsOf(lookup), tick);
       return;
     }
+    for (int node : lookup.isWorthAsking(trigger.event()) ? members : List.<Integer>of()) {
+      long epoch = tick - lags[node];
+      if (epoch >= 0 && epoch <= trace.length()) {
+        answer(lookup, node, epoch, through(node, tick));
+      }
+    }
+  }
+
+  private Values argumentsOf(Lookup lookup) {
+    return lookup.arguments(trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
+  }
+
+  private void answer(Lookup lookup, int node, long epoch, long through) {
     var builder = new Values.Builder();
     lookup.key(trigger.event(), builder);
     Values key = builder.build();
-    Values arguments =
-        lookup.arguments(trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
-    for (int node : members(lookup.place())) {
-      switch (lookup.query()) {
-        case Query.Events query -> {
-          answerEvents(lookup.slot(), query, key, arguments, node, epoch);
-          if (!trace.at(node, epoch).complete()) {
-            facts.gap(lookup.slot(), node, epoch, through);
-          }
-        }
-        case Query.States query -> {
-          Truth was = stateAt(query.state(), key, node, epoch - 1);
-          Truth is = stateAt(query.state(), key, node, epoch);
-          if (was != is) {
-            facts.state(
-                lookup.slot(),
-                node,
-                epoch,
-                Boolean.compare(is == Truth.TRUE, was == Truth.TRUE),
-                Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
-          }
-        }
-        case Query.Part part -> answerPart(lookup.slot(), part, arguments, epoch);
+    boolean read = through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
+    if (read && lookup.query() instanceof Query.Events query) {
+      answerEvents(lookup.slot(), query, key, argumentsOf(lookup), node, epoch);
+      if (!trace.at(node, epoch).complete()) {
+        facts.gap(lookup.slot(), node, epoch, through);
+      }
+    } else if (lookup.query() instanceof Query.States query) {
+      Truth was = stateAt(query.state(), key, node, epoch - 1);
+      Truth is = stateAt(query.state(), key, node, epoch);
+      if (was != is) {
+        facts.state(lookup.slot(), node, epoch, Boolean.compare(is == Truth.TRUE, was == Truth.TRUE), Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
       }
     }
   }
@@ -212,9 +225,7 @@ final class PlannedJudge {
     if (parts[slot] == null) {
       Occurrence told = part.trigger(arguments);
       parts[slot] =
-          new PlannedJudge(
-              trace,
-              part.rule(),
+          new PlannedJudge(trace, lags, part.rule(),
               new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
     }
     parts[slot].hear(epoch);
