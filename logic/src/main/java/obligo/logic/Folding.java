@@ -53,9 +53,6 @@ final class Folding {
     }
   }
 
-  /** What {@link #settled} gives for a formula that is settled at no epoch. */
-  private static final long NEVER = -Certainty.HORIZON / 2;
-
   private final Facts facts;
   private final Valuation valuation;
   private final long instanceEpoch;
@@ -142,14 +139,12 @@ final class Folding {
   private long settled(Formula formula) {
     return switch (formula) {
       case Count count when count.to() < FOREVER -> heard(count.slot()) - count.to();
-      case Nodes _, Holds _, Some _ ->
-          SlotUse.of(formula, 0, 0).stream()
-              .mapToLong(
-                  use ->
-                      use.last() == FOREVER || goesBackToTrigger(formula)
-                          ? NEVER
-                          : heard(use.slot()) - use.last())
+      case Nodes nodes -> heard(nodes.slot());
+      case Holds(_, var spans) ->
+          spans.stream()
+              .mapToLong(span -> heard(span.slot()) - span.to())
               .reduce(Epochs.MAX, Math::min);
+      case Some some -> provedThrough(some);
       case Count _, Sometime _, Until _, Unless _ -> {
         Search search = Search.of(formula);
         yield cut(search) - (search.to() == FOREVER ? search.from() : search.to() + 1);
@@ -160,9 +155,17 @@ final class Folding {
     };
   }
 
-  private static boolean goesBackToTrigger(Formula formula) {
-    return (formula instanceof From from && from.depth() == 0)
-        || formula.operands().stream().anyMatch(Folding::goesBackToTrigger);
+  /** Watermarks would not do: the newest match's step has always yet to be answered. */
+  private long provedThrough(Some some) {
+    long[] through = {facts.earliest() - 1};
+    new Evaluator()
+        .verdicts(
+            some,
+            facts.earliest(),
+            heard(some.slot()),
+            facts,
+            (from, to, _) -> through[0] = from == through[0] + 1 ? to : through[0]);
+    return through[0];
   }
 
   /** The residuals at settled epochs from first to last. At other epochs it means nothing. */

@@ -128,6 +128,10 @@ final class AtomTests {
     return filter;
   }
 
+  List<Condition> ownersTests() {
+    return ownersTests;
+  }
+
   Glossary.Entry entry() {
     List<Value> follows = new ArrayList<>();
     for (Equality part : key) {

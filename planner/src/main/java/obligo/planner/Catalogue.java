@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns atoms into requests, and keeps each distinct query and index once. */
 final class Catalogue {
-  private record Wanted(Atom atom, EventType trigger, @Nullable Projection reported) {}
+  private record Wanted(Atom atom, EventType trigger, @Nullable Report reported) {}
 
   private final Map<QueryName, Query> queries = new LinkedHashMap<>();
   private final Map<QueryName, Index> indexes = new LinkedHashMap<>();
@@ -37,7 +37,7 @@ final class Catalogue {
     return List.copyOf(indexes.values());
   }
 
-  Request request(Atom atom, EventType trigger, @Nullable Projection reported) {
+  Request request(Atom atom, EventType trigger, @Nullable Report reported) {
     return requests.computeIfAbsent(
         new Wanted(atom, trigger, reported),
         _ ->
@@ -61,13 +61,13 @@ final class Catalogue {
     return new Request(nameOf(state.name(), atom), query, tests.keyParts(), none, tests.entry());
   }
 
-  private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Projection reported) {
+  private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Report reported) {
     AtomTests tests = new AtomTests(atom, key -> keySets.shorten(atom.type(), key));
     Index index = index(atom.type(), tests.keyFields());
     var parameters =
         Parameters.of(trigger, new EventAtom(atom.type(), tests.filter(), new Place.Here()));
     Naming naming = new Naming("events").with(index.name()).tests(tests.filter());
-    QueryName name = (reported == null ? naming : naming.fields(reported.fields())).name();
+    QueryName name = (reported == null ? naming : naming.with(reported)).name();
     Query query =
         query(
             name,

@@ -62,6 +62,11 @@ final class Naming implements ValueSink {
     return this;
   }
 
+  Naming with(Report report) {
+    return fields(report.projection().fields())
+        .with(report.summary() == null ? "" : report.summary().name());
+  }
+
   Naming with(Parameters parameters) {
     return fields(parameters.fields().fields()).with(parameters.positioned() ? "positioned" : "");
   }

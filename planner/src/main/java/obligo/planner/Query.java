@@ -42,7 +42,7 @@ public sealed interface Query {
    * @param reported the fields that the answer gives of each match, for {@link Need#EVENTS}. It is
    *     null if counts will do
    */
-  record Events(int id, QueryName name, Index index, Filter filter, @Nullable Projection reported)
+  record Events(int id, QueryName name, Index index, Filter filter, @Nullable Report reported)
       implements Query {
     /** Whether an event that has the obligation's key, and this position, passes the filter. */
     public boolean matches(Event event, int node, long epoch, int position, Values arguments) {
@@ -53,7 +53,7 @@ public sealed interface Query {
     public List<Field> fieldsRead() {
       return Stream.concat(
               filter.fieldsRead().stream(),
-              reported == null ? Stream.empty() : reported.fields().stream())
+              reported == null ? Stream.empty() : reported.projection().fields().stream())
           .distinct()
           .toList();
     }
@@ -64,12 +64,20 @@ public sealed interface Query {
 
     /** What a settler sends of a match. */
     public Values report(Event match) {
-      return requireNonNull(reported).pack(match);
+      return requireNonNull(reported).projection().pack(match);
     }
 
-    /** What an owner makes of that, for {@link Facts#event}. */
+    /**
+     * One report that can be sent in place of two of the same node and epoch, such as their sum; or
+     * null if both are needed.
+     */
+    public @Nullable Values merge(Values one, Values other) {
+      return requireNonNull(reported).merge(one, other);
+    }
+
+    /** What an owner makes of a report, for {@link Facts#event}. */
     public Event eventOf(Values report) {
-      return requireNonNull(reported).unpack(report);
+      return requireNonNull(reported).projection().unpack(report);
     }
   }
 

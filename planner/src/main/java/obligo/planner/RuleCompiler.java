@@ -19,7 +19,6 @@ import obligo.language.Formula.Some;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Trigger;
-import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.logic.Formula;
 import obligo.logic.Formulas;
@@ -28,8 +27,6 @@ import obligo.logic.Lowering;
 import obligo.logic.Mentions;
 import obligo.logic.SlotUse;
 import obligo.model.EventType;
-import obligo.model.Field;
-import org.jspecify.annotations.Nullable;
 
 /** Compiles one rule, or one part of it that travels whole. */
 final class RuleCompiler implements Lowering.Numbering {
@@ -41,7 +38,7 @@ final class RuleCompiler implements Lowering.Numbering {
   private final EventType trigger;
   private final List<obligo.language.Formula> parts;
   private final List<Condition> conditions = new ArrayList<>();
-  private final Map<Atom, List<Field>> reportedFields = new HashMap<>();
+  private final Reports reports;
   private final List<Request> requests = new ArrayList<>();
   private final Map<QueryName, Integer> slots = new HashMap<>();
 
@@ -51,24 +48,11 @@ final class RuleCompiler implements Lowering.Numbering {
     this.rule = rule;
     trigger = rule.trigger() instanceof Trigger.OnEvent event ? event.type() : NO_TRIGGER;
     parts = Mentions.parts(rule.formula()).toList();
-    parts.forEach(this::survey);
-  }
-
-  private void survey(obligo.language.Formula part) {
-    if (part instanceof Holds holds) {
-      conditions.add(holds.condition());
-      for (Value.Aggregate aggregate : holds.aggregates().toList()) {
-        if (aggregate instanceof Value.FieldSummary summary) {
-          reportedFields
-              .computeIfAbsent(summary.atom(), _ -> new ArrayList<>())
-              .add(summary.field());
-        }
+    reports = new Reports(rule.formula());
+    for (obligo.language.Formula part : parts) {
+      if (part instanceof Holds(var condition)) {
+        conditions.add(condition);
       }
-    } else if (part instanceof Some some && Mentions.isNamedInBody(some)) {
-      List<Field> fields = reportedFields.computeIfAbsent(some.atom(), _ -> new ArrayList<>());
-      Mentions.fields(some.body())
-          .filter(named -> named.event().equals(some.variable()))
-          .forEach(named -> fields.add(named.field()));
     }
   }
 
@@ -79,7 +63,8 @@ final class RuleCompiler implements Lowering.Numbering {
 
   @Override
   public int slotOf(Atom atom) {
-    return slotOf(catalogue.request(atom, trigger, reported(atom)));
+    Report report = atom instanceof EventAtom events ? reports.of(events) : null;
+    return slotOf(catalogue.request(atom, trigger, report));
   }
 
   private int slotOf(Request request) {
@@ -88,27 +73,6 @@ final class RuleCompiler implements Lowering.Numbering {
       requests.add(request);
     }
     return slot;
-  }
-
-  /** The fields that the owner reads of each match, or null if it only counts them. */
-  private @Nullable Projection reported(Atom atom) {
-    if (!(atom instanceof EventAtom events)) {
-      return null;
-    }
-    List<Condition> tests =
-        Mentions.conditions(atom).findAny().isEmpty()
-            ? List.of()
-            : new AtomTests(atom, key -> key).entry().ownersTests();
-    if (tests.isEmpty() && !reportedFields.containsKey(atom)) {
-      return null;
-    }
-    List<Field> fields = new ArrayList<>(reportedFields.getOrDefault(atom, List.of()));
-    for (Value leaf : new Condition.All(tests).leaves().toList()) {
-      if (leaf instanceof Value.OwnField(var field)) {
-        fields.add(field);
-      }
-    }
-    return Projection.of(events.type(), fields.stream());
   }
 
   RulePlan compile(int number, boolean withParts) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,5 +85,30 @@ class PlanTest {
     String few = byId + longer.formatted("amount") + longer.formatted("settle");
     assertThat(Plans.expecting(few).indexes()).hasSize(3);
     assertThat(Plans.expecting(few + longer.formatted("currency")).indexes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      sum[0,9](amount of capture at b) < 5                                 | 4 | 7
+      max[0,9](amount of capture at b) < 5                                 | 4 | 4
+      min[0,9](amount of capture at b) < 5                                 | 4 | 3
+      distinct[0,9](amount of capture at b) < 5                            | 3 | 3
+      distinct[0,9](amount of capture at b) < 5                            | 4 |
+      sum[0,9](amount of capture at b) < 5                                 | 9223372036854775805 |
+      sum[0,9](amount of capture at b) < 5 * count[0,9](capture at b)      | 4 |
+      sum[0,9](amount of capture at b) < max[0,9](amount of capture at b)  | 4 |
+      """)
+  void reportsMergeOnlyIfTheRuleCannotTell(
+      String formula, long besidesThree, @Nullable Long merged) {
+    var query = (Query.Events) Plans.expecting(formula, Ability.EVENTS).queries().getFirst();
+    assertThat(query.merge(word(3), word(besidesThree)))
+        .isEqualTo(merged == null ? null : word(merged));
+  }
+
+  private static Values word(long word) {
+    return new Values(new long[] {word}, new String[0]);
   }
 }

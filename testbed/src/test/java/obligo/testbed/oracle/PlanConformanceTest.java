@@ -1,6 +1,5 @@
 package obligo.testbed.oracle;
 
-import java.util.Random;
 import static obligo.model.VerdictSink.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import obligo.formats.Json;
@@ -60,9 +60,10 @@ class PlanConformanceTest {
         assertThat(triggered.remove(instance)).isEqualTo(instance.triggered());
         check(PlannedJudge.rule(withParts, trace, instance, Integer.MAX_VALUE), line);
         check(PlannedJudge.rule(without, trace, instance, 1 + trace.length() / 8), line);
-      int[] lags = new Random(text.hashCode()).ints(trace.nodes(), 0, 9).toArray();
-assertThat(PlannedJudge.rule(without, trace, instance, 5, lags).verdict().name()).isEqualToIgnoringCase(line.get("verdict").text());
-} catch (AssertionError | RuntimeException failure) {
+        int[] lags = new Random(text.hashCode()).ints(trace.nodes(), 0, 9).toArray();
+        assertThat(PlannedJudge.rule(without, trace, instance, 5, lags).verdict().name())
+            .isEqualToIgnoringCase(line.get("verdict").text());
+      } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError(path + ": " + text + ": " + failure, failure);
       }
     }

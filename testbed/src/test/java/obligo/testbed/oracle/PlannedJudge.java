@@ -1,10 +1,10 @@
 package obligo.testbed.oracle;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Place;
@@ -27,10 +27,12 @@ import obligo.planner.Values;
 
 /**
  * Judges one instance with the planner and the logic, but with no monitors: it answers the lookups
- * straight from the trace, an epoch at a time. All nodes close after the trace's last epoch. A node may lag, by so many ticks.
+ * straight from the trace, an epoch at a time. All nodes close after the trace's last epoch. A node
+ * may lag, by so many ticks.
  */
 final class PlannedJudge {
-  private final Trace trace; private final int[] lags;
+  private final Trace trace;
+  private final int[] lags;
   private final Occurrence trigger;
   private final Facts facts = new Facts();
   private final PlannedJudge[] parts;
@@ -38,7 +40,8 @@ final class PlannedJudge {
   private Formula formula;
 
   private PlannedJudge(Trace trace, int[] lags, RulePlan rule, Occurrence trigger) {
-    this.trace = trace; this.lags = lags;
+    this.trace = trace;
+    this.lags = lags;
     this.rule = rule;
     this.trigger = trigger;
     formula = rule.formula();
@@ -53,7 +56,9 @@ final class PlannedJudge {
 
   static Oracle.Ruling rule(Plan plan, Trace trace, Instance instance, int foldEvery, int[] lags) {
     Event event =
-        instance.triggered() ? trace.at(instance.node(), instance.epoch()).events().get(instance.index()) : null;
+        instance.triggered()
+            ? trace.at(instance.node(), instance.epoch()).events().get(instance.index())
+            : null;
     var trigger = new Occurrence(event, instance.node(), instance.epoch(), instance.index());
     var judge = new PlannedJudge(trace, lags, plan.rule(instance.rule()), trigger);
     int mostLag = Arrays.stream(lags).max().orElseThrow();
@@ -66,7 +71,10 @@ final class PlannedJudge {
         continue;
       }
       Forecast forecast = judge.forecast();
-      if (last != null && judge.facts.size() == known && !judge.hasParts() && !judge.anyReaches(tick, trace.length())) {
+      if (last != null
+          && judge.facts.size() == known
+          && !judge.hasParts()
+          && !judge.anyReaches(tick, trace.length())) {
         if (mostLag == 0) {
           requireKept(last, forecast, tick);
         } else if (forecast.isProved() && !judge.anyReaches(tick, wakes)) {
@@ -74,21 +82,28 @@ final class PlannedJudge {
         }
       }
       if (forecast.isProved()) {
-        var _ = plan.reason(judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
+        var _ =
+            plan.reason(
+                judge.rule, judge.formula, instance.epoch(), judge.facts, forecast.verdict());
         return new Oracle.Ruling(forecast.verdict(), tick);
       }
       if (tick % foldEvery == foldEvery - 1) {
         judge.fold();
       }
       last = forecast;
-      wakes = mostLag == 0 ? wakes : new Evaluator().wakeEpochs(judge.formula, instance.epoch(), judge.facts);
+      wakes =
+          mostLag == 0
+              ? wakes
+              : new Evaluator().wakeEpochs(judge.formula, instance.epoch(), judge.facts);
     }
     throw new AssertionError("it has no verdict, though all nodes have closed");
   }
 
   private static void requireKept(Forecast before, Forecast after, long epoch) {
-    if (!after.equals(before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
-      throw new AssertionError("silence in epoch " + epoch + " turned " + before + " into " + after);
+    if (!after.equals(
+        before.due() <= epoch ? new Forecast(before.verdict(), Forecast.PROVED) : before)) {
+      throw new AssertionError(
+          "silence in epoch " + epoch + " turned " + before + " into " + after);
     }
   }
 
@@ -133,7 +148,9 @@ final class PlannedJudge {
     List<Integer> members = members(lookup.place());
     long furthest = members.stream().mapToLong(node -> through(node, tick)).max().orElseThrow();
     facts.heard(lookup.slot(), furthest);
-    members.stream().filter(node -> through(node, tick) < furthest).forEach(node -> facts.late(lookup.slot(), node, through(node, tick)));
+    members.stream()
+        .filter(node -> through(node, tick) < furthest)
+        .forEach(node -> facts.late(lookup.slot(), node, through(node, tick)));
     if (lookup.query() instanceof Query.Part part) {
       answerPart(lookup.slot(), part, argumentsOf(lookup), tick);
       return;
@@ -154,7 +171,8 @@ final class PlannedJudge {
     var builder = new Values.Builder();
     lookup.key(trigger.event(), builder);
     Values key = builder.build();
-    boolean read = through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
+    boolean read =
+        through >= trigger.epoch() + lookup.first() && epoch <= trigger.epoch() + lookup.last();
     if (read && lookup.query() instanceof Query.Events query) {
       answerEvents(lookup.slot(), query, key, argumentsOf(lookup), node, epoch);
       if (!trace.at(node, epoch).complete()) {
@@ -164,7 +182,12 @@ final class PlannedJudge {
       Truth was = stateAt(query.state(), key, node, epoch - 1);
       Truth is = stateAt(query.state(), key, node, epoch);
       if (was != is) {
-        facts.state(lookup.slot(), node, epoch, Boolean.compare(is == Truth.TRUE, was == Truth.TRUE), Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
+        facts.state(
+            lookup.slot(),
+            node,
+            epoch,
+            Boolean.compare(is == Truth.TRUE, was == Truth.TRUE),
+            Boolean.compare(is == Truth.UNKNOWN, was == Truth.UNKNOWN));
       }
     }
   }
@@ -225,7 +248,10 @@ final class PlannedJudge {
     if (parts[slot] == null) {
       Occurrence told = part.trigger(arguments);
       parts[slot] =
-          new PlannedJudge(trace, lags, part.rule(),
+          new PlannedJudge(
+              trace,
+              lags,
+              part.rule(),
               new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
     }
     parts[slot].hear(epoch);
