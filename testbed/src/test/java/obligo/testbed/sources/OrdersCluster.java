@@ -40,8 +40,7 @@ final class OrdersCluster implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   /** The bank is sealed by its node's clock, and the others by their writers. */
-  OrdersCluster(Path folder, String timing, Set<String> busy)
-      throws IOException, InterruptedException {
+  OrdersCluster(Path folder, String timing) throws IOException, InterruptedException {
     String source =
         "{'from': 'http', 'at': '%s', 'time': '/ts', 'id': '/uid', 'writers': %s, " + timing + "}";
     String sources =
@@ -54,7 +53,7 @@ final class OrdersCluster implements AutoCloseable {
     Files.writeString(folder.resolve("rules.obl"), Orders.RULES);
     cluster =
         LocalCluster.start(
-            WorkloadFolder.load(folder), folder.resolve("data"), Settings.DEFAULT, busy);
+            WorkloadFolder.load(folder), folder.resolve("data"), Settings.DEFAULT, Set.of());
     cluster.children().forEach(child -> running.put(child.spec().name(), child.process()));
   }
 

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +18,7 @@ class PostsBenchmark {
   void run(@TempDir Path folder) throws Exception {
     int rate = Integer.getInteger("posts.rate", 100_000);
     int seconds = Integer.getInteger("posts.seconds", 100);
-    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'", Set.of("shop"))) {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'")) {
       var orders = new Orders(1, System.currentTimeMillis(), rate, seconds, 10, 8000);
       List<Future<Long>> sending = cluster.send(orders);
       Thread.sleep(seconds * 500L);

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +17,7 @@ class PostsUnderFaultsTest {
   @Test
   @Timeout(300)
   void aLeaderThatIsKilledUnderLoadChangesNoVerdict() throws Exception {
-    try (var cluster = new OrdersCluster(folder, "'lateness': '3s', 'retry': '4s'", Set.of())) {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '3s', 'retry': '4s'")) {
       var orders = new Orders(1, System.currentTimeMillis(), 2000, 9, 1, 1000);
       List<Future<Long>> sending = cluster.send(orders);
       while (Objects.requireNonNullElse(cluster.status().nodes().getFirst().openInstances(), 0L)
@@ -41,7 +40,7 @@ class PostsUnderFaultsTest {
     long seed = Long.getLong("posts.seed", 1);
     System.out.println("seed " + seed);
     var random = new Random(seed);
-    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'", Set.of())) {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'")) {
       var orders =
           new Orders(
               seed, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
