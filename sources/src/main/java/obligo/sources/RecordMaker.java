@@ -40,6 +40,7 @@ public final class RecordMaker {
   private final Source source;
   private final Topology topology;
   private final EventJson events;
+  private final Timestamps timestamps;
   private final BatchBytes codec;
   private final Hasher128 hasher;
   private final Map<String, Declared> declared = new HashMap<>();
@@ -55,6 +56,7 @@ public final class RecordMaker {
     this.source = source;
     this.topology = vocabulary.topology();
     this.events = new EventJson(vocabulary);
+    this.timestamps = new Timestamps(source.shape().unit());
     this.codec = BatchBytes.stored(first);
     this.hasher = Hashing.xxh3_128(secret);
     Set<String> ofStates = new HashSet<>();
@@ -130,7 +132,7 @@ public final class RecordMaker {
     String text = require("time", pointer, parts.time);
     long ns;
     try {
-      ns = Timestamps.parseNs(text, shape().unit());
+      ns = timestamps.parseNs(text);
     } catch (BadInput e) {
       throw new BadInput("the time at " + pointer + " " + e.getMessage(), e);
     }

@@ -208,7 +208,7 @@ record SourceJson(Json source, RuleSet rules) {
   private static long timeMs(Json given) {
     String text = given.text();
     try {
-      return Timestamps.toMs(Timestamps.parseNs(text, null));
+      return Timestamps.toMs(new Timestamps(null).parseNs(text));
     } catch (BadInput e) {
       throw given.bad(String.valueOf(e.getMessage()));
     }

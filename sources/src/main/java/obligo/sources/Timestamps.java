@@ -14,7 +14,7 @@ import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /** The times of records, in nanoseconds since 1970. */
-public final class Timestamps {
+final class Timestamps {
   static final long NANOS_IN_MS = 1_000_000;
 
   /** Also takes what databases and loggers write: a space for the T, and +01 or +0100. */
@@ -36,31 +36,63 @@ public final class Timestamps {
   /** An earlier time is a mistaken unit, or a clock that was never set. */
   private static final long EARLIEST_NS = TimeUnit.DAYS.toNanos(365);
 
-  private Timestamps() {}
+  /** A whole second, with what its times have before and after their fractions. */
+  private record Second(String head, String zone, long ns) {}
 
-  /** Reads Unix time in a unit, or ISO 8601 if there is none. A complaint lacks its subject. */
-  public static long parseNs(String text, @Nullable TimeUnit unit) {
+  private final @Nullable TimeUnit unit;
+
+  /** Threads may race for it, since any that they find there is right. */
+  private @Nullable Second last;
+
+  /** For Unix time in a unit, or ISO 8601 if there is none. Threads may share an instance. */
+  Timestamps(@Nullable TimeUnit unit) {
+    this.unit = unit;
+  }
+
+  /** A complaint lacks its subject, which the caller knows. */
+  long parseNs(String text) {
     try {
       long ns = unit == null ? iso(text) : unix(text, unit);
       if (ns < EARLIEST_NS) {
-        throw new BadInput(outOfRange(text, unit));
+        throw new BadInput(outOfRange(text));
       }
       return ns;
     } catch (ArithmeticException e) {
-      throw new BadInput(outOfRange(text, unit), e);
+      throw new BadInput(outOfRange(text), e);
     }
   }
 
-  public static long toMs(long ns) {
+  static long toMs(long ns) {
     return Math.floorDiv(ns, NANOS_IN_MS);
   }
 
-  private static String outOfRange(String text, @Nullable TimeUnit unit) {
+  private String outOfRange(String text) {
     return "is %s, which is not between 1971 and 2262%s"
         .formatted(Json.quote(text), unit == null ? "" : "; check the source's \"unit\"");
   }
 
-  private static long iso(String text) {
+  /** The JDK's parser costs as much as all the rest of a record, so it reads each second once. */
+  private long iso(String text) {
+    int from = text.indexOf('.') + 1;
+    int to = from;
+    long fractionNs = 0;
+    for (long scale = 100_000_000; from > 0 && scale > 0 && isDigitAt(text, to); scale /= 10) {
+      fractionNs += scale * (text.charAt(to++) - '0');
+    }
+    String head = text.substring(0, from);
+    String zone = text.substring(to);
+    Second second = last;
+    if (second == null || !second.head.equals(head) || !second.zone.equals(zone)) {
+      last = second = new Second(head, zone, anyIso(text) - fractionNs);
+    }
+    return second.ns + fractionNs;
+  }
+
+  private static boolean isDigitAt(String text, int at) {
+    return at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+  }
+
+  private static long anyIso(String text) {
     try {
       OffsetDateTime time = OffsetDateTime.parse(text, ISO_8601);
       return Math.addExact(Math.multiplyExact(time.toEpochSecond(), 1_000_000_000), time.getNano());

@@ -3,6 +3,8 @@ package obligo.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +49,20 @@ class RecordJsonTest {
     "1896091200250000000, NANOSECONDS"
   })
   void aTimeIsReadExactlyInItsUsualForms(String text, @Nullable TimeUnit unit) {
-    assertThat(Timestamps.parseNs(text, unit)).isEqualTo((Shop.NOON_MS + 250) * 1_000_000);
+    assertThat(new Timestamps(unit).parseNs(text)).isEqualTo((Shop.NOON_MS + 250) * 1_000_000);
+  }
+
+  @Test
+  void aTimeIsReadAlikeWhateverCameBefore() {
+    List<String> ends = List.of("00Z", "00.5Z", "00.000000007Z", "00.5+01:00", "01.5Z", "00+01:00");
+    var shared = new Timestamps(null);
+    for (String before : ends) {
+      for (String end : ends) {
+        var _ = shared.parseNs("2030-01-31T12:00:" + before);
+        assertThat(Instant.EPOCH.plusNanos(shared.parseNs("2030-01-31T12:00:" + end)))
+            .isEqualTo(Instant.parse("2030-01-31T12:00:" + end));
+      }
+    }
   }
 
   @ParameterizedTest
