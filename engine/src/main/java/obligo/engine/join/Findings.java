@@ -40,6 +40,10 @@ public final class Findings {
     return firstEpoch;
   }
 
+  public long lastEpoch() {
+    return lastEpoch;
+  }
+
   /** Whether a row could use a match of this epoch or a later one. */
   public boolean wants(int row, long epoch) {
     return !satisfied[row] && rows.to(row) >= epoch;

@@ -105,6 +105,14 @@ final class Join {
     return met;
   }
 
+  /** The last epoch that any member needs. */
+  long lastWanted() {
+    return members.keySet().stream()
+        .mapToLong(batch -> batch.findings().lastEpoch())
+        .max()
+        .orElse(-1);
+  }
+
   /** Passes over the epochs that no member needs, but not over one after a limit. */
   void skipUnwanted(long limit) {
     long needless = limit;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.join.Run;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,8 @@ final class Scan {
       join.skipUnwanted(index.first() - 1);
     }
     long work = 0;
-    while (work < budget && !isOver()) {
+    long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
+    while (work < budget && !isOver() && join.through() < last) {
       Batch epochs = journal.read(join.through() + 1, index.first() - 1);
       Run run = filer.file(epochs);
       work += 1L + epochs.events().size() + join.take(run);
