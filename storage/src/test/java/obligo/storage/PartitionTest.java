@@ -218,6 +218,11 @@ class PartitionTest {
             assertThat(cluster.seats()).noneMatch(seat -> cluster.at(seat).status().serving());
             return isTornEverywhere(cluster);
           });
+      // A sound group that starts later shows that there has been time for an election.
+      try (var sound = Partitions.cluster(root.resolve("sound")).startAll()) {
+        logUpTo(sound, 1);
+      }
+      assertThat(cluster.seats()).noneMatch(seat -> cluster.at(seat).status().serving());
 
       Files.write(copies.getLast(), whole);
       assertGoesOnWhole(cluster);

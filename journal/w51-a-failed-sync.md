@@ -1,0 +1,28 @@
+# W51: a failed sync lost acknowledged events
+
+## The problem
+
+When `fdatasync` fails, Linux reports it once and marks the pages clean. The replica restarted, read the entry back from the page cache, synced again with success, and went on.
+The disk had a hole, and the machine's next start cut the log there. With one injected error at each replica, 10 s apart, and the loss of the pages modelled, 10 of 35 acknowledged epochs were gone.
+With a local journal it was 10 of 15. Now none is, in either.
+
+## Options
+
+| option | why or why not |
+| --- | --- |
+| exit the process | the page cache outlives it, so the next start does the same |
+| cut the log back to the last good sync | a new process does not know where that was |
+| write the intact part of the open file anew at every start | chosen. It needs no memory of the failure, and costs one write of up to 1 MiB |
+
+## Every sync that was tried again
+
+| of what | now |
+| --- | --- |
+| the log's open file | written anew |
+| a closed file, at a start | Ratis syncs a file before it closes it, so only a restored copy can be dirty. After a failed sync it is written anew. A process that dies between the two forgets that |
+| a fetched chunk | one that read as intact was reused after its sync had failed. It is deleted now, and so is all of `incoming/` at a start. So a download no longer resumes across a restart |
+| the mark of a replaced machine | that it existed counted as durable. Each process now writes it once |
+| the snapshot's name | the log that it replaces was deleted before the folder was synced again. The order is now the reverse |
+| a newly sealed chunk, the term, any file that is replaced whole | were right: each is written again from its start |
+
+A folder can only be synced again. That relies on the file system to stay failed, or to try again, when it cannot write its own records.

@@ -1,0 +1,39 @@
+# W52: a lost site lost and reversed verdicts
+
+## The problem
+
+`place` kept a partition's three replicas in one site, so that no commit waited for another. Once that site's machines were replaced, three empty disks passed each other's gate, and the
+partition and the site's journals took themselves for new. In one run, 197,871 verdicts that a subscriber had seen were gone and 30,715 came again as `undecided`, while `status` showed nothing.
+
+## Placement
+
+Each partition now has its leader's seat in its own site, and the others in two more. What that costs in delay and in bytes between sites has not been measured.
+Giving each seat to the least loaded process failed at first: with four equal sites, the last partitions found idle processes only in their own site, and four processes got two replicas. Ties now go to the next sites in a ring.
+Journals stay in their site, since every acknowledgement would otherwise wait for another.
+
+## Finding a journal that is lost
+
+No replica can tell, so the witness must be outside the group.
+
+| witness | why or why not |
+| --- | --- |
+| the generation that `replace` raises | misses disks that are emptied or put back, and cannot tell three replacements in turn from three at once |
+| a mark that each journal writes to the control log | more traffic for every node, and always somewhat behind |
+| the verdict log, which has the first epoch whose instances the node has not started | chosen. A monitor learns it with its lease, so it needs no new message or format |
+
+- A ledger could end the lost epochs as a gap before the lease came. So after a cold start the journal waits for it, but for 5 s at most, since ledgers must be served while the log is away. A failover never waits.
+- The first version took a replica that had been in the phase `following` for one that had failed over. A new leader is briefly in that phase too, and the test's gap got through. It now goes by who is elected.
+- A node with a source would have sealed its lost epochs as empty, which gave a false `broken` in the test. It ends everything up to the present as a gap.
+- An acceptance is kept in memory. Kept on disk, it would have to be withdrawn, or it would cover the next loss too.
+
+## Results
+
+Nine nodes in three sites, as 18 processes on one machine, with trimmed journals. One site was deleted and replaced, and the loss accepted. Of 111,986 verdicts read before, none changed, and every new instance got its verdict.
+That held in one run with ledgers that sent everything again, and in one with ledgers that declared a gap.
+
+## Still open
+
+An instance that is older than the other nodes' journals lives only in its own journal's checkpoint. If its ledger sends its trigger again, the monitor cannot judge it again, and stops for all its rules.
+Its message wrongly blames a restore. In one run of each, abandoning that rule freed it, and a gap in place of the trigger made the instance `undecided` at once. It should become `undecided` by itself.
+
+Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, and nothing yet accepts the loss of a partition.
