@@ -29,7 +29,7 @@ public final class RecordCsv implements RecordReader {
   private final RecordMaker maker;
   private final CloseableIterator<CsvRecord> rows;
   private final Map<String, Integer> columns = new HashMap<>();
-  private final Map<JsonPointer, String> names = new IdentityHashMap<>();
+  private final IdentityHashMap<JsonPointer, String> names = new IdentityHashMap<>();
   private List<String> header = List.of();
   private List<String> row = List.of();
   private long line = 1;
