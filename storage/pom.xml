@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>obligo-storage</artifactId>
-  <description>The journal and the verdict log, on Apache Ratis.</description>
+  <description>The journal and the verdict log, on Apache Ratis, and the state store, on RocksDB.</description>
 
   <dependencies>
     <dependency>
@@ -17,7 +17,12 @@
     </dependency>
     <dependency>
       <groupId>dev.obligo</groupId>
-      <artifactId>obligo-verdicts</artifactId>
+      <artifactId>obligo-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>11.8.1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
