@@ -1,6 +1,10 @@
 package obligo.backtest;
 
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import obligo.engine.durable.Durability;
+import obligo.engine.store.MemoryStateStore;
+import obligo.engine.store.StateStore;
 import obligo.monitor.Budget;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.transport.Address;
@@ -54,6 +58,21 @@ public interface Conditions {
   /** How long a node's journal takes to save a checkpoint. */
   default long checkpointMs(int node, byte[] checkpoint) {
     return 0;
+  }
+
+  /** How long a node's state store takes to save a commit. */
+  default long storeCommitMs() {
+    return 0;
+  }
+
+  /** See {@link Durability}. It must not change. */
+  default long durableAgeEpochs() {
+    return Durability.USUAL_AGE_EPOCHS;
+  }
+
+  /** Asked once for each node's monitor. See {@link MemoryStateStore#open}. */
+  default StateStore storeOf(int node, MemoryStateStore inTheHeap, Consumer<Runnable> later) {
+    return inTheHeap.open(later);
   }
 
   /** What each monitor may spend. */

@@ -16,6 +16,7 @@ import obligo.control.Proposal;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
 import obligo.engine.Throttle;
+import obligo.engine.store.MemoryStateStore;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -67,6 +68,7 @@ public final class VirtualCluster {
   private final List<MemoryJournal> journals = new ArrayList<>();
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final VirtualControlLog control;
+  private final VirtualStores stores;
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private @Nullable PlanCache sharedPlans;
@@ -100,6 +102,7 @@ public final class VirtualCluster {
     Rulebook first = Rulebook.of(plan.ruleSet());
     control = new VirtualControlLog(time, conditions, first, layout);
     control.lead(0);
+    stores = new VirtualStores(time, conditions);
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
       partitions.add(
           new MemoryPartition(
@@ -125,6 +128,10 @@ public final class VirtualCluster {
 
   public VirtualControlLog control() {
     return control;
+  }
+
+  public VirtualStores stores() {
+    return stores;
   }
 
   public MemoryJournal journal(int node) {
@@ -191,6 +198,7 @@ public final class VirtualCluster {
     if (leader.isPresent() && !layout.isHub(participant)) {
       // The deposed monitor keeps the journal as it stood, and its successor goes on with a copy.
       journals.set(participant, journal(participant).copy());
+      stores.replace(participant, stores.of(participant).copy());
     }
     leader.ifPresent(VirtualMonitor::loseLead);
   }
@@ -199,6 +207,7 @@ public final class VirtualCluster {
   public void loseDisk(int node) {
     leader(node).ifPresent(VirtualMonitor::stop);
     journals.set(node, new MemoryJournal(offset.firstEpoch()));
+    stores.replace(node, new MemoryStateStore());
   }
 
   /**
@@ -348,7 +357,8 @@ public final class VirtualCluster {
             plan.tuning().epochMs(),
             plan.tuning().checkpointEpochs());
     if (!layout.isHub(self.participant())) {
-      return new obligo.engine.NodeMonitor(context, journalOf(replica), wire);
+      return new obligo.engine.NodeMonitor(
+          context, journalOf(replica), stores.openFor(replica), wire);
     }
     var hub = new obligo.engine.HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
     partitionOf(self.participant()).introduce(hub::startCold);

@@ -1,6 +1,6 @@
 package obligo.engine;
 
-import obligo.engine.catchup.EventOwner;
+import java.util.function.LongSupplier;
 import obligo.engine.settler.Settler;
 import obligo.model.SavedEpochs;
 import obligo.verdicts.VerdictProducer;
@@ -42,13 +42,14 @@ final class JournalRelease {
     ofTheCluster = lowWatermark;
   }
 
-  void step(EventOwner owner, long nowMs) {
+  /** {@code needed} gives the first epoch that a successor of this owner could ask about. */
+  void step(LongSupplier needed, long nowMs) {
     if (journal.next() >= reviewAtEpoch || nowMs >= reviewAtMs) {
       reviewAtEpoch = journal.next() + context.checkpointEpochs();
       reviewAtMs =
           nowMs + (journal.isShortOfRoom() ? 1 : context.checkpointEpochs()) * context.epochMs();
       if (unlogged == null) {
-        unlogged = new Unlogged(owner.lowWatermark(), producer.newsStamp());
+        unlogged = new Unlogged(needed.getAsLong(), producer.newsStamp());
       }
       checkpoint();
     }

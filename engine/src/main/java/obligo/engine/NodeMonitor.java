@@ -4,16 +4,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import obligo.engine.catchup.EventOwner;
-import obligo.engine.owner.Handover;
+import obligo.engine.durable.Durability;
+import obligo.engine.durable.DurableContext;
+import obligo.engine.durable.DurablePath;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
 import obligo.engine.settler.Settler;
+import obligo.engine.store.Tables;
 import obligo.formats.AddedTypes;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
+import obligo.protocol.Lasting;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.transport.Address;
@@ -42,15 +46,18 @@ public final class NodeMonitor implements Monitor {
   private final Sessions sessions;
   private final Transport transport;
   private final JournalRelease release;
+  private final Durability durability;
+  private @Nullable DurablePath durable;
   private @Nullable EventOwner owner;
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
   private long nowMs;
 
-  public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
+  public NodeMonitor(MonitorContext context, SavedEpochs stored, Durability durability, Wire wire) {
     int self = context.self().participant();
     PlanCache cache = context.planCache();
     this.context = context;
+    this.durability = durability;
     hub = context.layout().hubOf(self);
     producer = context.newProducer();
     var types = new AddedTypes(() -> producer.rulebook().versions().getLast().ruleSet().schema());
@@ -83,6 +90,7 @@ public final class NodeMonitor implements Monitor {
     plans.follow(producer.rulebook());
     if (owner == null && producer.leased()) {
       transport.open(producer.fencingToken(), nowMs);
+      durable = newDurablePath();
       owner =
           new EventOwner(
               context.layout(),
@@ -91,28 +99,40 @@ public final class NodeMonitor implements Monitor {
               producer,
               plans,
               sessions,
-              Handover.NONE);
+              durable);
       return nowMs;
     }
-    boolean isWorkLeft = owner != null && work(owner);
+    long workAtMs = owner == null || durable == null ? Long.MAX_VALUE : work(owner, durable);
     callTheLog();
     long sendAtMs = sessions.flush();
-    return isWorkLeft
-        ? nowMs
-        : Math.min(Math.min(sendAtMs, producer.retryAtMs()), nowMs + REVIEW_EVERY_MS);
+    return Math.min(
+        Math.min(sendAtMs, producer.retryAtMs()), Math.min(workAtMs, nowMs + REVIEW_EVERY_MS));
   }
 
-  /** The settler goes first, since other nodes wait for it. */
-  private boolean work(EventOwner leased) {
+  private DurablePath newDurablePath() {
+    var shared =
+        new DurableContext(
+            context.self().participant(),
+            journal,
+            plans,
+            new Tables(durability.store()),
+            durability.ageEpochs(),
+            (frame, node) -> sessions.send(node, frame));
+    return new DurablePath(shared, producer, settler, context.nonce(), context.epochMs());
+  }
+
+  /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
+  private long work(EventOwner leased, DurablePath lasting) {
     boolean isLeft = settler.step(WORK_A_STEP);
     sessions.deliverToSelf();
+    long dueMs = lasting.step(!leased.isRecovering(), nowMs);
     long started = producer.pending().firstIncomplete();
     long end =
         transport.lacksCredit(nowMs) ? started : context.throttle().allow(started, journal.next());
     isLeft |= leased.step(end, WORK_A_STEP, nowMs);
-    release.step(leased, nowMs);
+    release.step(() -> Math.min(leased.lowWatermark(), lasting.lowWatermark()), nowMs);
     tellTheHub();
-    return isLeft;
+    return isLeft ? nowMs : dueMs;
   }
 
   private void tellTheHub() {
@@ -175,7 +195,9 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public long workDone() {
-    return settler.workDone() + (owner == null ? 0 : owner.workDone());
+    return settler.workDone()
+        + (owner == null ? 0 : owner.workDone())
+        + (durable == null ? 0 : durable.workDone());
   }
 
   @Override
@@ -209,7 +231,18 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
+    public void lasting(int peer, Lasting frame) {
+      if (durable == null || context.layout().isHub(peer)) {
+        throw new BadInput("Only nodes that have their leases keep lasting obligations");
+      }
+      durable.receive(peer, frame);
+    }
+
+    @Override
     public void restarted(int peer) {
+      if (durable != null) {
+        durable.restarted(peer);
+      }
       if (peer == hub) {
         producer.resendNow();
         toldEnded = null;

@@ -1,7 +1,7 @@
 package obligo.protocol;
 
 /** One item in a session between two monitors. The asker numbers its batches. */
-public sealed interface Frame permits Frame.Ask, Frame.Cancel, Frame.Answer, Notice {
+public sealed interface Frame permits Frame.Ask, Frame.Cancel, Frame.Answer, Notice, Lasting {
   /** See {@link Answerer#accept}. */
   record Ask(long batch, long answeredThrough, Obligations obligations) implements Frame {}
 

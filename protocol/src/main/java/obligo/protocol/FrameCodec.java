@@ -19,14 +19,17 @@ public final class FrameCodec {
   private static final int LEASE = 3;
   private static final int ENDED = 4;
   private static final int LOW_WATERMARK = 5;
+  private static final int LASTING = 6;
 
   private final Layout layout;
   private final ObligationsCodec obligations;
+  private final LastingCodec lasting;
   private boolean hasBegun;
 
   public FrameCodec(Layout layout) {
     this.layout = layout;
     obligations = new ObligationsCodec(layout.nodes());
+    lasting = new LastingCodec(obligations, layout.nodes());
   }
 
   public void write(ByteWriter out, Frame frame) {
@@ -50,6 +53,10 @@ public final class FrameCodec {
         out.writeVarint(answer.batch());
         out.writeVarint(answer.number());
         AnswersCodec.write(out, answer.answers());
+      }
+      case Lasting about -> {
+        out.writeByte(LASTING);
+        lasting.write(out, about);
       }
       case Notice.Lease lease -> {
         out.writeByte(LEASE);
@@ -80,6 +87,7 @@ public final class FrameCodec {
       case CANCEL -> new Frame.Cancel(in.readVarint());
       case ANSWER ->
           new Frame.Answer(in.readVarint(), in.readVarint(), AnswersCodec.read(in, layout.nodes()));
+      case LASTING -> lasting.read(in);
       case LEASE ->
           new Notice.Lease(
               in.readBelow(layout.participants()),

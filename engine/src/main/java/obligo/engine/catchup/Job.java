@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * its forecast waits for.
  */
 final class Job {
-  private static final String RULE_ENDED = "the rule was changed or removed";
-
   private final OwnerContext owner;
   private final int version;
   private final Plan plan;
@@ -197,7 +196,7 @@ final class Job {
                 + rule.source().name()
                 + ", yet it has no verdict");
       }
-      decide(row, Verdict.UNDECIDED, RULE_ENDED);
+      decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
     }
   }
 

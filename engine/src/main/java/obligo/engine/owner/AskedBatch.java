@@ -104,16 +104,21 @@ public final class AskedBatch implements Peers.Listener {
       if (epoch < from || epoch > to) {
         continue;
       }
-      if (query.reportsEvents()) {
-        facts.event(
-            slot,
-            matches.node(at),
-            epoch,
-            (int) matches.value(at),
-            query.eventOf(matches.report(at)));
-      } else {
-        facts.match(slot, matches.node(at), epoch, matches.value(at));
-      }
+      copyMatch(facts, slot, query, matches, at);
+    }
+  }
+
+  /** Gives a slot one row of an answer about events. */
+  public static void copyMatch(Facts facts, int slot, Query.Events query, Matches matches, int at) {
+    if (query.reportsEvents()) {
+      facts.event(
+          slot,
+          matches.node(at),
+          matches.epoch(at),
+          (int) matches.value(at),
+          query.eventOf(matches.report(at)));
+    } else {
+      facts.match(slot, matches.node(at), matches.epoch(at), matches.value(at));
     }
   }
 

@@ -14,6 +14,9 @@ import obligo.planner.RulePlan;
 
 /** The versions of the rules that one monitor knows. */
 public final class Plans {
+  /** Why an instance is undecided after its {@link #lastChance}. */
+  public static final String RULE_ENDED = "the rule was changed or removed";
+
   private final PlanCache cache;
   private final Consumer<Plan> listener;
   private final Abandonments abandonments;

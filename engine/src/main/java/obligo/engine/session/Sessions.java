@@ -11,6 +11,7 @@ import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.protocol.Answerer;
 import obligo.protocol.Frame;
+import obligo.protocol.Lasting;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -27,6 +28,10 @@ public final class Sessions implements Peers {
   /** The monitor that the sessions serve. */
   public interface Host extends Answerer {
     void notice(int peer, Notice notice);
+
+    default void lasting(int peer, Lasting frame) {
+      throw new BadInput("Only nodes keep lasting obligations");
+    }
 
     /** The peer has forgotten every notice. Obligations have been asked again already. */
     void restarted(int peer);
@@ -113,7 +118,7 @@ public final class Sessions implements Peers {
     return session;
   }
 
-  void send(int peer, Frame frame) {
+  public void send(int peer, Frame frame) {
     if (peer == self) {
       toSelf.add(frame);
     } else {
@@ -140,6 +145,7 @@ public final class Sessions implements Peers {
           }
         }
       }
+      case Lasting lasting -> host.lasting(peer, lasting);
       case Notice notice -> host.notice(peer, notice);
     }
   }

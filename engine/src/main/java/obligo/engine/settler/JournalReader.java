@@ -6,20 +6,20 @@ import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
 
 /** Reads a journal as one endless line of epochs: those dropped or after a close are gaps. */
-final class JournalReader {
+public final class JournalReader {
   private final SavedEpochs journal;
   private long eventsRead;
 
-  JournalReader(SavedEpochs journal) {
+  public JournalReader(SavedEpochs journal) {
     this.journal = journal;
   }
 
-  boolean has(long epoch) {
+  public boolean has(long epoch) {
     return epoch < journal.next() || (journal.closed() && epoch < Epochs.FOREVER);
   }
 
   /** An epoch that it {@link #has}, with the empty ones that follow it, but none after a limit. */
-  Batch read(long epoch, long limit) {
+  public Batch read(long epoch, long limit) {
     Batch whole;
     if (epoch >= journal.next()) {
       whole = gap(epoch, Epochs.FOREVER);

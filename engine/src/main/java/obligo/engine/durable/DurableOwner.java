@@ -1,0 +1,185 @@
+package obligo.engine.durable;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.planner.Lookup;
+import obligo.protocol.Gap;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Lasting;
+import obligo.protocol.Matches;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the stored instances that have news, and gives them their verdicts. */
+final class DurableOwner {
+  private final DurableContext context;
+  private final PendingInstances pending;
+  private final InstanceTable instances;
+  private final AskedNodes nodes;
+  private final LongConsumer whenUnpacked;
+  private final Deadlines deadlines;
+  private final Judge judge;
+  private final Review review;
+
+  /**
+   * What a cursor has moved over and the rows still lack. Each match names its slot's stored
+   * number. Until these are done, no other instance may be judged and nothing may be cut.
+   */
+  private final NavigableMap<InstanceId, Matches> arriving = new TreeMap<>();
+
+  /** {@code whenUnpacked} is told of each pending epoch that a verdict has needed. */
+  DurableOwner(
+      DurableContext context,
+      PendingInstances pending,
+      InstanceTable instances,
+      AskedNodes nodes,
+      LongConsumer whenUnpacked) {
+    this.context = context;
+    this.pending = pending;
+    this.instances = instances;
+    this.nodes = nodes;
+    this.whenUnpacked = whenUnpacked;
+    deadlines = new Deadlines(context.tables());
+    judge = new Judge(context, nodes, deadlines);
+    review = new Review(context.tables(), instances);
+  }
+
+  /** Whether the rows have all that the cursors say. */
+  boolean isConsistent() {
+    return arriving.isEmpty();
+  }
+
+  /** Takes an open instance, for which it has had no answer. */
+  void adopt(InstanceId id, Event trigger, int index) {
+    StoredInstance instance = instances.create(id, trigger, index);
+    nodes.introduce(instance);
+    if (staysOpen(instance)) {
+      instances.put(instance);
+    }
+  }
+
+  void write() {
+    review.write();
+  }
+
+  /**
+   * Does up to about so much work on each of answers, deadlines and the review. Returns how much.
+   */
+  int step(int budget) {
+    review.noteVersion(context.plans().rulebook().version());
+    int work = takeNews(budget);
+    if (!isConsistent()) {
+      return work;
+    }
+    int left = budget;
+    for (AskedNode asked : nodes.all()) {
+      if (left > 0) {
+        List<InstanceId> due = deadlines.take(asked.node(), asked.heard().cursor().through(), left);
+        due.stream().map(instances::get).forEach(this::staysOpen);
+        left -= due.size();
+      }
+    }
+    List<StoredInstance> reviewed = review.take(budget);
+    reviewed.forEach(this::staysOpen);
+    return work + budget - left + reviewed.size();
+  }
+
+  private int takeNews(int budget) {
+    int work = applyArriving(budget);
+    for (AskedNode asked : nodes.all()) {
+      while (work < budget && asked.hasNews()) {
+        open(asked, asked.nextNews());
+        work += 1 + applyArriving(budget - work);
+      }
+    }
+    return work;
+  }
+
+  private void open(AskedNode asked, Lasting.News news) {
+    Matches matches = news.answers().matches();
+    for (int row = 0; row < matches.size(); row++) {
+      Lasting.Tag tag = news.tags().get(matches.obligation(row));
+      // A row that an earlier session stored may begin before what has been heard since.
+      if (matches.epoch(row) > asked.heard().through(tag.instance())) {
+        arriving
+            .computeIfAbsent(tag.instance(), _ -> new Matches())
+            .add(
+                tag.slot(),
+                asked.node(),
+                matches.epoch(row),
+                matches.value(row),
+                matches.report(row));
+      }
+    }
+    asked.follow(news).forEach(tag -> arriving.computeIfAbsent(tag.instance(), _ -> new Matches()));
+    for (Gap gap : news.answers().gaps()) {
+      if (asked.heard().add(gap)) {
+        review.request();
+      }
+    }
+  }
+
+  /** Gives at most so many rows what they lack, and returns how many. */
+  int applyArriving(int budget) {
+    int work = 0;
+    for (; work < budget && !arriving.isEmpty(); work++) {
+      var next = arriving.pollFirstEntry();
+      StoredInstance instance = instances.get(next.getKey());
+      if (instance != null) {
+        add(next.getValue(), instance);
+        if (staysOpen(instance) && next.getValue().size() > 0) {
+          instances.put(instance);
+        }
+      }
+    }
+    return work;
+  }
+
+  private void add(Matches news, StoredInstance instance) {
+    for (int row = 0; row < news.size(); row++) {
+      Lookup lookup = instances.lookupOf(instance.rule, news.obligation(row));
+      if (!instance.isSatisfied(lookup, news.epoch(row))) {
+        instance.matches.add(
+            lookup.slot(), news.node(row), news.epoch(row), news.value(row), news.report(row));
+      }
+    }
+  }
+
+  /** Judges an instance, unless its row has gone. */
+  private boolean staysOpen(@Nullable StoredInstance instance) {
+    if (instance == null) {
+      return false;
+    }
+    Judge.Decision decision = judge.judge(instance);
+    if (decision != null) {
+      instances.delete(instance.id);
+      nodes.decided(instance);
+      decide(instance, decision);
+    }
+    return decision == null;
+  }
+
+  /** Another path, or an earlier monitor, may have been first. */
+  private void decide(StoredInstance instance, Judge.Decision decision) {
+    InstanceId id = instance.id;
+    EpochInstances open = pending.epochInstances(id.epoch());
+    if (open == null) {
+      return;
+    }
+    whenUnpacked.accept(id.epoch());
+    int slot = open.slotOf(id.entry(), id.rule());
+    if (slot >= 0 && open.isOpen(id.entry(), slot)) {
+      pending.decide(
+          open,
+          id.entry(),
+          slot,
+          decision.verdict(),
+          new Evidence(instance.trigger, decision.reason()));
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package obligo.engine.durable;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import obligo.engine.owner.Handover;
+import obligo.engine.store.Tables;
+import obligo.planner.RulePlan;
+import obligo.protocol.Answerer;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Lasting;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * One node's durable path. An epoch's lasting instances pass through these stages, in order of
+ * epochs:
+ *
+ * <pre>
+ * copied        they are old enough, and have rows
+ * saved         the store has the rows, so their obligations may be sent
+ * handed over   those have had time to be answered, so the other paths let go
+ * </pre>
+ *
+ * <p><b>The store is never ahead of the log.</b> A cut is committed only once the log has every
+ * verdict given before it. So a successor finds a row for each saved instance that is still open.
+ */
+public final class DurablePath implements Handover {
+  /** The rows that each of its tasks may read in one step. */
+  private static final int ROWS_A_STEP = 1024;
+
+  private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
+
+  /** The settler's commit takes one, and the others are slack. */
+  private static final int COMMITS_BEFORE_HANDOVER = 3;
+
+  private static final long NO_CUT = -1;
+
+  private record Saved(long before, long handOverAtMs) {}
+
+  private final DurableContext context;
+  private final Tables tables;
+  private final VerdictProducer producer;
+  private final PendingInstances pending;
+  private final long commitEveryMs;
+  private final LastingRules rules;
+  private final AskedNodes nodes;
+  private final Copier copier;
+  private final DurableOwner owner;
+  private final DurableSettler settler;
+  private final Deque<Saved> overlapping = new ArrayDeque<>();
+  private final LongSet unpacked = new LongOpenHashSet();
+  private long saved;
+  private long handedOver;
+  private long packed;
+  private long lowWatermark;
+  private long stampOfTheCut = NO_CUT;
+  private long cutAtMs;
+  private long nowMs;
+  private long workDone;
+
+  /** For a producer that has its lease. The ordinary settler searches the past. */
+  public DurablePath(
+      DurableContext context,
+      VerdictProducer producer,
+      Answerer ordinary,
+      long nonce,
+      int epochMs) {
+    this.context = context;
+    this.producer = producer;
+    tables = context.tables();
+    pending = producer.pending();
+    commitEveryMs = Math.min(context.ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS) * epochMs;
+    rules = new LastingRules(context.plans(), context.ageEpochs());
+    var instances = new InstanceTable(tables, context.plans());
+    nodes = new AskedNodes(context, instances);
+    owner = new DurableOwner(context, pending, instances, nodes, unpacked::add);
+    copier = new Copier(context, pending, rules, owner);
+    settler = new DurableSettler(context, ordinary, nonce);
+    saved = copier.next();
+    handedOver = saved;
+    packed = saved;
+    lowWatermark = nodes.firstOwedEpoch();
+  }
+
+  @Override
+  public long before() {
+    return handedOver;
+  }
+
+  @Override
+  public boolean takes(RulePlan rule) {
+    return rules.isLasting(rule);
+  }
+
+  public void receive(int node, Lasting frame) {
+    switch (frame) {
+      case Lasting.ToSettler request -> settler.receive(node, request);
+      case Lasting.ToOwner answer -> nodes.receive(node, answer);
+    }
+  }
+
+  /** The session with a participant has begun anew. */
+  public void restarted(int participant) {
+    settler.restarted(participant);
+    nodes.restarted(participant);
+  }
+
+  /**
+   * Does a bounded amount of work, and returns when to call again.
+   *
+   * @param mayCopy false while the journal may lack the trigger of an instance that is open
+   */
+  public long step(boolean mayCopy, long timeMs) {
+    nowMs = timeMs;
+    pack();
+    boolean isLeft = settler.step(ROWS_A_STEP);
+    if (tables.hasRoom() && !producer.congested()) {
+      long oldEnough = pending.firstUndeclared() - context.ageEpochs();
+      int work = owner.step(ROWS_A_STEP);
+      work += mayCopy ? copier.copyUpTo(oldEnough, ROWS_A_STEP) : 0;
+      work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
+      isLeft |= work >= ROWS_A_STEP;
+      workDone += work;
+    } else if (!owner.isConsistent()) {
+      workDone += owner.applyArriving(ROWS_A_STEP); // Only a cut can make room.
+      isLeft = true;
+    }
+    long dueMs = Math.min(commit(), handOver());
+    return isLeft ? nowMs : dueMs;
+  }
+
+  /** The first epoch that a successor could ask about for the instances that are handed over. */
+  public long lowWatermark() {
+    return lowWatermark;
+  }
+
+  public long workDone() {
+    return workDone + settler.workDone();
+  }
+
+  private long commit() {
+    if (nodes.all().isEmpty() && !tables.hasUnsaved()) {
+      saved = copier.next(); // Nothing has been copied, so the store need not even be opened.
+      handedOver = saved;
+    }
+    boolean wantsCut =
+        !tables.hasCut() && (tables.hasUnsaved() || !nodes.areWritten() || saved < copier.next());
+    if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || !tables.hasRoom())) {
+      cut();
+      wantsCut = false;
+    }
+    if (stampOfTheCut != NO_CUT && producer.logged(stampOfTheCut)) {
+      stampOfTheCut = NO_CUT;
+      tables.commit();
+    }
+    return wantsCut ? cutAtMs : Long.MAX_VALUE;
+  }
+
+  private void cut() {
+    long copied = copier.next();
+    long firstOwed = nodes.firstOwedEpoch();
+    copier.write();
+    owner.write();
+    nodes.write();
+    tables.whenSaved(
+        () -> {
+          saved = copied;
+          lowWatermark = firstOwed;
+          overlapping.add(new Saved(copied, nowMs + COMMITS_BEFORE_HANDOVER * commitEveryMs));
+        });
+    tables.cut();
+    stampOfTheCut = producer.newsStamp();
+    cutAtMs = nowMs + commitEveryMs;
+  }
+
+  private long handOver() {
+    while (!overlapping.isEmpty() && overlapping.getFirst().handOverAtMs() <= nowMs) {
+      handedOver = Math.max(handedOver, overlapping.remove().before());
+    }
+    return overlapping.isEmpty() ? Long.MAX_VALUE : overlapping.getFirst().handOverAtMs();
+  }
+
+  /** Packs the pending epochs that are handed over, just after a record, when none needs them. */
+  private void pack() {
+    if (pending.changes().hasDecisions() || nodes.all().isEmpty()) {
+      return;
+    }
+    for (long epoch = pending.firstPendingFrom(packed);
+        epoch < handedOver;
+        epoch = pending.firstPendingFrom(epoch + 1)) {
+      unpacked.add(epoch);
+    }
+    packed = handedOver;
+    unpacked.forEach(
+        epoch -> {
+          EpochInstances open = pending.epochInstances(epoch);
+          if (open != null && epoch < handedOver) {
+            pending.pack(open);
+          }
+        });
+    unpacked.clear();
+  }
+}

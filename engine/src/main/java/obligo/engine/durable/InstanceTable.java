@@ -1,0 +1,122 @@
+package obligo.engine.durable;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import obligo.engine.rules.Plans;
+import obligo.engine.store.Table;
+import obligo.engine.store.Tables;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.RuleSet;
+import obligo.model.Event;
+import obligo.planner.Lookup;
+import obligo.planner.QueryName;
+import obligo.planner.ResidualCodec;
+import obligo.planner.RulePlan;
+import obligo.planner.Values;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's lasting instances, by {@link InstanceKeys}.
+ *
+ * <pre>
+ * value = trigger index [is-folded [matches-then residual] match...]
+ * match = slot node epoch value report                 the epoch counts from the instance's
+ * </pre>
+ */
+final class InstanceTable {
+  private final Tables tables;
+  private final Plans plans;
+  private final Names<QueryName> slots;
+  private final Int2ObjectMap<BatchBytes> codecs = new Int2ObjectOpenHashMap<>();
+
+  InstanceTable(Tables tables, Plans plans) {
+    this.tables = tables;
+    this.plans = plans;
+    slots = new Names<>(tables, Progress.SLOT, QueryName::write, QueryName::read);
+  }
+
+  int storedNumberOf(Lookup lookup) {
+    return slots.numberOf(lookup.name());
+  }
+
+  Lookup lookupOf(RulePlan rule, int storedNumber) {
+    for (Lookup lookup : rule.lookups()) {
+      if (lookup.name().equals(slots.get(storedNumber))) {
+        return lookup;
+      }
+    }
+    throw new IllegalStateException(
+        "A stored instance reads what " + rule.source().name() + " does not");
+  }
+
+  StoredInstance create(InstanceId id, Event trigger, int index) {
+    int version = versionOf(id);
+    return new StoredInstance(id, version, plans.version(version).rule(id.rule()), trigger, index);
+  }
+
+  @Nullable StoredInstance get(InstanceId id) {
+    byte[] value = tables.get(Table.INSTANCES, InstanceKeys.of(id));
+    return value == null ? null : read(id, new ByteReader(value));
+  }
+
+  List<StoredInstance> scan(InstanceId from, InstanceId end, int limit) {
+    return tables.scan(Table.INSTANCES, InstanceKeys.of(from), InstanceKeys.of(end), limit).stream()
+        .map(row -> read(InstanceKeys.read(new ByteReader(row.key())), new ByteReader(row.value())))
+        .toList();
+  }
+
+  void delete(InstanceId id) {
+    tables.delete(Table.INSTANCES, InstanceKeys.of(id));
+  }
+
+  void put(StoredInstance instance) {
+    var out = new ByteWriter();
+    codecOf(instance.version).writeEvent(instance.trigger, out);
+    out.writeVarint(instance.index);
+    Matches matches = instance.matches;
+    if (instance.residual != null) {
+      out.writeBool(true);
+      out.writeVarint(instance.matchesAfterFolding);
+      ResidualCodec.write(instance.residual, instance.rule, out);
+    } else if (matches.size() > 0) {
+      out.writeBool(false);
+    }
+    for (int row = 0; row < matches.size(); row++) {
+      out.writeVarint(storedNumberOf(instance.rule.lookups().get(matches.obligation(row))));
+      out.writeVarint(matches.node(row));
+      out.writeZigzag(matches.epoch(row) - instance.id.epoch());
+      out.writeVarint(matches.value(row));
+      matches.report(row).write(out);
+    }
+    tables.put(Table.INSTANCES, InstanceKeys.of(instance.id), out.toByteArray());
+  }
+
+  private StoredInstance read(InstanceId id, ByteReader in) {
+    StoredInstance instance = create(id, codecOf(versionOf(id)).readEvent(in), in.readInt());
+    if (in.hasMore() && in.readBool()) {
+      instance.matchesAfterFolding = in.readInt();
+      instance.residual = ResidualCodec.read(in, instance.rule);
+    }
+    while (in.hasMore()) {
+      int slot = lookupOf(instance.rule, in.readInt()).slot();
+      instance.matches.add(
+          slot, in.readInt(), id.epoch() + in.readZigzag(), in.readVarint(), Values.read(in));
+    }
+    return instance;
+  }
+
+  private int versionOf(InstanceId id) {
+    return plans.rulebook().inForceAt(id.epoch()).number();
+  }
+
+  private BatchBytes codecOf(int version) {
+    RuleSet rules = plans.version(version).ruleSet();
+    return codecs.computeIfAbsent(
+        version, _ -> new BatchBytes(rules.schema(), rules.topology().nodes().size()));
+  }
+}

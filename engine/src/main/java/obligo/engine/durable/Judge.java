@@ -1,0 +1,154 @@
+package obligo.engine.durable;
+
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Arrays;
+import java.util.List;
+import obligo.engine.owner.AskedBatch;
+import obligo.engine.rules.Plans;
+import obligo.language.Abandonments;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.logic.Forecast;
+import obligo.logic.Residual;
+import obligo.model.Epochs;
+import obligo.model.Verdict;
+import obligo.planner.Lookup;
+import obligo.planner.Need;
+import obligo.planner.Query;
+import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a stored instance by its matches and the cursors, and sets its deadlines if it stays open.
+ */
+final class Judge {
+  /** An instance is folded once it has so many matches, and then whenever they have doubled. */
+  private static final int LEAST_MATCHES_TO_FOLD = 16;
+
+  record Decision(Verdict verdict, String reason) {}
+
+  private final int owner;
+  private final Plans plans;
+  private final AskedNodes nodes;
+  private final Deadlines deadlines;
+  private final Evaluator evaluator = new Evaluator();
+  private final Facts facts;
+
+  /** The nodes that the instance in hand waits for, each with the last epoch that it needs. */
+  private final Int2LongMap awaited = new Int2LongArrayMap();
+
+  Judge(DurableContext context, AskedNodes nodes, Deadlines deadlines) {
+    owner = context.node();
+    plans = context.plans();
+    this.nodes = nodes;
+    this.deadlines = deadlines;
+    facts = new Facts(plans.cache().pastEpochs());
+  }
+
+  /** Returns null if the instance stays open. It may then have been folded. */
+  @Nullable Decision judge(StoredInstance instance) {
+    if (plans.isAbandoned(instance.version, instance.id.rule())) {
+      return new Decision(Verdict.UNDECIDED, Abandonments.REASON);
+    }
+    long epoch = instance.id.epoch();
+    long lastChance = plans.lastChance(instance.version, instance.id.rule());
+    instance.rule.begin(facts, instance.trigger, owner, epoch, instance.index);
+    awaited.clear();
+    instance.rule.lookups().forEach(lookup -> addCursors(instance, lookup, lastChance));
+    addMatches(instance, lastChance);
+    Forecast forecast = evaluator.forecast(instance.formula(), epoch, facts);
+    if (forecast.isProved()) {
+      return new Decision(forecast.verdict(), reasonOf(instance, forecast.verdict()));
+    } else if (awaited.isEmpty() && lastChance == Epochs.FOREVER) {
+      throw new IllegalStateException(
+          "All is answered for " + instance.id + ", yet it has no verdict");
+    } else if (awaited.isEmpty()) {
+      return new Decision(Verdict.UNDECIDED, Plans.RULE_ENDED);
+    }
+    setDeadlines(instance, forecast.due());
+    if (instance.matches.size()
+        >= Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+      fold(instance);
+    }
+    return null;
+  }
+
+  private String reasonOf(StoredInstance instance, Verdict verdict) {
+    return verdict == Verdict.MET
+        ? ""
+        : plans
+            .version(instance.version)
+            .reason(instance.rule, instance.formula(), instance.id.epoch(), facts, verdict);
+  }
+
+  private void addCursors(StoredInstance instance, Lookup lookup, long lastChance) {
+    List<Integer> place = instance.nodesOf(lookup, owner);
+    long from = instance.from(lookup);
+    long to = Math.min(instance.to(lookup), lastChance);
+    long furthest = place.isEmpty() ? Epochs.FOREVER : -1;
+    for (int node : place) {
+      furthest = Math.max(furthest, Math.min(to, nodes.heard(node).through(instance.id)));
+    }
+    facts.heard(lookup.slot(), furthest);
+    for (int node : place) {
+      long through = Math.min(to, nodes.heard(node).through(instance.id));
+      if (through < furthest) {
+        facts.late(lookup.slot(), node, through);
+      }
+      if (from <= through) {
+        nodes
+            .heard(node)
+            .gapsIn(from, through)
+            .forEach(
+                (first, last) -> facts.gap(lookup.slot(), node, first, Math.min(last, through)));
+      }
+      if (through < to && !instance.isSatisfied(lookup, lastChance)) {
+        awaited.mergeLong(node, to, Math::max);
+      }
+    }
+  }
+
+  private void addMatches(StoredInstance instance, long lastChance) {
+    Matches matches = instance.matches;
+    for (int row = 0; row < matches.size(); row++) {
+      int slot = matches.obligation(row);
+      var query = (Query.Events) instance.rule.lookups().get(slot).query();
+      if (matches.epoch(row) <= lastChance) {
+        AskedBatch.copyMatch(facts, slot, query, matches, row);
+      }
+    }
+  }
+
+  private void setDeadlines(StoredInstance instance, long due) {
+    long[] epochs =
+        awaited.keySet().intStream().anyMatch(node -> nodes.heard(node).through(instance.id) >= due)
+            ? evaluator.wakeEpochs(instance.formula(), instance.id.epoch(), facts)
+            : new long[] {due};
+    awaited.forEach(
+        (node, to) -> {
+          var cursor = nodes.heard(node).cursor();
+          long next =
+              Arrays.stream(epochs).filter(each -> each > cursor.through()).reduce(to, Math::min);
+          // One that the cursor does not include is judged when it does.
+          if (next < Epochs.FOREVER && instance.id.isBefore(cursor.end())) {
+            deadlines.add(node, next, instance.id);
+          }
+        });
+  }
+
+  private void fold(StoredInstance instance) {
+    instance.residual = Residual.of(instance.formula(), instance.id.epoch(), facts);
+    long[] keepFrom = instance.residual.keepFrom(facts);
+    Matches all = instance.matches;
+    instance.matches = new Matches();
+    for (int row = 0; row < all.size(); row++) {
+      int slot = all.obligation(row);
+      if (all.epoch(row) >= keepFrom[slot]
+          || instance.rule.lookups().get(slot).need() == Need.ANY) {
+        instance.matches.add(slot, all.node(row), all.epoch(row), all.value(row), all.report(row));
+      }
+    }
+    instance.matchesAfterFolding = instance.matches.size();
+  }
+}

@@ -1,0 +1,55 @@
+package obligo.engine.durable;
+
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import obligo.engine.store.Keys;
+import obligo.engine.store.Row;
+import obligo.engine.store.Table;
+import obligo.engine.store.Tables;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/** The kinds of row in {@link Table#PROGRESS}. A key is the kind's letter and a number. */
+enum Progress {
+  /** The first epoch whose instances have not been copied to the store. */
+  COPIED('c'),
+
+  /** How far the {@link Review} of all instances has come. */
+  REVIEW('r'),
+
+  /** The {@link Names} of lookups. */
+  SLOT('s'),
+
+  /** The {@link Names} of questions. */
+  QUESTION('q'),
+
+  /** By node: what has been {@link Heard}. */
+  HEARD('h'),
+
+  /** By node: an {@link Account}. */
+  ACCOUNT('a');
+
+  private final byte letter;
+
+  Progress(char letter) {
+    this.letter = (byte) letter;
+  }
+
+  void put(Tables tables, int number, Consumer<ByteWriter> fields) {
+    var key = new ByteWriter();
+    key.writeByte(letter);
+    Keys.writeNumber(key, number);
+    var value = new ByteWriter();
+    fields.accept(value);
+    tables.put(Table.PROGRESS, key.toByteArray(), value.toByteArray());
+  }
+
+  /** Gives the value and the number of each row, in order. */
+  void forEach(Tables tables, ObjIntConsumer<ByteReader> visitor) {
+    byte[] prefix = {letter};
+    for (Row row : tables.scan(Table.PROGRESS, prefix, Keys.endOf(prefix), Integer.MAX_VALUE)) {
+      var key = new ByteReader(row.key(), 1, row.key().length - 1);
+      visitor.accept(new ByteReader(row.value()), (int) Keys.readNumber(key));
+    }
+  }
+}

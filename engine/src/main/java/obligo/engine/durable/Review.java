@@ -1,0 +1,66 @@
+package obligo.engine.durable;
+
+import java.util.List;
+import obligo.engine.store.Tables;
+import obligo.model.Epochs;
+import obligo.protocol.InstanceId;
+
+/**
+ * A pass over all stored instances, after what no forecast foresees: a gap, a close or a new
+ * version of the rules.
+ */
+final class Review {
+  private static final InstanceId FIRST = InstanceId.firstOf(0);
+
+  private final Tables tables;
+  private final InstanceTable instances;
+  private InstanceId next = FIRST;
+  private int passesLeft;
+  private int version = 1;
+
+  Review(Tables tables, InstanceTable instances) {
+    this.tables = tables;
+    this.instances = instances;
+    Progress.REVIEW.forEach(
+        tables,
+        (in, _) -> {
+          next = InstanceKeys.read(in);
+          passesLeft = in.readInt();
+          version = in.readInt();
+        });
+  }
+
+  /** A pass that has begun is finished first, so that many causes starve no instance. */
+  void request() {
+    passesLeft = next.equals(FIRST) ? 1 : 2;
+  }
+
+  void noteVersion(int newest) {
+    if (newest > version) {
+      version = newest;
+      request();
+    }
+  }
+
+  /** The next instances to judge, of at most so many. There are none only if no pass is owed. */
+  List<StoredInstance> take(int limit) {
+    List<StoredInstance> rows = List.of();
+    while (passesLeft > 0 && rows.isEmpty()) {
+      rows = instances.scan(next, InstanceId.firstOf(Epochs.FOREVER), limit);
+      passesLeft -= rows.size() < limit ? 1 : 0;
+      next = rows.size() < limit ? FIRST : rows.getLast().id.next();
+    }
+    return rows;
+  }
+
+  void write() {
+    Progress.REVIEW.put(
+        tables,
+        0,
+        out -> {
+          InstanceKeys.write(out, next);
+          out.writeVarint(passesLeft);
+          out.writeVarint(version);
+        });
+  }
+}

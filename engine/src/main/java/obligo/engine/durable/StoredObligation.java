@@ -1,0 +1,68 @@
+package obligo.engine.durable;
+
+import obligo.engine.store.Keys;
+import obligo.engine.store.Row;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import obligo.planner.Index;
+import obligo.planner.Values;
+import obligo.protocol.Lasting.Tag;
+
+/**
+ * A row of {@link obligo.engine.store.Table#OBLIGATIONS}.
+ *
+ * <pre>
+ * key   = digest (16 bytes) owner instance slot
+ * value = generation question from length [arguments]     from counts from the instance's epoch
+ * </pre>
+ */
+record StoredObligation(
+    int owner, Tag tag, int generation, int question, long from, long to, Values arguments) {
+
+  /** What the keys begin with of all obligations that ask an index about one key. */
+  static byte[] prefix(Index index, long keyHigh, long keyLow) {
+    return Keys.ofDigest(digest(index, keyHigh), keyLow ^ index.name().low());
+  }
+
+  /** The first half of that. */
+  static long digest(Index index, long keyHigh) {
+    return keyHigh ^ index.name().high();
+  }
+
+  static byte[] key(byte[] prefix, int owner, Tag tag) {
+    var out = new ByteWriter(3 * prefix.length);
+    out.writeRaw(prefix, 0, prefix.length);
+    Keys.writeNumber(out, owner);
+    InstanceKeys.write(out, tag.instance());
+    Keys.writeNumber(out, tag.slot());
+    return out.toByteArray();
+  }
+
+  byte[] value() {
+    var out = new ByteWriter(2 * Long.BYTES);
+    out.writeVarint(generation);
+    out.writeVarint(question);
+    out.writeZigzag(from - tag.instance().epoch());
+    out.writeVarint(to == Epochs.FOREVER ? 0 : to - from + 1);
+    if (!arguments.equals(Values.NONE)) {
+      arguments.write(out);
+    }
+    return out.toByteArray();
+  }
+
+  static StoredObligation of(Row row) {
+    var key = new ByteReader(row.key());
+    key.skip(2 * Long.BYTES);
+    int owner = (int) Keys.readNumber(key);
+    var tag = new Tag(InstanceKeys.read(key), (int) Keys.readNumber(key));
+    var in = new ByteReader(row.value());
+    int generation = in.readInt();
+    int question = in.readInt();
+    long from = tag.instance().epoch() + in.readZigzag();
+    long length = in.readVarint();
+    long to = length == 0 ? Epochs.FOREVER : from + length - 1;
+    return new StoredObligation(
+        owner, tag, generation, question, from, to, in.hasMore() ? Values.read(in) : Values.NONE);
+  }
+}

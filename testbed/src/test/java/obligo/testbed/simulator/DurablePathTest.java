@@ -1,0 +1,290 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import obligo.backtest.Completion;
+import obligo.backtest.Conditions;
+import obligo.backtest.Core;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualMonitor;
+import obligo.backtest.VirtualTime;
+import obligo.engine.store.MemoryStateStore;
+import obligo.engine.store.Table;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.monitor.Tuning;
+import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.Knowledge;
+import obligo.testbed.oracle.Oracle;
+import obligo.testbed.oracle.Trace;
+import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Instances go to the store at an age of three epochs, so most of each window is read from there. */
+class DurablePathTest {
+  private static final int NODES = 3;
+  private static final int EPOCHS = 200;
+  private static final int HOLD = 0;
+  private static final int CAPTURE = 1;
+  private static final String EVENTS =
+      """
+      event hold(id: int, amount: int)
+      event capture(id: int, amount: int)
+      event refund(id: int, amount: int)
+      """;
+  private static final String LONG_RULES =
+      """
+      rule captured on h: hold at all expect eventually[0,70] capture(id == h.id) at b
+      rule some_day on h: hold at a expect eventually capture(id == h.id, amount > h.amount) at all
+      rule kept on h: hold at b expect always not refund(id == h.id) at here
+      rule once on h: hold at c expect (not once[1,20] hold(id == h.id) at here)
+        and (always[0,30] not refund(id == h.id) at a) and (eventually[10,60] capture(id == h.id) at b)
+      rule slow on h: hold at a expect always[0,80] count[0,20](capture(amount == h.amount) at all) <= 17
+      rule each on h: hold at b expect always[0,90] (capture() at c implies eventually[0,12] refund() at a)
+      """;
+
+  private record Logged(Verdict verdict, long atMs) {}
+
+  private final VirtualTime time = new VirtualTime();
+  private final Map<Instance, Logged> log = new HashMap<>();
+  private final List<List<Batch>> saved = IntStream.range(0, NODES).<List<Batch>>mapToObj(_ -> new ArrayList<>()).toList();
+  private final Random random = new Random(0);
+  private int slownessMs = 20;
+  private boolean keepsJournals;
+  private long bytesBetweenNodes;
+  private long term;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 8));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void verdictsAreRightAndOnTimeWhileJournalsAreTrimmed(int seed) {
+    VirtualCluster cluster = start(LONG_RULES, seed);
+
+    feed(cluster, _ -> {});
+
+    for (int node = 0; node < NODES; node++) {
+      assertThat(cluster.stores().of(node).rows(Table.INSTANCES)).isPositive();
+      assertThat(cluster.journal(node).first()).isGreaterThan(EPOCHS - 70);
+    }
+    Oracle oracle = closeAndCheck(cluster);
+    log.forEach(
+        (instance, logged) ->
+            assertThat(logged.atMs() / 100 - 10 - 5).as("%s", instance).isLessThanOrEqualTo(oracle.rule(instance).knownAt()));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void crashesAtAnyStepChangeNoVerdict(int seed) {
+    slownessMs = 300;
+    VirtualCluster cluster = start(LONG_RULES, seed);
+
+    feed(
+        cluster,
+        _ -> {
+          if (random.nextInt(12) == 0) {
+            restart(cluster, random.nextInt(NODES + 1));
+          }
+        });
+
+    closeAndCheck(cluster);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aStoreThatIsLostOrOldIsMadeGoodFromTheJournals(int seed) {
+    slownessMs = 150;
+    keepsJournals = true;
+    VirtualCluster cluster = start(LONG_RULES, seed);
+    Map<Integer, MemoryStateStore> copies = new HashMap<>();
+
+    feed(
+        cluster,
+        _ -> {
+          int node = random.nextInt(NODES);
+          switch (random.nextInt(30)) {
+            case 0, 1 -> copies.put(node, cluster.stores().of(node).copy());
+            case 2 -> restart(cluster, node);
+            case 3 -> {
+              cluster.leader(node).ifPresent(VirtualMonitor::stop);
+              cluster.stores().replace(node, copies.getOrDefault(node, new MemoryStateStore()));
+              copies.remove(node);
+              restart(cluster, node);
+            }
+            default -> {}
+          }
+        });
+
+    closeAndCheck(cluster);
+  }
+
+  @Test
+  void aFailoverSendsNoOldObligationAgain() {
+    VirtualCluster cluster = start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    int holds = 20_000;
+    seal(cluster, 0, 0, events(HOLD, holds));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    long bytesBefore = bytesBetweenNodes;
+    for (int epoch = 50; epoch < 150; epoch++) {
+      if (epoch % 50 == 0) {
+        restart(cluster, epoch / 100);
+      }
+      seal(cluster, epoch, 0, List.of());
+    }
+    assertThat(bytesBetweenNodes - bytesBefore).isLessThan(holds / 2);
+
+    seal(cluster, 150, 1, events(CAPTURE, holds));
+    IntStream.range(151, 155).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(log.values()).hasSize(holds).allMatch(logged -> logged.verdict() == Verdict.MET);
+  }
+
+  @Test
+  void noRowOutlivesItsWindowOrItsVerdict() {
+    VirtualCluster cluster =
+        start(
+            """
+            rule expires on h: hold at a expect eventually[0,60] capture(id == h.id) at b
+            rule endless on h: hold at a expect (not refund(id == h.id) at c) until (capture() at b)
+            """,
+            0);
+    seal(cluster, 0, 0, events(HOLD, 100));
+    IntStream.range(1, 40).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(rows(cluster, Table.OBLIGATIONS)).isEqualTo(300);
+
+    seal(cluster, 40, 1, events(CAPTURE, 50));
+    IntStream.range(41, 700).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log).hasSize(200);
+    assertThat(List.of(Table.INSTANCES, Table.DEADLINES, Table.OBLIGATIONS)).allMatch(table -> rows(cluster, table) == 0);
+  }
+
+  @Test
+  void shortRulesWriteNothing() {
+    VirtualCluster cluster = start("rule r on h: hold at all expect eventually[0,5] capture(id == h.id) at b", 0);
+
+    feed(cluster, _ -> {});
+
+    closeAndCheck(cluster);
+    assertThat(Table.values()).allMatch(table -> rows(cluster, table) == 0);
+  }
+
+  private VirtualCluster start(String rules, int seed) {
+    random.setSeed(seed);
+    var conditions =
+        new Conditions() {
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            bytesBetweenNodes += from.participant() < NODES && to.participant() < NODES ? packet.length : 0;
+            arriveAfterMs.accept(random.nextInt(slownessMs));
+          }
+
+          @Override
+          public long commitMs(int hub, byte[] command) {
+            return random.nextInt(slownessMs);
+          }
+
+          @Override
+          public long storeCommitMs() {
+            return random.nextInt(slownessMs);
+          }
+
+          @Override
+          public long durableAgeEpochs() {
+            return 3;
+          }
+        };
+    RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));
+    var plan =
+        new VirtualCluster.Plan(
+            ruleSet, new Layout(List.of(0, 0, 0), 1), tuning(), seed, false);
+    var cluster =
+        new VirtualCluster(
+            plan,
+            time,
+            conditions,
+            (rule, node, epoch, index, verdict, _) ->
+                assertThat(log.put(new Instance(rule, node, epoch, index), new Logged(verdict, time.nowMs()))).isNull());
+    cluster.use(Core.NEW);
+    cluster.start();
+    cluster.runFor(1_000);
+    return cluster;
+  }
+
+  private Tuning tuning() {
+ Tuning usual = Tuning.DEFAULT;
+ return new Tuning(usual.epochMs(), usual.patiencePercent(), usual.relay(), usual.fingerprintBits(), usual.rendezvous(), usual.subformulas(), usual.historyEvents(), usual.lagEpochs(), keepsJournals ? 1_000_000 : 3, usual.routerThreads());
+ }
+
+  private void feed(VirtualCluster cluster, IntConsumer inEachEpoch) {
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      for (int node = 0; node < NODES; node++) {
+        List<Event> events = new ArrayList<>();
+        for (int left = random.nextInt(3); left > 0; left--) {
+          events.add(new Event(random.nextInt(3), new long[] {random.nextInt(25), random.nextInt(2)}, Event.NO_TEXTS));
+        }
+        Batch.End end = random.nextInt(300) == 0 ? Batch.End.GAP : Batch.End.SEAL;
+        save(cluster, node, new Batch(epoch, 0, events, end, epoch, false, false));
+      }
+      int earlyMs = random.nextInt(100);
+      cluster.runFor(earlyMs);
+      inEachEpoch.accept(epoch);
+      cluster.runFor(100 - earlyMs);
+    }
+  }
+
+  private void restart(VirtualCluster cluster, int participant) {
+    cluster.leader(participant).ifPresent(VirtualMonitor::stop);
+    if (participant == NODES) {
+      cluster.partitionOf(participant).endTerm(0);
+      cluster.partitionOf(participant).reload();
+    }
+    cluster.lead(new Address(participant, random.nextInt(Address.REPLICAS)), ++term);
+  }
+
+  private Oracle closeAndCheck(VirtualCluster cluster) {
+    IntStream.range(0, NODES).forEach(node -> save(cluster, node, Batch.closing(cluster.journal(node).position())));
+    cluster.runFor(60_000);
+    assertThat(new Completion(cluster).whatIsLeft()).isEmpty();
+    var oracle = new Oracle(cluster.plan().ruleSet(), new Trace(saved), Knowledge.BY_EPOCH);
+    assertThat(log.keySet()).hasSameSizeAs(oracle.instances());
+    log.forEach((instance, logged) -> assertThat(logged.verdict()).as("%s", instance).isEqualTo(oracle.rule(instance).verdict()));
+    return oracle;
+  }
+
+  private void seal(VirtualCluster cluster, int epoch, int busyNode, List<Event> events) {
+    IntStream.range(0, NODES).forEach(node -> save(cluster, node, Batch.sealed(epoch, node == busyNode ? events : List.of())));
+    cluster.runFor(100);
+  }
+
+  private void save(VirtualCluster cluster, int node, Batch batch) {
+    cluster.save(node, batch);
+    saved.get(node).add(batch);
+  }
+
+  private static List<Event> events(int type, long count) {
+    return LongStream.range(0, count).mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS)).toList();
+  }
+
+  private static int rows(VirtualCluster cluster, Table table) {
+    return IntStream.range(0, NODES).map(node -> cluster.stores().of(node).rows(table)).sum();
+  }
+}
