@@ -87,6 +87,7 @@ public final class VerdictLogServer {
   private final Map<Integer, Message.Grant> transfers = new HashMap<>();
 
   private final Backoff chunks = new Backoff();
+  private final Map<Integer, EarlySegments> early = new HashMap<>();
 
   /** By owner: how many bytes of records it has been told are committed. */
   private final Map<Integer, Long> acknowledged = new HashMap<>();
@@ -195,6 +196,9 @@ public final class VerdictLogServer {
         lastRecordMs = nowMs;
         if (cold == null && hasRoom()) {
           gather(new Envelope(owner, replica, segment));
+          early
+              .computeIfAbsent(owner, _ -> new EarlySegments())
+              .follow(segment, again -> gather(new Envelope(owner, replica, again)));
         }
       }
       default -> throw new BadInput("Participant " + owner + " sent what is not its to say");
