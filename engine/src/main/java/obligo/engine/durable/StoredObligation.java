@@ -13,7 +13,7 @@ import obligo.protocol.Lasting.Tag;
  * A row of {@link obligo.engine.store.Table#OBLIGATIONS}.
  *
  * <pre>
- * key   = digest (16 bytes) owner instance slot
+ * key   = digest (12 bytes) owner instance slot
  * value = generation question from length [arguments]     from counts from the instance's epoch
  * </pre>
  */
@@ -22,10 +22,10 @@ record StoredObligation(
 
   /** What the keys begin with of all obligations that ask an index about one key. */
   static byte[] prefix(Index index, long keyHigh, long keyLow) {
-    return Keys.ofDigest(digest(index, keyHigh), keyLow ^ index.name().low());
+    return Keys.ofDigest(digest(index, keyHigh), (int) (keyLow ^ index.name().low()));
   }
 
-  /** The first half of that. */
+  /** The first 64 bits of that. */
   static long digest(Index index, long keyHigh) {
     return keyHigh ^ index.name().high();
   }
@@ -53,7 +53,7 @@ record StoredObligation(
 
   static StoredObligation of(Row row) {
     var key = new ByteReader(row.key());
-    key.skip(2 * Long.BYTES);
+    key.skip(Keys.DIGEST_BYTES);
     int owner = (int) Keys.readNumber(key);
     var tag = new Tag(InstanceKeys.read(key), (int) Keys.readNumber(key));
     var in = new ByteReader(row.value());

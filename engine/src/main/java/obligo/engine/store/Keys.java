@@ -10,6 +10,8 @@ import obligo.formats.ByteWriter;
 public final class Keys {
   public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
 
+  public static final int DIGEST_BYTES = Long.BYTES + Integer.BYTES;
+
   private static final int TOO_LONG = 64;
 
   private Keys() {}
@@ -37,11 +39,11 @@ public final class Keys {
   }
 
   /** What all the keys with this digest begin with. */
-  public static byte[] ofDigest(long high, long low) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+  public static byte[] ofDigest(long high, int low) {
+    return ByteBuffer.allocate(DIGEST_BYTES).putLong(high).putInt(low).array();
   }
 
-  /** The high half of the digest that a key begins with. */
+  /** The first 64 bits of the digest that a key begins with. */
   public static long digestOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong();
   }

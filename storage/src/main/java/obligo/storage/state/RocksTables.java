@@ -80,7 +80,8 @@ final class RocksTables implements AutoCloseable {
   private ColumnFamilyOptions optionsOf(Table table, Cache cache) {
     return own(new ColumnFamilyOptions())
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
-        .setCompressionType(table.isByDigest() ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
+        .setCompressionType(
+            table.isByDigest() ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(cache)

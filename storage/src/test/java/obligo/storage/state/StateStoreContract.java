@@ -150,7 +150,7 @@ abstract class StateStoreContract {
 
   private static byte[] key(Random random) {
     return Arrays.copyOf(
-        Keys.ofDigest(random.nextInt(-3, 3), random.nextInt(-2, 2)), random.nextInt(15, 18));
+        Keys.ofDigest(random.nextInt(-3, 3), random.nextInt(-2, 2)), random.nextInt(11, 14));
   }
 
   private static String name(Table table, byte[] key) {

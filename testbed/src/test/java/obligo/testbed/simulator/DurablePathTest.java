@@ -36,7 +36,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Instances go to the store at an age of three epochs, so most of each window is read from there. */
+/**
+ * Instances go to the store at an age of three epochs, so most of each window is read from there.
+ */
 class DurablePathTest {
   private static final int NODES = 3;
   private static final int EPOCHS = 200;
@@ -63,7 +65,8 @@ class DurablePathTest {
 
   private final VirtualTime time = new VirtualTime();
   private final Map<Instance, Logged> log = new HashMap<>();
-  private final List<List<Batch>> saved = IntStream.range(0, NODES).<List<Batch>>mapToObj(_ -> new ArrayList<>()).toList();
+  private final List<List<Batch>> saved =
+      IntStream.range(0, NODES).<List<Batch>>mapToObj(_ -> new ArrayList<>()).toList();
   private final Random random = new Random(0);
   private int slownessMs = 20;
   private boolean keepsJournals;
@@ -88,7 +91,9 @@ class DurablePathTest {
     Oracle oracle = closeAndCheck(cluster);
     log.forEach(
         (instance, logged) ->
-            assertThat(logged.atMs() / 100 - 10 - 5).as("%s", instance).isLessThanOrEqualTo(oracle.rule(instance).knownAt()));
+            assertThat(logged.atMs() / 100 - 10 - 5)
+                .as("%s", instance)
+                .isLessThanOrEqualTo(oracle.rule(instance).knownAt()));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -138,7 +143,8 @@ class DurablePathTest {
 
   @Test
   void aFailoverSendsNoOldObligationAgain() {
-    VirtualCluster cluster = start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
     int holds = 20_000;
     seal(cluster, 0, 0, events(HOLD, holds));
     IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
@@ -174,12 +180,14 @@ class DurablePathTest {
     IntStream.range(41, 700).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
 
     assertThat(log).hasSize(200);
-    assertThat(List.of(Table.INSTANCES, Table.DEADLINES, Table.OBLIGATIONS)).allMatch(table -> rows(cluster, table) == 0);
+    assertThat(List.of(Table.INSTANCES, Table.DEADLINES, Table.OBLIGATIONS))
+        .allMatch(table -> rows(cluster, table) == 0);
   }
 
   @Test
   void shortRulesWriteNothing() {
-    VirtualCluster cluster = start("rule r on h: hold at all expect eventually[0,5] capture(id == h.id) at b", 0);
+    VirtualCluster cluster =
+        start("rule r on h: hold at all expect eventually[0,5] capture(id == h.id) at b", 0);
 
     feed(cluster, _ -> {});
 
@@ -193,7 +201,8 @@ class DurablePathTest {
         new Conditions() {
           @Override
           public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
-            bytesBetweenNodes += from.participant() < NODES && to.participant() < NODES ? packet.length : 0;
+            bytesBetweenNodes +=
+                from.participant() < NODES && to.participant() < NODES ? packet.length : 0;
             arriveAfterMs.accept(random.nextInt(slownessMs));
           }
 
@@ -214,15 +223,18 @@ class DurablePathTest {
         };
     RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));
     var plan =
-        new VirtualCluster.Plan(
-            ruleSet, new Layout(List.of(0, 0, 0), 1), tuning(), seed, false);
+        new VirtualCluster.Plan(ruleSet, new Layout(List.of(0, 0, 0), 1), tuning(), seed, false);
     var cluster =
         new VirtualCluster(
             plan,
             time,
             conditions,
             (rule, node, epoch, index, verdict, _) ->
-                assertThat(log.put(new Instance(rule, node, epoch, index), new Logged(verdict, time.nowMs()))).isNull());
+                assertThat(
+                        log.put(
+                            new Instance(rule, node, epoch, index),
+                            new Logged(verdict, time.nowMs())))
+                    .isNull());
     cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(1_000);
@@ -230,16 +242,30 @@ class DurablePathTest {
   }
 
   private Tuning tuning() {
- Tuning usual = Tuning.DEFAULT;
- return new Tuning(usual.epochMs(), usual.patiencePercent(), usual.relay(), usual.fingerprintBits(), usual.rendezvous(), usual.subformulas(), usual.historyEvents(), usual.lagEpochs(), keepsJournals ? 1_000_000 : 3, usual.routerThreads());
- }
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        usual.epochMs(),
+        usual.patiencePercent(),
+        usual.relay(),
+        usual.fingerprintBits(),
+        usual.rendezvous(),
+        usual.subformulas(),
+        usual.historyEvents(),
+        usual.lagEpochs(),
+        keepsJournals ? 1_000_000 : 3,
+        usual.routerThreads());
+  }
 
   private void feed(VirtualCluster cluster, IntConsumer inEachEpoch) {
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       for (int node = 0; node < NODES; node++) {
         List<Event> events = new ArrayList<>();
         for (int left = random.nextInt(3); left > 0; left--) {
-          events.add(new Event(random.nextInt(3), new long[] {random.nextInt(25), random.nextInt(2)}, Event.NO_TEXTS));
+          events.add(
+              new Event(
+                  random.nextInt(3),
+                  new long[] {random.nextInt(25), random.nextInt(2)},
+                  Event.NO_TEXTS));
         }
         Batch.End end = random.nextInt(300) == 0 ? Batch.End.GAP : Batch.End.SEAL;
         save(cluster, node, new Batch(epoch, 0, events, end, epoch, false, false));
@@ -261,17 +287,25 @@ class DurablePathTest {
   }
 
   private Oracle closeAndCheck(VirtualCluster cluster) {
-    IntStream.range(0, NODES).forEach(node -> save(cluster, node, Batch.closing(cluster.journal(node).position())));
+    IntStream.range(0, NODES)
+        .forEach(node -> save(cluster, node, Batch.closing(cluster.journal(node).position())));
     cluster.runFor(60_000);
     assertThat(new Completion(cluster).whatIsLeft()).isEmpty();
     var oracle = new Oracle(cluster.plan().ruleSet(), new Trace(saved), Knowledge.BY_EPOCH);
     assertThat(log.keySet()).hasSameSizeAs(oracle.instances());
-    log.forEach((instance, logged) -> assertThat(logged.verdict()).as("%s", instance).isEqualTo(oracle.rule(instance).verdict()));
+    log.forEach(
+        (instance, logged) ->
+            assertThat(logged.verdict())
+                .as("%s", instance)
+                .isEqualTo(oracle.rule(instance).verdict()));
     return oracle;
   }
 
   private void seal(VirtualCluster cluster, int epoch, int busyNode, List<Event> events) {
-    IntStream.range(0, NODES).forEach(node -> save(cluster, node, Batch.sealed(epoch, node == busyNode ? events : List.of())));
+    IntStream.range(0, NODES)
+        .forEach(
+            node ->
+                save(cluster, node, Batch.sealed(epoch, node == busyNode ? events : List.of())));
     cluster.runFor(100);
   }
 
@@ -281,7 +315,9 @@ class DurablePathTest {
   }
 
   private static List<Event> events(int type, long count) {
-    return LongStream.range(0, count).mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS)).toList();
+    return LongStream.range(0, count)
+        .mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS))
+        .toList();
   }
 
   private static int rows(VirtualCluster cluster, Table table) {
