@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
+import obligo.engine.durable.Durability;
 import obligo.formats.ByteReader;
 import obligo.monitor.Budget;
 import obligo.monitor.metrics.TrafficListener;
@@ -30,6 +31,7 @@ final class Network implements Conditions {
   private final List<Fault.Partition> partitions = new ArrayList<>();
   private final List<Fault.Garble> garbles = new ArrayList<>();
   private final List<Violation> lateMatches = new ArrayList<>();
+  private long durableAgeEpochs;
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -165,6 +167,20 @@ final class Network implements Conditions {
   @Override
   public long checkpointMs(int node, byte[] checkpoint) {
     return (long) Sites.SAVE_MS + dice.between(0, weather.slowDiskMs());
+  }
+
+  @Override
+  public long storeCommitMs() {
+    return (long) Sites.SAVE_MS + dice.between(0, weather.slowDiskMs());
+  }
+
+  /** Random rules are short, so at the usual age none of their instances would reach the store. */
+  @Override
+  public long durableAgeEpochs() {
+    if (durableAgeEpochs == 0) {
+      durableAgeEpochs = dice.oneOf(1L, 2L, 3L, Durability.USUAL_AGE_EPOCHS);
+    }
+    return durableAgeEpochs;
   }
 
   @Override
