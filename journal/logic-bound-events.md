@@ -22,8 +22,17 @@ Of 2,000 random cases of the whole language, five differed from the reference ev
 1. *A saved event's match is true or false.* It is unknown if it is ordered against a stand-in of its own node and epoch. That epoch can be complete, since an atom that names a hidden field has stand-ins everywhere. This gave `broken` for `undecided`.
 2. *Ruling out single nodes of one epoch changes no delay.* It does for `nodes`: a future stand-in leaves one candidate, which can break the rule at once.
 
+## Two cases that grew
+
+Each is one run of `backtest --core new` on two nodes, on a busy machine, where a run with nothing to do takes about 3 s.
+
+| case | cause | mend | seconds |
+| --- | --- | --- | --- |
+| `sum[-30,0]` and `sum[0,30]` of one key with 100 events an epoch | every event travelled, and was added up anew for each instance | settlers merge the reports of a node and epoch | 17 and 39, then 7 and 7 |
+| `on start expect always (every ...)`, with 10,000 keys | folding waited for all later steps, and the newest is always unanswered | fold as far as the binder is proved | over 40, then 4 |
+
 ## What is slow or missing
 
 - Nested binders that order events against each other, over long windows, are slow: the worst of 39 such cases took 78 s, when each instance was judged in every epoch, twice.
-- A sum travels as its events unless it lies in a part that travels whole. It is added up anew at each evaluation.
+- An atom that a rule both sums and counts still travels as its events. Parts that travel whole are planned and tested, but no settler takes them yet.
 - Clusters do not run the new core, so `--core new` is not the default of `check`, `test` and `backtest`.

@@ -83,4 +83,8 @@ public final class Matches {
   public Values report(int row) {
     return reports.get(row);
   }
+
+  public void replaceReport(int row, Values report) {
+    reports.set(row, report);
+  }
 }

@@ -90,13 +90,26 @@ public final class Findings {
           run.event(at), run.node(at), epoch, run.position(at), rows.arguments(row))) {
         count++;
         if (query.reportsEvents()) {
-          add(row, run.node(at), epoch, run.position(at), query.report(run.event(at)));
+          Values report = query.report(run.event(at));
+          if (count == 1 || !mergeIntoLast(query, run.node(at), report)) {
+            add(row, run.node(at), epoch, run.position(at), report);
+          }
         } else if (rows.need(row) == Need.ANY || rows.need(row) == Need.EPOCHS) {
           break;
         }
       }
     }
     return count;
+  }
+
+  /** So a sum costs a row for each node and epoch, however hot its key is. */
+  private boolean mergeIntoLast(Query.Events query, int node, Values report) {
+    int last = matches.size() - 1;
+    Values merged = matches.node(last) == node ? query.merge(matches.report(last), report) : null;
+    if (merged != null) {
+      matches.replaceReport(last, merged);
+    }
+    return merged != null;
   }
 
   /** Adds a row of {@link Matches}, unless its obligation needs no more. */

@@ -153,9 +153,15 @@ final class CheckedBatch implements Peers.Listener {
             .count();
     require(
         gapsTold == (saved.end() == Batch.End.SEAL ? 0 : 1), "gaps are wrong in " + epoch, gaps);
-    for (int position : query.reportsEvents() ? positions(row, node, epoch) : new int[0]) {
-      Values report = query.report(saved.events().get(position));
-      require(row.told.contains(new Told(node, epoch, position, report)), "a report is wrong", row);
+    int[] positions = positions(row, node, epoch);
+    if (isSum(row) && positions.length > 0) {
+      long sum =
+          Arrays.stream(positions)
+              .mapToLong(at -> query.report(saved.events().get(at)).words()[0])
+              .sum();
+      var expected =
+          new Told(node, epoch, positions[0], new Values(new long[] {sum}, Event.NO_TEXTS));
+      require(row.told.contains(expected), "a report is wrong", row);
     }
   }
 
@@ -205,7 +211,12 @@ final class CheckedBatch implements Peers.Listener {
   private long trueCount(Row row, int node, long epoch) {
     return node == Facts.ANY_NODE
         ? Arrays.stream(obligations.nodes()).mapToLong(each -> trueCount(row, each, epoch)).sum()
-        : positions(row, node, epoch).length;
+        : Math.min(positions(row, node, epoch).length, isSum(row) ? 1 : Integer.MAX_VALUE);
+  }
+
+  /** The only query with reports is a sum, which has one for each node and epoch with a match. */
+  private static boolean isSum(Row row) {
+    return row.query instanceof Query.Events query && query.reportsEvents();
   }
 
   private int[] positions(Row row, int node, long epoch) {
