@@ -223,6 +223,16 @@ class EvaluatorTest {
         .isEqualTo(new Forecast(MET, 6));
   }
 
+  @Test
+  void simplifyingDoesNotMakeUpEpochsBeforeTheFirst() {
+    Facts facts = heard(9, 9);
+    facts.match(0, 0, 1, 1);
+    for (Formula operand : List.of(Formula.Constant.TRUE, sometime(0, 5, A))) {
+      assertThat(EVALUATOR.forecast(sometime(-2, -1, operand), 0, facts)).isEqualTo(proved(BROKEN));
+      assertThat(EVALUATOR.forecast(sometime(-2, -1, operand), 1, facts)).isEqualTo(proved(MET));
+    }
+  }
+
   private static Facts heard(long first, long second) {
     Facts facts = new Facts();
     facts.reset(2);

@@ -30,7 +30,7 @@ final class EpochRule extends GlobalRule {
   @Override
   void follow(Plans plans) {
     super.follow(plans);
-    start = plans.rulebook().version(version).start();
+    start = plans.rulebook().version(version).starts().of(number);
     if (version < plans.rulebook().version()) {
       end = plans.rulebook().version(version + 1).start();
     }
