@@ -9,6 +9,7 @@ import obligo.engine.durable.DurableContext;
 import obligo.engine.durable.DurablePath;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
+import obligo.engine.rules.UrgentQueries;
 import obligo.engine.session.Sessions;
 import obligo.engine.settler.Settler;
 import obligo.engine.store.Tables;
@@ -42,6 +43,7 @@ public final class NodeMonitor implements Monitor {
   private final SavedEpochs journal;
   private final VerdictProducer producer;
   private final Settler settler;
+  private final UrgentQueries urgent = new UrgentQueries();
   private final Plans plans;
   private final Sessions sessions;
   private final Transport transport;
@@ -69,7 +71,14 @@ public final class NodeMonitor implements Monitor {
             cache.digestSecret(),
             cache.pastEpochs(),
             journal.checkpoint().orElse(null));
-    plans = new Plans(context.rulebook(), cache, settler::addPlan);
+    plans =
+        new Plans(
+            context.rulebook(),
+            cache,
+            plan -> {
+              settler.addPlan(plan);
+              urgent.addPlan(plan);
+            });
     sessions = new Sessions(context.layout(), self, wire, new Host());
     transport = sessions.transport();
     release = new JournalRelease(context, journal, producer, settler);
@@ -215,6 +224,11 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
       settler.accept(batch, answeredThrough, reply);
+    }
+
+    @Override
+    public boolean mayWait(Obligations batch) {
+      return !urgent.hasAnyOf(batch);
     }
 
     @Override

@@ -1,115 +1,124 @@
 package obligo.protocol;
 
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.ArrayList;
 import java.util.List;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
-import obligo.model.Epochs;
-import obligo.planner.Values;
+import obligo.logic.Facts;
 
 /**
- * Codes one answer.
+ * Codes the answers of one direction of a session. Most only say that coverage has moved as far as
+ * in the answer before, which takes a few bits.
  *
  * <pre>
- * answer = through, count, (node, through) of the late, count, (node, from, length) of gaps,
- *          count * 2 + is feed, matches or else: node, fed rows
- * match  = obligation * 2 + has report, node + 1, step of epoch, value [, report]
- * fed    = key (12 bytes), value * 4 + has step * 2 + has report [, step of epoch] [, report]
+ * answer   = coverage, count, gaps, count, [is feed, matches]
+ * coverage = 1: as last time | 0 1: everything | 0 0, step of through, count, (node, lag) of the late
+ * gap      = node, from, length
+ * match    = step of the obligation, or a fed key (12 bytes); 1 or else 0 and another node;
+ *            step of the epoch; value xor 1; report
  * </pre>
  */
 final class AnswersCodec {
-  private AnswersCodec() {}
+  private final int nodes;
+  private final ValuesCodec reports = new ValuesCodec();
+  private Coverage coverage = Coverage.NOTHING;
+  private int node = Facts.ANY_NODE;
+  private long epoch;
 
-  static void write(ByteWriter out, Answers answers) {
-    EpochCoding.write(out, answers.coverage().through());
-    out.writeVarint(answers.coverage().late().size());
-    for (Coverage.Late late : answers.coverage().late()) {
-      out.writeVarint(late.node());
-      EpochCoding.write(out, late.through());
-    }
-    out.writeVarint(answers.gaps().size());
+  AnswersCodec(int nodes) {
+    this.nodes = nodes;
+  }
+
+  void write(MessageWriter out, Answers answers) {
+    writeCoverage(out, answers.coverage());
+    out.number(answers.gaps().size());
     for (Gap gap : answers.gaps()) {
-      out.writeVarint(gap.node());
-      out.writeVarint(gap.from());
-      EpochCoding.writeEnd(out, gap.from(), gap.to());
+      out.choice(gap.node(), nodes);
+      out.bytes.writeVarint(gap.from());
+      EpochCoding.writeEnd(out.bytes, gap.from(), gap.to());
     }
-    Matches matches = answers.matches();
-    out.writeVarint(2L * matches.size() + (matches.hasKeys() ? 1 : 0));
-    if (matches.hasKeys()) {
-      writeFed(out, matches);
+    writeMatches(out, answers.matches());
+  }
+
+  Answers read(MessageReader in) {
+    Coverage covered = readCoverage(in);
+    List<Gap> gaps = new ArrayList<>();
+    for (long left = in.number(); left > 0; left--) {
+      int at = in.choice(nodes);
+      long from = in.bytes.readAtMost(FOREVER);
+      gaps.add(new Gap(at, from, EpochCoding.readEnd(in.bytes, from)));
+    }
+    return new Answers(readMatches(in), gaps, covered);
+  }
+
+  private void writeCoverage(MessageWriter out, Coverage next) {
+    if (out.flag(next.equals(coverage)) || out.flag(next.equals(Coverage.EVERYTHING))) {
       return;
     }
-    for (int row = 0; row < matches.size(); row++) {
-      boolean hasReport = !matches.report(row).equals(Values.NONE);
-      out.writeVarint(2L * matches.obligation(row) + (hasReport ? 1 : 0));
-      out.writeVarint(matches.node(row) + 1L);
-      out.writeZigzag(matches.epoch(row) - (row == 0 ? 0 : matches.epoch(row - 1)));
-      out.writeVarint(matches.value(row));
-      if (hasReport) {
-        matches.report(row).write(out);
-      }
+    out.signed(next.through() - coverage.through());
+    out.number(next.late().size());
+    for (Coverage.Late late : next.late()) {
+      out.choice(late.node(), nodes);
+      out.signed(next.through() - late.through());
     }
+    coverage = new Coverage(next.through(), List.copyOf(next.late()));
   }
 
-  static Answers read(ByteReader in, int nodes) {
-    long through = EpochCoding.read(in);
+  private Coverage readCoverage(MessageReader in) {
+    if (in.flag()) {
+      return coverage;
+    }
+    if (in.flag()) {
+      return Coverage.EVERYTHING;
+    }
+    long through = in.within(coverage.through() + in.signed(), -1, FOREVER);
     List<Coverage.Late> late = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      late.add(new Coverage.Late(in.readBelow(nodes), EpochCoding.read(in)));
+    for (long left = in.within(in.number(), 0, nodes); left > 0; left--) {
+      late.add(new Coverage.Late(in.choice(nodes), in.within(through - in.signed(), -1, FOREVER)));
     }
-    List<Gap> gaps = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      int node = in.readBelow(nodes);
-      long from = in.readAtMost(Epochs.FOREVER);
-      gaps.add(new Gap(node, from, EpochCoding.readEnd(in, from)));
-    }
-    int count = in.readBelow(Integer.MAX_VALUE);
-    Matches matches =
-        count % 2 == 0 ? readMatches(in, count / 2, nodes) : readFed(in, count / 2, nodes);
-    return new Answers(matches, gaps, new Coverage(through, late));
+    coverage = new Coverage(through, List.copyOf(late));
+    return coverage;
   }
 
-  private static Matches readMatches(ByteReader in, int count, int nodes) {
+  private void writeMatches(MessageWriter out, Matches matches) {
+    out.number(matches.size());
+    boolean isFeed = matches.size() > 0 && out.flag(matches.hasKeys());
+    for (int row = 0; row < matches.size(); row++) {
+      if (isFeed) {
+        out.bytes.writeLong(matches.keyHigh(row));
+        KeyCoding.writeLow(out.bytes, matches.keyLow(row));
+      } else {
+        out.signed(matches.obligation(row) - (row == 0 ? 0 : matches.obligation(row - 1) + 1L));
+      }
+      if (!out.flag(matches.node(row) == node)) {
+        node = matches.node(row);
+        out.choice(node + 1, nodes + 1);
+      }
+      out.signed(matches.epoch(row) - epoch);
+      epoch = matches.epoch(row);
+      out.number(matches.value(row) ^ 1);
+      reports.write(out, matches.report(row));
+    }
+  }
+
+  private Matches readMatches(MessageReader in) {
     var matches = new Matches();
-    long epoch = 0;
-    for (int left = count; left > 0; left--) {
-      int head = in.readBelow(Integer.MAX_VALUE);
-      int node = in.readBelow(nodes + 1) - 1;
-      epoch = EpochCoding.readNear(in, epoch);
-      long value = in.readAtMost(Epochs.FOREVER);
-      matches.add(head / 2, node, epoch, value, head % 2 == 0 ? Values.NONE : Values.read(in));
+    long left = in.number();
+    boolean isFeed = left > 0 && in.flag();
+    for (int obligation = -1; left > 0; left--) {
+      long high = isFeed ? in.bytes.readLong() : 0;
+      int low = isFeed ? KeyCoding.readLow(in.bytes) : 0;
+      obligation =
+          isFeed ? 0 : (int) in.within(obligation + 1L + in.signed(), 0, Integer.MAX_VALUE);
+      node = in.flag() ? node : in.choice(nodes + 1) - 1;
+      epoch = in.within(epoch + in.signed(), 0, FOREVER - 1);
+      long value = in.within(in.number() ^ 1, 0, FOREVER);
+      if (isFeed) {
+        matches.addFed(high, low, (int) in.within(node, 0, nodes), epoch, value, reports.read(in));
+      } else {
+        matches.add(obligation, node, epoch, value, reports.read(in));
+      }
     }
     return matches;
-  }
-
-  private static void writeFed(ByteWriter out, Matches fed) {
-    out.writeVarint(fed.node(0));
-    for (int row = 0; row < fed.size(); row++) {
-      long step = fed.epoch(row) - (row == 0 ? 0 : fed.epoch(row - 1));
-      boolean hasReport = !fed.report(row).equals(Values.NONE);
-      out.writeLong(fed.keyHigh(row));
-      KeyCoding.writeLow(out, fed.keyLow(row));
-      out.writeVarint(4 * fed.value(row) + (step != 0 ? 2 : 0) + (hasReport ? 1 : 0));
-      if (step != 0) {
-        out.writeZigzag(step);
-      }
-      if (hasReport) {
-        fed.report(row).write(out);
-      }
-    }
-  }
-
-  private static Matches readFed(ByteReader in, int count, int nodes) {
-    var fed = new Matches();
-    int node = in.readBelow(nodes);
-    long epoch = 0;
-    for (int left = count; left > 0; left--) {
-      long high = in.readLong();
-      int low = KeyCoding.readLow(in);
-      int head = in.readBelow(Integer.MAX_VALUE);
-      epoch = (head & 2) == 0 ? epoch : EpochCoding.readNear(in, epoch);
-      fed.addFed(high, low, node, epoch, head / 4, head % 2 == 0 ? Values.NONE : Values.read(in));
-    }
-    return fed;
   }
 }

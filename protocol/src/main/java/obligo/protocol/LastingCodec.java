@@ -22,14 +22,15 @@ final class LastingCodec {
   private static final int NEWS = 5;
 
   private final ObligationsCodec obligations;
-  private final int nodes;
+  private final AnswersCodec answers;
 
-  LastingCodec(ObligationsCodec obligations, int nodes) {
+  LastingCodec(ObligationsCodec obligations, AnswersCodec answers) {
     this.obligations = obligations;
-    this.nodes = nodes;
+    this.answers = answers;
   }
 
-  void write(ByteWriter out, Lasting frame) {
+  void write(MessageWriter message, Lasting frame) {
+    ByteWriter out = message.bytes;
     switch (frame) {
       case Lasting.Resume(var cursor) -> {
         out.writeByte(RESUME);
@@ -42,22 +43,23 @@ final class LastingCodec {
         out.writeBool(kept);
         out.writeVarint(mark);
       }
-      case Lasting.Keep(var batch, var tags) -> write(out, KEEP, batch, tags);
-      case Lasting.Release(var batch, var tags) -> write(out, RELEASE, batch, tags);
+      case Lasting.Keep(var batch, var tags) -> write(message, KEEP, batch, tags);
+      case Lasting.Release(var batch, var tags) -> write(message, RELEASE, batch, tags);
       case Lasting.Saved(long through) -> {
         out.writeByte(SAVED);
         EpochCoding.write(out, through);
       }
-      case Lasting.News(long mark, var answers, var tags) -> {
+      case Lasting.News(long mark, var news, var tags) -> {
         out.writeByte(NEWS);
         out.writeVarint(mark);
-        AnswersCodec.write(out, answers);
+        answers.write(message, news);
         write(out, tags);
       }
     }
   }
 
-  Lasting read(ByteReader in) {
+  Lasting read(MessageReader message) {
+    ByteReader in = message.bytes;
     int kind = in.readByte();
     return switch (kind) {
       case RESUME ->
@@ -65,7 +67,7 @@ final class LastingCodec {
               new Lasting.Cursor(in.readVarint(), readId(in, 0), EpochCoding.read(in)));
       case RESUMED -> new Lasting.Resumed(in.readBool(), in.readVarint());
       case KEEP, RELEASE -> {
-        Obligations batch = obligations.read(in);
+        Obligations batch = obligations.read(message);
         List<Tag> tags = readTags(in);
         if (tags.isEmpty() || tags.size() != batch.size()) {
           throw in.bad("a batch of lasting obligations is empty, or lacks a tag for each");
@@ -73,13 +75,14 @@ final class LastingCodec {
         yield kind == KEEP ? new Lasting.Keep(batch, tags) : new Lasting.Release(batch, tags);
       }
       case SAVED -> new Lasting.Saved(EpochCoding.read(in));
-      case NEWS -> readNews(in);
+      case NEWS -> readNews(message);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
     };
   }
 
-  private Lasting.News readNews(ByteReader in) {
-    var news = new Lasting.News(in.readVarint(), AnswersCodec.read(in, nodes), readTags(in));
+  private Lasting.News readNews(MessageReader message) {
+    ByteReader in = message.bytes;
+    var news = new Lasting.News(in.readVarint(), answers.read(message), readTags(in));
     for (int row = 0; row < news.answers().matches().size(); row++) {
       if (news.answers().matches().obligation(row) >= news.tags().size()) {
         throw in.bad("a match has no tag");
@@ -88,10 +91,10 @@ final class LastingCodec {
     return news;
   }
 
-  private void write(ByteWriter out, int kind, Obligations batch, List<Tag> tags) {
-    out.writeByte(kind);
+  private void write(MessageWriter out, int kind, Obligations batch, List<Tag> tags) {
+    out.bytes.writeByte(kind);
     obligations.write(out, batch);
-    write(out, tags);
+    write(out.bytes, tags);
   }
 
   private static void write(ByteWriter out, List<Tag> tags) {

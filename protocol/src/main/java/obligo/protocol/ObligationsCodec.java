@@ -1,102 +1,172 @@
 package obligo.protocol;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import static obligo.model.Epochs.FOREVER;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.planner.Need;
 import obligo.planner.QueryName;
-import obligo.planner.Values;
 
 /**
- * Codes the batches of one direction of a session, in which each question is spelt out once.
+ * Codes the batches of one direction of a session. Rules ask the same questions about the same
+ * windows again and again, so a row's <b>shape</b> comes from a dictionary, and its window is
+ * expected to lie as far from the batch's anchor as that shape's last did.
  *
  * <pre>
- * batch    = count, steps between nodes, count, questions, count, rows
- * question = its number in the session [, name (16 bytes), need, is feed: if that is new]
- * row      = question * 2 + has arguments, key (12 bytes), step of from, length [, arguments]
+ * batch    = place, count, questions that the rows do not imply, step of the anchor, count, rows
+ * row      = shape, error of the expected first epoch, key, arguments
+ * shape    = question, length of the window
+ * question = name (16 bytes), need, is feed
+ * key      = 0, 12 bytes | 1, how many rows ago it stood
  * </pre>
  */
 final class ObligationsCodec {
+  /** A length of 0 stands for a window with no end. */
+  private record Shape(Question question, long epochs) {}
+
   private final int nodes;
-  private final List<Question> questions = new ArrayList<>();
-  private final Map<Question, Integer> numbers = new HashMap<>();
+  private final Dictionary<IntArrayList> places = new Dictionary<>(255);
+  private final Dictionary<Question> questions = new Dictionary<>(4_095);
+  private final Dictionary<Shape> shapes = new Dictionary<>(1_023);
+  private final ValuesCodec arguments = new ValuesCodec();
+
+  /** By shape, its last window's first epoch less the anchor. */
+  private final LongArrayList offsets = new LongArrayList();
+
+  private long anchor;
 
   ObligationsCodec(int nodes) {
     this.nodes = nodes;
   }
 
-  void write(ByteWriter out, Obligations batch) {
-    out.writeVarint(batch.nodes().length);
-    int next = 0;
-    for (int node : batch.nodes()) {
-      out.writeVarint(node - next);
-      next = node + 1;
-    }
-    out.writeVarint(batch.questions().size());
-    batch.questions().forEach(question -> write(out, question));
-    out.writeVarint(batch.size());
+  void write(MessageWriter out, Obligations batch) {
+    places.write(out, IntArrayList.wrap(batch.nodes()), place -> spell(out, place));
+    int listed = rowsImplyQuestions(batch) ? 0 : batch.questions().size();
+    out.number(listed);
+    batch.questions().subList(0, listed).forEach(question -> write(out, question));
+    long newAnchor = commonestEnd(batch);
+    out.signed(newAnchor - anchor);
+    anchor = newAnchor;
+    out.number(batch.size());
+    var rowOfKey = new Long2IntOpenHashMap(batch.size());
+    rowOfKey.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
-      boolean hasArguments = !batch.arguments(row).equals(Values.NONE);
-      out.writeVarint(2L * batch.question(row) + (hasArguments ? 1 : 0));
-      out.writeLong(batch.keyHigh(row));
-      KeyCoding.writeLow(out, (int) batch.keyLow(row));
-      out.writeZigzag(batch.from(row) - (row == 0 ? 0 : batch.from(row - 1)));
-      EpochCoding.writeEnd(out, batch.from(row), batch.to(row));
-      if (hasArguments) {
-        batch.arguments(row).write(out);
+      writeWindow(out, batch, row);
+      int earlier = rowOfKey.put(batch.keyHigh(row), row);
+      if (out.flag(earlier >= 0 && batch.keyLow(earlier) == batch.keyLow(row))) {
+        out.number(row - 1L - earlier);
+      } else {
+        out.bytes.writeLong(batch.keyHigh(row));
+        KeyCoding.writeLow(out.bytes, (int) batch.keyLow(row));
       }
+      arguments.write(out, batch.arguments(row));
     }
   }
 
-  private void write(ByteWriter out, Question question) {
-    int next = numbers.size();
-    Integer known = numbers.putIfAbsent(question, next);
-    out.writeVarint(known == null ? next : known);
-    if (known == null) {
-      question.query().write(out);
-      out.writeText(question.need().name());
-      out.writeBool(question.isFeed());
-    }
+  private void write(MessageWriter out, Question question) {
+    questions.write(out, question, each -> spell(out.bytes, each));
   }
 
-  Obligations read(ByteReader in) {
-    int[] place = new int[in.readCount()];
-    for (int i = 0, next = 0; i < place.length; next = place[i++] + 1) {
-      place[i] = next + in.readBelow(nodes - next);
+  Obligations read(MessageReader in) {
+    var batch = new Obligations(places.read(in, () -> readPlace(in)).toIntArray());
+    for (long left = in.number(); left > 0; left--) {
+      var _ = batch.number(readQuestion(in));
     }
-    var batch = new Obligations(place);
-    int[] asked = new int[in.readCount()];
-    Arrays.setAll(asked, _ -> batch.number(readQuestion(in)));
-    long from = 0;
-    for (int left = in.readCount(); left > 0; left--) {
-      int head = in.readBelow(2 * asked.length);
-      long high = in.readLong();
-      long low = Integer.toUnsignedLong(KeyCoding.readLow(in));
-      from = EpochCoding.readNear(in, from);
-      long to = EpochCoding.readEnd(in, from);
-      batch.add(
-          asked[head / 2], high, low, head % 2 == 0 ? Values.NONE : Values.read(in), from, to);
+    anchor = in.within(anchor + in.signed(), 0, FOREVER - 1);
+    for (long left = in.number(); left > 0; left--) {
+      Shape shape = shapes.read(in, () -> new Shape(readQuestion(in), in.number()));
+      long from = in.within(expectedFrom() + in.signed(), 0, FOREVER - 1);
+      offsets.set(shapes.last(), from - anchor);
+      long to = shape.epochs() == 0 ? FOREVER : in.within(from + shape.epochs() - 1, from, FOREVER);
+      int earlier = in.flag() ? (int) in.within(batch.size() - 1 - in.number(), 0, FOREVER) : -1;
+      long high = earlier < 0 ? in.bytes.readLong() : batch.keyHigh(earlier);
+      long low =
+          earlier < 0 ? Integer.toUnsignedLong(KeyCoding.readLow(in.bytes)) : batch.keyLow(earlier);
+      batch.add(batch.number(shape.question()), high, low, arguments.read(in), from, to);
     }
     return batch;
   }
 
-  private Question readQuestion(ByteReader in) {
-    int number = in.readBelow(questions.size() + 1);
-    if (number == questions.size()) {
-      QueryName query = QueryName.read(in);
-      String name = in.readText();
-      Need need =
-          Stream.of(Need.values())
-              .filter(each -> each.name().equals(name))
-              .findAny()
-              .orElseThrow(() -> in.bad("a question has an unknown need"));
-      questions.add(new Question(query, need, in.readBool()));
+  private void writeWindow(MessageWriter out, Obligations batch, int row) {
+    long from = batch.from(row);
+    long epochs = batch.to(row) == FOREVER ? 0 : batch.to(row) - from + 1;
+    shapes.write(
+        out,
+        new Shape(batch.questions().get(batch.question(row)), epochs),
+        shape -> {
+          write(out, shape.question());
+          out.number(shape.epochs());
+        });
+    out.signed(from - expectedFrom());
+    offsets.set(shapes.last(), from - anchor);
+  }
+
+  private long expectedFrom() {
+    offsets.size(Math.max(offsets.size(), shapes.last() + 1));
+    return Math.clamp(anchor + offsets.getLong(shapes.last()), 0, FOREVER);
+  }
+
+  /** Most windows begin or end at their instance's epoch, which the batch does not say. */
+  private long commonestEnd(Obligations batch) {
+    var counts = new Long2IntOpenHashMap();
+    long commonest = anchor;
+    int most = -1;
+    for (int i = 0; i < 2 * Math.min(batch.size(), 16); i++) {
+      long end = i % 2 == 0 ? batch.from(i / 2) : batch.to(i / 2);
+      if (end < FOREVER && counts.addTo(end, 1) > most) {
+        commonest = end;
+        most++;
+      }
     }
-    return questions.get(number);
+    return commonest;
+  }
+
+  /** Whether numbering the rows' questions as they come gives the batch's list. */
+  private static boolean rowsImplyQuestions(Obligations batch) {
+    int seen = 0;
+    for (int row = 0; row < batch.size() && batch.question(row) <= seen; row++) {
+      seen = Math.max(seen, batch.question(row) + 1);
+    }
+    return seen == batch.questions().size();
+  }
+
+  private static void spell(MessageWriter out, IntArrayList place) {
+    out.number(place.size());
+    for (int i = 0; i < place.size(); i++) {
+      out.number(place.getInt(i) - (i == 0 ? 0 : place.getInt(i - 1) + 1L));
+    }
+  }
+
+  private static void spell(ByteWriter out, Question question) {
+    question.query().write(out);
+    out.writeText(question.need().name());
+    out.writeBool(question.isFeed());
+  }
+
+  private IntArrayList readPlace(MessageReader in) {
+    var place = new IntArrayList();
+    for (long left = in.number(), next = 0; left > 0; left--, next = place.topInt() + 1L) {
+      place.add((int) in.within(next + in.number(), 0, nodes - 1L));
+    }
+    return place;
+  }
+
+  private Question readQuestion(MessageReader in) {
+    return questions.read(in, () -> readSpelling(in.bytes));
+  }
+
+  private static Question readSpelling(ByteReader in) {
+    QueryName query = QueryName.read(in);
+    String name = in.readText();
+    Need need =
+        Stream.of(Need.values())
+            .filter(each -> each.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> in.bad("a question has an unknown need"));
+    return new Question(query, need, in.readBool());
   }
 }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.golden.Mutations;
@@ -73,18 +71,16 @@ class GoldenFramesTest {
   }
 
   private static byte[] write(List<Frame> frames) {
-    var out = new ByteWriter();
+
     var codec = new FrameCodec(LAYOUT);
-    frames.forEach(frame -> codec.write(out, frame));
-    return out.toByteArray();
+    frames.forEach(codec::write);
+    return codec.takeMessage();
   }
 
   private static List<Frame> read(byte[] bytes) {
     var codec = new FrameCodec(LAYOUT);
     List<Frame> frames = new ArrayList<>();
-    for (var in = new ByteReader(bytes); in.hasMore(); ) {
-      frames.add(codec.read(in));
-    }
+    codec.read(bytes, frames::add);
     return frames;
   }
 }

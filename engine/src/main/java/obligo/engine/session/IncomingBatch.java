@@ -9,11 +9,13 @@ final class IncomingBatch implements Answerer.Reply {
   private final Sessions sessions;
   private final int asker;
   private final long id;
+  private final int waitMs;
   private Runnable whenCancelled = () -> {};
   private long answersSent;
   private boolean isCancelled;
 
-  IncomingBatch(Sessions sessions, int asker, long id) {
+  IncomingBatch(Sessions sessions, int asker, long id, int waitMs) {
+    this.waitMs = waitMs;
     this.sessions = sessions;
     this.asker = asker;
     this.id = id;
@@ -24,7 +26,7 @@ final class IncomingBatch implements Answerer.Reply {
     if (isCancelled) {
       return;
     }
-    sessions.send(asker, new Frame.Answer(id, answersSent++, answers));
+    sessions.send(asker, new Frame.Answer(id, answersSent++, answers), waitMs);
     if (answers.isLast()) {
       sessions.with(asker).incoming.remove(id);
     }

@@ -2,7 +2,6 @@ package obligo.engine.session;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import obligo.formats.ByteWriter;
 import obligo.model.Layout;
 import obligo.protocol.Frame;
 import obligo.protocol.FrameCodec;
@@ -18,7 +17,6 @@ final class Session {
   final Long2ObjectMap<IncomingBatch> incoming = new Long2ObjectLinkedOpenHashMap<>();
 
   private final FrameCodec writer;
-  private ByteWriter unsent = new ByteWriter();
 
   Session(Layout layout) {
     reader = new FrameCodec(layout);
@@ -26,20 +24,18 @@ final class Session {
   }
 
   void write(Frame frame) {
-    writer.write(unsent, frame);
+    writer.write(frame);
   }
 
   boolean hasCredit() {
-    return unsent.size() < CREDIT_BYTES;
+    return writer.unsentBytes() < CREDIT_BYTES;
   }
 
   boolean hasMessage() {
-    return unsent.size() > 0;
+    return writer.unsentBytes() > 0;
   }
 
   byte[] takeMessage() {
-    byte[] message = unsent.toByteArray();
-    unsent = new ByteWriter();
-    return message;
+    return writer.takeMessage();
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import obligo.formats.ByteReader;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.protocol.Answerer;
@@ -29,6 +28,11 @@ public final class Sessions implements Peers {
   public interface Host extends Answerer {
     void notice(int peer, Notice notice);
 
+    /** Whether a batch, and each answer to it, may wait for the next round between two nodes. */
+    default boolean mayWait(Obligations batch) {
+      return false;
+    }
+
     default void lasting(int peer, Lasting frame) {
       throw new BadInput("Only nodes keep lasting obligations");
     }
@@ -45,6 +49,12 @@ public final class Sessions implements Peers {
   /** A cancellation decides nothing, so it waits this long for a packet to ride on. */
   private static final int CANCEL_WAIT_MS = 300;
 
+  /**
+   * Just over an epoch, so that one packet carries the frames of two. An obligation and its answer
+   * each wait once. Nothing waits on its way to or from a hub, which doubles the legs.
+   */
+  private static final int ROUND_MS = 110;
+
   private final Layout layout;
   private final int self;
   private final Host host;
@@ -52,7 +62,10 @@ public final class Sessions implements Peers {
   private final @Nullable Session[] sessions;
   private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
   private final Queue<Frame> toSelf = new ArrayDeque<>();
-  private long nextBatch;
+
+  /** Batches are numbered for each peer, so that an answer names its batch in a few bits. */
+  private final long[] nextBatch;
+
   private long nowMs;
 
   public Sessions(Layout layout, int self, Wire wire, Host host) {
@@ -60,6 +73,7 @@ public final class Sessions implements Peers {
     this.self = self;
     this.host = host;
     sessions = new Session[layout.participants()];
+    nextBatch = new long[sessions.length];
     transport = new Transport(layout, self, wire, new Streams());
   }
 
@@ -93,13 +107,13 @@ public final class Sessions implements Peers {
 
   @Override
   public Inquiry ask(int participant, Obligations batch, Listener listener) {
-    long id = nextBatch++;
+    long id = nextBatch[participant]++;
     var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
-    outgoing.put(id, asked);
-    send(participant, asked.ask());
+    outgoing.put(keyOf(participant, id), asked);
+    send(participant, asked.ask(), waitMs(participant, batch));
     return () -> {
-      if (outgoing.remove(id) != null) {
-        send(participant, new Frame.Cancel(id));
+      if (outgoing.remove(keyOf(participant, id)) != null) {
+        send(participant, new Frame.Cancel(id), CANCEL_WAIT_MS);
       }
     };
   }
@@ -118,12 +132,24 @@ public final class Sessions implements Peers {
     return session;
   }
 
+  private long keyOf(int peer, long batch) {
+    return batch * sessions.length + peer;
+  }
+
+  private int waitMs(int peer, Obligations batch) {
+    return !layout.isHub(peer) && host.mayWait(batch) ? ROUND_MS : 0;
+  }
+
   public void send(int peer, Frame frame) {
+    send(peer, frame, 0);
+  }
+
+  void send(int peer, Frame frame, int waitMs) {
     if (peer == self) {
       toSelf.add(frame);
     } else {
       with(peer).write(frame);
-      transport.sendBy(peer, frame instanceof Frame.Cancel ? nowMs + CANCEL_WAIT_MS : nowMs);
+      transport.sendBy(peer, nowMs + waitMs);
     }
   }
 
@@ -137,11 +163,11 @@ public final class Sessions implements Peers {
         }
       }
       case Frame.Answer answer -> {
-        OutgoingBatch asked = outgoing.get(answer.batch());
+        OutgoingBatch asked = outgoing.get(keyOf(peer, answer.batch()));
         if (asked != null && asked.peer == peer) {
           asked.take(answer);
           if (answer.answers().isLast()) {
-            outgoing.remove(answer.batch());
+            outgoing.remove(keyOf(peer, answer.batch()));
           }
         }
       }
@@ -154,7 +180,7 @@ public final class Sessions implements Peers {
     int[] nodes = ask.obligations().nodes();
     boolean isForThis =
         layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
-    var reply = new IncomingBatch(this, peer, ask.batch());
+    var reply = new IncomingBatch(this, peer, ask.batch(), waitMs(peer, ask.obligations()));
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }
@@ -165,9 +191,7 @@ public final class Sessions implements Peers {
   private final class Streams implements Transport.Listener {
     @Override
     public boolean deliver(int peer, byte[] message) {
-      for (var in = new ByteReader(message); in.hasMore(); ) {
-        take(peer, with(peer).reader.read(in));
-      }
+      with(peer).reader.read(message, frame -> take(peer, frame));
       return true;
     }
 

@@ -7,8 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.settler.Settler;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
 import obligo.model.Layout;
 import obligo.planner.Plan;
 import obligo.protocol.Answerer;
@@ -87,9 +85,10 @@ final class TestCluster implements Peers {
   }
 
   private Frame carried(Frame frame) {
-    var out = new ByteWriter();
-    writer.write(out, frame);
-    return reader.read(new ByteReader(out.toByteArray()));
+    List<Frame> arrived = new ArrayList<>();
+    writer.write(frame);
+    reader.read(writer.takeMessage(), arrived::add);
+    return arrived.getFirst();
   }
 
   final class Node {

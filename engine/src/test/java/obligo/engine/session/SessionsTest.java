@@ -96,7 +96,7 @@ class SessionsTest {
   @Test
   void creditIsKeptForEachPeerAndComesBackOnceTheBytesHaveLeft() {
     Sessions asker = parties.getFirst().sessions;
-    var _ = asker.ask(NODE, batchOf(60_000), new Recorder());
+    var _ = asker.ask(NODE, batchOf(100_000), new Recorder());
     assertThat(List.of(asker.hasCredit(NODE), asker.hasCredit(HUB))).containsExactly(false, true);
     run();
     assertThat(asker.hasCredit(NODE)).isTrue();
