@@ -26,3 +26,7 @@ With a local journal it was 10 of 15. Now none is, in either.
 | a newly sealed chunk, the term, any file that is replaced whole | were right: each is written again from its start |
 
 A folder can only be synced again. That relies on the file system to stay failed, or to try again, when it cannot write its own records.
+
+## Under load
+
+The fault check's `disk` held every promise in one run at `79fe7b6d`, with seed 865729, 552,051 events and 519,090 instances. It empties, rolls back, tears and corrupts disks. No scenario of it fails a sync.
