@@ -3,6 +3,7 @@ package obligo.protocol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import obligo.logic.Facts;
 import obligo.planner.Values;
 
 /**
@@ -45,6 +46,12 @@ public final class Matches {
     keys.add(keyHigh);
     keys.add(keyLow);
     add(0, node, epoch, value, report);
+  }
+
+  /** Adds another node's events to a row's count. The row then names no node. */
+  public void addToCount(int row, long count) {
+    words.set(row * WIDTH, words.getLong(row * WIDTH) | Integer.toUnsignedLong(Facts.ANY_NODE));
+    words.set(row * WIDTH + 2, value(row) + count);
   }
 
   public boolean hasKeys() {

@@ -7,16 +7,14 @@ import obligo.model.Epochs;
 
 /** What has news that a router's next step must pass on. Nothing else is looked at. */
 final class Agenda {
-  private static final int HORIZON_EPOCHS = 64;
-
-  private final Set<GroupInquiry> inquiries = new LinkedHashSet<>();
+  private final Set<Group> groups = new LinkedHashSet<>();
   private final SequencedSet<RoutedBatch> batches = new LinkedHashSet<>();
   private long dueMs = Long.MAX_VALUE;
   private long newestEpoch = -1;
   private long workDone;
 
-  void wake(GroupInquiry inquiry) {
-    inquiries.add(inquiry);
+  void wake(Group group) {
+    groups.add(group);
     dueMs = Long.MIN_VALUE;
   }
 
@@ -30,9 +28,9 @@ final class Agenda {
     newestEpoch = epoch < Epochs.FOREVER ? Math.max(newestEpoch, epoch) : newestEpoch;
   }
 
-  /** An epoch that no node is likely to have reached. It guides routes, and never an answer. */
-  long horizon() {
-    return newestEpoch < 0 ? Epochs.MAX : newestEpoch + HORIZON_EPOCHS;
+  /** The newest epoch that some node has told of, or -1. It guides routes, and never an answer. */
+  long newestEpoch() {
+    return newestEpoch;
   }
 
   void charge(long work) {
@@ -51,7 +49,7 @@ final class Agenda {
   /** Publishes coverage, and sends the answers that are due. */
   void answer(long nowMs) {
     long nextMs = Long.MAX_VALUE;
-    for (var each = inquiries.iterator(); each.hasNext(); ) {
+    for (var each = groups.iterator(); each.hasNext(); ) {
       long deadlineMs = each.next().publish(nowMs);
       nextMs = Math.min(nextMs, deadlineMs);
       if (deadlineMs == Long.MAX_VALUE) {

@@ -93,6 +93,11 @@ final class FedEvents implements Rendezvous.Store {
   }
 
   @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
   public long trim(long keepFrom, long mostBytes) {
     long kept = 0;
     while (!runs.isEmpty() && (bytes > mostBytes || runs.getFirst().span().to() < keepFrom)) {

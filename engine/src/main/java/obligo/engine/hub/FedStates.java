@@ -39,6 +39,7 @@ final class FedStates implements Rendezvous.Store {
   private final Map<Key, List<Change>> changes = new HashMap<>();
   private final IntSet nodesHeard = new IntOpenHashSet();
   private long count;
+  private long newest;
   private long first;
 
   @Override
@@ -83,6 +84,7 @@ final class FedStates implements Rendezvous.Store {
           .computeIfAbsent(new Key(run.high(row), run.low(row)), _ -> new ArrayList<>(2))
           .add(changeAt(run, row));
       count++;
+      newest = Math.max(newest, run.epoch(row));
     }
   }
 
@@ -99,15 +101,23 @@ final class FedStates implements Rendezvous.Store {
     }
   }
 
+  @Override
+  public long bytes() {
+    return count * CHANGE_BYTES;
+  }
+
   /**
-   * If the keys that are on do not fit, it keeps nothing more, and new obligations go elsewhere.
+   * If even the last values do not fit, it keeps nothing more, and new obligations go elsewhere.
    */
   @Override
   public long trim(long keepFrom, long mostBytes) {
     if (keepFrom >= first + TRIM_EPOCHS) {
       forgetBefore(keepFrom);
     }
-    if (count * CHANGE_BYTES > mostBytes) {
+    while (bytes() > mostBytes && first < newest) {
+      forgetBefore((first + newest + 1) / 2);
+    }
+    if (bytes() > mostBytes) {
       changes.clear();
       count = 0;
       first = Epochs.FOREVER;
@@ -160,7 +170,7 @@ final class FedStates implements Rendezvous.Store {
   }
 
   private static void tell(RoutedBatch batch, int row, Change change) {
-    if (change.epoch <= batch.rows().to(row)) {
+    if (change.epoch <= batch.rows().to(row) && batch.findings().isAbout(change.node)) {
       batch.findings().add(row, change.node, change.epoch, change.value, Values.NONE);
     }
   }

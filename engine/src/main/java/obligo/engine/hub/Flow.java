@@ -1,14 +1,16 @@
 package obligo.engine.hub;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
-import obligo.model.Epochs;
+import java.util.function.Supplier;
+import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the route of the obligations about one group that one feed could answer. Forwarding costs
- * a row for each obligation and member, and a {@link Rendezvous} a row for each event.
+ * Chooses the route of the obligations that one feed could answer. Forwarding costs a row for each
+ * obligation and member, and a {@link Rendezvous} a row for each event.
  *
  * <p>It forwards until that has wasted as much as a rendezvous would cost to start, and gives a
  * rendezvous up if it costs twice what forwarding would. Obligations that are older than the
@@ -16,113 +18,150 @@ import org.jspecify.annotations.Nullable;
  * epochs once. Every route gives the same answers.
  */
 final class Flow {
+  /** Starting a rendezvous is taken to cost as much as feeding so many epochs, besides its past. */
+  private static final int START_EPOCHS = 16;
+
   /** A rendezvous is judged after each so many epochs. */
-  private static final int TRIAL_EPOCHS = 16;
+  private static final int TRIAL_EPOCHS = 32;
 
   /** If it has the room, a rendezvous serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
 
-  private final int members;
+  private final Agenda agenda;
   private final long longestPast;
-  private final LongFunction<Rendezvous> opener;
+  private final Supplier<Rendezvous> opener;
 
-  /** All that are open. Those that are not current close when their obligations have ended. */
-  private final List<Rendezvous> open = new ArrayList<>();
+  /** These take no new obligations, and close when theirs have ended. */
+  private final List<Rendezvous> retired = new ArrayList<>();
 
   private @Nullable Rendezvous current;
 
-  /** Rows for each epoch. Until a rendezvous has measured it, the least that it could be. */
+  /** Rows for each epoch, as the last rendezvous measured it. */
   private double feedRate;
 
   private double wasted;
+  private long wastedAt;
 
-  /** The newest epoch of the instances that have asked, by estimate. */
+  /** The epoch that the nodes have reached, by estimate. */
   private long present;
 
-  private long trialStart;
+  private Trial trial = new Trial(0, 0, 0);
 
-  /** The rate is measured from this epoch on, before which so many rows were fed. */
-  private long firstFed;
+  /** What forwarding would have cost since the trial began. */
+  private long saved;
 
-  private long fedBeforeTrial;
-  private long servedInTrial;
+  /** An epoch, and what the current rendezvous had been fed by then. */
+  private record Trial(long start, long rowsFed, long epochsFed) {}
 
-  /** The opener starts a rendezvous whose feeds begin at an epoch. */
-  Flow(int members, long longestPast, LongFunction<Rendezvous> opener) {
-    this.members = members;
+  Flow(Agenda agenda, long longestPast, Supplier<Rendezvous> opener) {
+    this.agenda = agenda;
     this.longestPast = longestPast;
     this.opener = opener;
-    feedRate = members;
+  }
+
+  /** Gives these rows of a batch to a rendezvous, or adds them to those that are forwarded. */
+  void route(RoutedBatch batch, IntList ofFlow, IntList forwarded) {
+    // Nodes may have had nothing to say for a while, and a window may begin far in the future.
+    long newest = agenda.newestEpoch();
+    long asked = Math.max(present, firstEpoch(batch.rows(), ofFlow));
+    present = newest < 0 ? asked : Math.clamp(asked, newest, newest + 2 * TRIAL_EPOCHS);
+    IntList rest = offer(batch, ofFlow, present - LATE_EPOCHS);
+    if (!rest.isEmpty() && isWorthFeeding(batch.rows(), rest)) {
+      retire();
+      current = opener.get();
+      trial = new Trial(present, 0, 0);
+      saved = 0;
+      rest = offer(batch, rest, 0);
+    }
+    forwarded.addAll(rest);
+  }
+
+  long bytes() {
+    return current == null ? 0 : current.bytes();
+  }
+
+  /** Joins what has been fed, keeps at most so many bytes of it, and ends what does not pay. */
+  void tend(long mostBytes) {
+    long newest = agenda.newestEpoch();
+    if (current != null) {
+      current.join();
+      current.trim(newest - LATE_EPOCHS - longestPast, mostBytes);
+      if (newest - trial.start >= TRIAL_EPOCHS) {
+        judge(current, newest);
+      }
+    }
+    for (Rendezvous rendezvous : retired) {
+      rendezvous.join();
+      rendezvous.trim(newest, 0);
+      if (rendezvous.isIdle()) {
+        rendezvous.close();
+      }
+    }
+    retired.removeIf(Rendezvous::isIdle);
   }
 
   /**
-   * Where an obligation with this window goes, or null if it is to be forwarded.
+   * Returns the rows that the current rendezvous cannot serve.
    *
-   * @param horizon an epoch that the present is unlikely to have passed, though a window may have
+   * @param earliest no new member is made to feed an earlier epoch
    */
-  @Nullable Rendezvous route(long from, long to, long horizon) {
-    long epoch = Math.min(horizon, Math.min(to, from + longestPast));
-    present = Math.min(present, horizon);
-    if (epoch > present) {
-      wasted = Math.max(0, wasted - feedRate * (double) (epoch - present));
-      present = epoch;
+  private IntList offer(RoutedBatch batch, IntList offered, long earliest) {
+    if (current == null) {
+      return offered;
     }
-    if (current == null || from < current.first()) {
-      wasted += members;
-      long age = Math.max(0, present - from);
-      if (wasted < feedRate * (double) (TRIAL_EPOCHS + age)) {
-        return null;
-      }
-      // It begins earlier than need be, since older obligations are likely to follow.
-      begin(Math.max(0, from - TRIAL_EPOCHS / 2 - Math.min(age, LATE_EPOCHS)));
+    Obligations rows = batch.rows();
+    long from = firstEpoch(rows, offered);
+    // New feeds begin earlier than need be, since obligations that read further back will follow.
+    long margin = START_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
+    long start = Math.max(earliest, Math.min(from, present) - margin);
+    Group group = current.groupOf(rows.nodes(), Math.max(0, start));
+    IntList served = new IntArrayList(offered.size());
+    IntList rest = new IntArrayList();
+    for (int i = 0; i < offered.size(); i++) {
+      int row = offered.getInt(i);
+      (current.serves(group, rows.from(row)) ? served : rest).add(row);
     }
-    servedInTrial++;
-    return current;
+    if (!served.isEmpty()) {
+      current.add(batch, group, served);
+      saved += (long) served.size() * rows.nodes().length;
+    }
+    return rest;
   }
 
-  int openCount() {
-    return open.size();
+  private boolean isWorthFeeding(Obligations rows, IntList unserved) {
+    double rate = Math.max(feedRate, rows.nodes().length);
+    wasted = Math.max(0, wasted - rate * (double) Math.max(0, present - wastedAt));
+    wastedAt = present;
+    wasted += (double) unserved.size() * rows.nodes().length;
+    long age = Math.max(0, present - firstEpoch(rows, unserved));
+    return wasted >= rate * (double) (START_EPOCHS + age)
+        && (current == null || !current.isCramped());
   }
 
-  /** Joins what has been fed, and closes or trims each rendezvous, which may take so many bytes. */
-  void tend(long mostBytes) {
-    if (current != null && current.through() - trialStart >= TRIAL_EPOCHS) {
-      judge(current);
+  private void judge(Rendezvous rendezvous, long newest) {
+    long epochs = Math.max(1, rendezvous.epochsFed() - trial.epochsFed);
+    feedRate =
+        (double) (rendezvous.rowsFed() - trial.rowsFed) * rendezvous.feeders() / (double) epochs;
+    if (feedRate * (double) (newest - trial.start) > 2.0 * (double) saved) {
+      retire();
     }
-    for (var each = open.iterator(); each.hasNext(); ) {
-      Rendezvous rendezvous = each.next();
-      rendezvous.join();
-      boolean isCurrent = rendezvous.equals(current);
-      rendezvous.trim(LATE_EPOCHS + longestPast, isCurrent ? mostBytes : 0);
-      if (!isCurrent && rendezvous.isIdle()) {
-        rendezvous.close();
-        each.remove();
-      }
-    }
+    trial = new Trial(newest, rendezvous.rowsFed(), rendezvous.epochsFed());
+    saved = 0;
   }
 
-  private void begin(long from) {
-    current = opener.apply(from);
-    open.add(current);
+  private void retire() {
+    if (current != null) {
+      retired.add(current);
+    }
+    current = null;
     wasted = 0;
-    firstFed = from;
-    fedBeforeTrial = 0;
-    trialStart = present;
-    servedInTrial = 0;
   }
 
-  private void judge(Rendezvous rendezvous) {
-    long through = rendezvous.through();
-    if (through >= Epochs.FOREVER) {
-      return;
+  private static long firstEpoch(Obligations rows, IntList some) {
+    long first = Long.MAX_VALUE;
+    for (int i = 0; i < some.size(); i++) {
+      first = Math.min(first, rows.from(some.getInt(i)));
     }
-    feedRate = (rendezvous.rowsFed() - fedBeforeTrial) / (double) (through + 1 - firstFed);
-    if (feedRate * (double) (through - trialStart) > 2.0 * members * (double) servedInTrial) {
-      current = null;
-    }
-    fedBeforeTrial = rendezvous.rowsFed();
-    firstFed = through + 1;
-    trialStart = through;
-    servedInTrial = 0;
+    return first;
   }
 }

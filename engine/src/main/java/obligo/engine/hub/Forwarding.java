@@ -12,7 +12,6 @@ import obligo.engine.join.DueEpochs;
 import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Values;
-import obligo.protocol.Answers;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -107,24 +106,43 @@ final class Forwarding {
   /** Asks the members. Nothing may be added afterwards. */
   void send(Peers peers) {
     rowNumbers.clear();
-    var inquiry = new GroupInquiry(peers, agenda, merged, this::distribute);
+    var group = new Group(agenda, merged.nodes(), merged.firstEpoch());
+    List<Peers.Inquiry> inquiries = askMembers(peers, group);
     for (int i = 0; i < readers.size(); i++) {
       int place = i;
       Reader reader = requireNonNull(readers.get(place));
       reader.batch.addLeg(
-          inquiry,
+          group,
           reader.rows,
           () -> {
             readers.set(place, null);
-            if (!inquiry.hasReaders()) {
-              inquiry.cancel();
+            if (!group.hasReaders()) {
+              inquiries.forEach(Peers.Inquiry::cancel);
             }
           });
     }
   }
 
-  private void distribute(Answers answers) {
-    Matches matches = answers.matches();
+  private List<Peers.Inquiry> askMembers(Peers peers, Group group) {
+    var due = new DueEpochs(merged);
+    List<Peers.Inquiry> inquiries = new ArrayList<>();
+    for (int node : merged.nodes()) {
+      int member = inquiries.size();
+      NodeListener listener =
+          answers -> {
+            distribute(answers.matches());
+            answers.gaps().forEach(group::add);
+            group.advance(
+                member, answers.coverage().through(), due.lastThrough(Group.reachOf(answers)));
+          };
+      inquiries.add(peers.ask(node, merged.about(node), listener));
+      agenda.charge(merged.size());
+    }
+    return inquiries;
+  }
+
+  private void distribute(Matches matches) {
+    agenda.charge(1L + matches.size());
     for (int match = 0; match < matches.size(); match++) {
       for (int use = firstUse.getInt(matches.obligation(match));
           use != NONE;

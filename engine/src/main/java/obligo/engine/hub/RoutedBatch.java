@@ -57,10 +57,10 @@ final class RoutedBatch {
     return dueEpochs;
   }
 
-  /** Has some rows covered by an inquiry, until they need no more and {@code release} runs. */
-  void addLeg(GroupInquiry inquiry, IntList ofLeg, Runnable release) {
-    legs.add(new Leg(inquiry, ofLeg, release));
-    inquiry.addReader(this);
+  /** Has some rows covered by a group, until they need no more and {@code release} runs. */
+  void addLeg(Group group, IntList ofLeg, Runnable release) {
+    legs.add(new Leg(group, ofLeg, release));
+    group.addReader(this);
   }
 
   /** Takes a gap, of which another leg may have told all or some. */
@@ -86,15 +86,15 @@ final class RoutedBatch {
     long through = Epochs.FOREVER;
     boolean anyLate = false;
     for (Leg leg : legs) {
-      through = Math.min(through, leg.covered(leg.inquiry.coverage().through()));
-      anyLate |= !leg.inquiry.coverage().late().isEmpty();
+      through = Math.min(through, leg.covered(leg.group.coverage().through()));
+      anyLate |= !leg.group.coverage().late().isEmpty();
     }
     if (!anyLate) {
       return Coverage.of(through);
     }
     SortedMap<Integer, Long> behind = new TreeMap<>();
     for (Leg leg : legs) {
-      for (Coverage.Late late : leg.inquiry.coverage().late()) {
+      for (Coverage.Late late : leg.group.coverage().late()) {
         if (leg.covered(late.through()) < through) {
           behind.merge(late.node(), leg.covered(late.through()), Math::min);
         }
@@ -127,7 +127,7 @@ final class RoutedBatch {
   }
 
   private final class Leg {
-    private final GroupInquiry inquiry;
+    private final Group group;
     private final IntList ofLeg;
     private final Runnable release;
     private long first = Epochs.FOREVER;
@@ -136,8 +136,8 @@ final class RoutedBatch {
     /** So many of its first rows need nothing more. */
     private int finished;
 
-    Leg(GroupInquiry inquiry, IntList ofLeg, Runnable release) {
-      this.inquiry = inquiry;
+    Leg(Group group, IntList ofLeg, Runnable release) {
+      this.group = group;
       this.ofLeg = ofLeg;
       this.release = release;
       for (int i = 0; i < ofLeg.size(); i++) {
@@ -146,20 +146,20 @@ final class RoutedBatch {
       }
     }
 
-    /** How far its rows are covered at a node that has answered the inquiry through an epoch. */
+    /** How far its rows are covered at a node that has answered through an epoch. */
     long covered(long epoch) {
       return epoch >= last ? Epochs.FOREVER : Math.max(epoch, first - 1);
     }
 
     boolean releaseIfFinished() {
-      long next = inquiry.coverage().least() + 1;
+      long next = group.coverage().least() + 1;
       while (finished < ofLeg.size() && !findings.wants(ofLeg.getInt(finished), next)) {
         finished++;
       }
       if (finished < ofLeg.size() && !reply.isCancelled()) {
         return false;
       }
-      inquiry.removeReader(RoutedBatch.this);
+      group.removeReader(RoutedBatch.this);
       release.run();
       return true;
     }

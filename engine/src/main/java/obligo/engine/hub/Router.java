@@ -4,11 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
@@ -53,10 +50,7 @@ public final class Router implements Answerer {
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
-  private final Map<IntList, Map<FeedCatalogue.Entry, Flow>> flowsByGroup = new HashMap<>();
-
-  /** The flows that have a rendezvous open. */
-  private final Set<Flow> fedFlows = new LinkedHashSet<>();
+  private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
 
   private long nextRoundMs = Long.MIN_VALUE;
 
@@ -92,9 +86,7 @@ public final class Router implements Answerer {
    */
   public long step(long nowMs, int budget) {
     if (nowMs >= dueMs()) {
-      long open = Math.max(1, fedFlows.stream().mapToInt(Flow::openCount).sum());
-      fedFlows.forEach(flow -> flow.tend(fedBytes / open));
-      fedFlows.removeIf(flow -> flow.openCount() == 0);
+      tendFlows();
       routeArrivals(budget);
       agenda.answer(nowMs);
       nextRoundMs = arrivals.isEmpty() ? nowMs + ROUND_MS : nowMs;
@@ -111,6 +103,14 @@ public final class Router implements Answerer {
     return arrivals.isEmpty() ? Math.max(nextRoundMs, agenda.dueMs()) : nextRoundMs;
   }
 
+  /** If they are too large together, the largest gives way. */
+  private void tendFlows() {
+    long excess = flowsByFeed.values().stream().mapToLong(Flow::bytes).sum() - fedBytes;
+    long largest = flowsByFeed.values().stream().mapToLong(Flow::bytes).max().orElse(0);
+    long mostBytes = excess > 0 ? Math.max(largest / 2, largest - excess) : fedBytes;
+    flowsByFeed.values().forEach(flow -> flow.tend(mostBytes));
+  }
+
   private void routeArrivals(int budget) {
     Map<Destination, Forwarding> round = new LinkedHashMap<>();
     for (long routed = 0; routed < budget && !arrivals.isEmpty(); ) {
@@ -124,7 +124,6 @@ public final class Router implements Answerer {
   }
 
   private void route(Obligations rows, Reply reply, Map<Destination, Forwarding> round) {
-    var flowsOfGroup = flowsByGroup.computeIfAbsent(IntList.of(rows.nodes()), _ -> new HashMap<>());
     @Nullable Query[] queries = new Query[rows.questions().size()];
     @Nullable Flow[] flows = new Flow[queries.length];
     for (int question = 0; question < queries.length; question++) {
@@ -132,7 +131,7 @@ public final class Router implements Answerer {
       FeedCatalogue.Entry entry = feeds.entryOf(name);
       if (entry != null && rows.nodes().length > 1) {
         queries[question] = feeds.query(name);
-        flows[question] = flowsOfGroup.computeIfAbsent(entry, _ -> newFlow(rows.nodes(), entry));
+        flows[question] = flowsByFeed.computeIfAbsent(entry, this::newFlow);
       }
     }
     var batch = new RoutedBatch(rows, queries, reply);
@@ -149,32 +148,25 @@ public final class Router implements Answerer {
   /** Gives each row to its flow's rendezvous, and returns the rows that have none. */
   private IntList joinAtHub(RoutedBatch batch, @Nullable Flow[] flows) {
     Obligations rows = batch.rows();
-    Map<Rendezvous, IntList> legs = new LinkedHashMap<>();
+    Map<Flow, IntList> rowsByFlow = new LinkedHashMap<>();
     IntList rest = new IntArrayList();
     for (int row = 0; row < rows.size(); row++) {
       Flow flow = flows[rows.question(row)];
-      Rendezvous rendezvous = null;
       if (flow != null && KeyDigest.partition(rows.keyHigh(row), partitions) == partition) {
-        rendezvous = flow.route(rows.from(row), rows.to(row), agenda.horizon());
-      }
-      (rendezvous == null ? rest : legs.computeIfAbsent(rendezvous, _ -> new IntArrayList()))
-          .add(row);
-    }
-    legs.forEach((rendezvous, ofLeg) -> rendezvous.add(batch, ofLeg));
-    for (Flow flow : flows) {
-      if (flow != null && flow.openCount() > 0) {
-        fedFlows.add(flow);
+        rowsByFlow.computeIfAbsent(flow, _ -> new IntArrayList()).add(row);
+      } else {
+        rest.add(row);
       }
     }
+    rowsByFlow.forEach((flow, ofFlow) -> flow.route(batch, ofFlow, rest));
     return rest;
   }
 
-  private Flow newFlow(int[] members, FeedCatalogue.Entry entry) {
+  private Flow newFlow(FeedCatalogue.Entry entry) {
     return new Flow(
-        members.length,
+        agenda,
         entry.longestPast,
-        from ->
-            new Rendezvous(peers, agenda, entry.feed.toBatch(members, from), storeFor(entry.feed)));
+        () -> new Rendezvous(peers, agenda, entry.feed, storeFor(entry.feed)));
   }
 
   private static Rendezvous.Store storeFor(Feed feed) {

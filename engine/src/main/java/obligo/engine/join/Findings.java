@@ -1,8 +1,8 @@
 package obligo.engine.join;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import obligo.logic.Facts;
 import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Query;
@@ -44,6 +44,11 @@ public final class Findings {
     return lastEpoch;
   }
 
+  /** Whether a node is of the batch's place. */
+  public boolean isAbout(int node) {
+    return Arrays.binarySearch(rows.nodes(), node) >= 0;
+  }
+
   /** Whether a row could use a match of this epoch or a later one. */
   public boolean wants(int row, long epoch) {
     return !satisfied[row] && rows.to(row) >= epoch;
@@ -69,15 +74,27 @@ public final class Findings {
     int start = run.find(high, low, from);
     while (start >= 0 && run.has(start, high, low) && wants(row, run.epoch(start))) {
       int end = run.seek(start + 1, high, low, run.epoch(start) + 1);
-      if (rows.need(row) == Need.NODES) {
-        end = run.endOfNode(start, end);
-      }
-      int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
-      if (count > 0 && !query.reportsEvents()) {
-        int node = run.node(start) == run.node(end - 1) ? run.node(start) : Facts.ANY_NODE;
-        add(row, node, run.epoch(start), count, Values.NONE);
+      end = run.endOfNode(start, end);
+      if (isAbout(run.node(start))) {
+        int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
+        if (count > 0 && !query.reportsEvents()) {
+          count(row, run.node(start), run.epoch(start), count);
+        }
       }
       start = end;
+    }
+  }
+
+  /** Adds a count, to the last match if that is of the same epoch and nodes do not matter. */
+  private void count(int row, int node, long epoch, int count) {
+    int last = matches.size() - 1;
+    if (last >= 0
+        && matches.obligation(last) == row
+        && matches.epoch(last) == epoch
+        && rows.need(row) != Need.NODES) {
+      matches.addToCount(last, count);
+    } else {
+      add(row, node, epoch, count, Values.NONE);
     }
   }
 
