@@ -49,12 +49,6 @@ class Amender(threading.Thread):
                 return reply.status == 200
             time.sleep(0.2)
 
-    def change_in_vain(self, version):
-        """A change that a restore will undo. It is made with the rules of the version after, and left out of the record of changes."""
-        while (reply := self._post(version + 1, base=version - 1)[1]).status in TRY_AGAIN:
-            time.sleep(0.2)
-        self._recorder.write("undone-changes", version=version, status=reply.status, reply=reply.text)
-
     def _try_rival(self, version):
         """Another operator's change, which must have no effect: it starts from the version before, or is a dry run."""
         dry_run = self._random.random() < 0.5

@@ -1,5 +1,6 @@
 """The scenarios in which the log, or one partition of it, is put back from a copy while the nodes keep all that they have saved."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 
@@ -43,8 +44,11 @@ class Restorer(Nemesis):
             cluster.start(*stopped)
 
     def _refuses_reads(self):
-        caller, token = Caller(self._deployment), self._deployment.tokens["reader"]
-        return all(caller.call(process, "/v1/verdicts?only=undecided", token, timeout=30).status == 503 for process in self._everyone)
+        def status_at(process):
+            return Caller(self._deployment).call(process, "/v1/verdicts?only=undecided", self._deployment.tokens["reader"], timeout=30).status
+
+        with ThreadPoolExecutor(len(self._everyone)) as readers:
+            return set(readers.map(status_at, self._everyone)) == {503}
 
     def _answered(self, request):
         """A change is sent until it is answered, so it goes on a thread of its own, and the run waits for it only so long."""
@@ -60,9 +64,9 @@ class Restorer(Nemesis):
             pass
 
     def restore_log_before_change(self):
-        """The undone version has the number of the next change, but other rules."""
+        """The change stands, since the log gets its own folders back."""
         with self._undone("the log is restored to before a change of rules", self._deployment.log_processes):
-            self._answered(partial(self._amender.change_in_vain, self._version + 1))
+            self.change_rules()
 
     def restore_log_before_close(self):
         """A closed node sends the log nothing more, unless it notices."""

@@ -3,10 +3,15 @@ package obligo.backtest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
+import obligo.control.ControlPosition;
 import obligo.control.ControlServer;
 import obligo.control.ControlState;
+import obligo.control.LossAcceptance;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
 import obligo.control.Roster;
@@ -18,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The control log of a {@link VirtualCluster}: its committed state, and its leaders' servers. */
 public final class VirtualControlLog {
+  private static final long UNIX_SECONDS_AT_THE_START = 1_800_000_000;
+
   private final VirtualTime time;
   private final Conditions conditions;
   private final Rulebook first;
@@ -81,6 +88,29 @@ public final class VirtualControlLog {
     stop(false);
     state = ControlState.load(first, new ByteReader(copy));
     lead(0);
+  }
+
+  /** The same, while some process remembers how far the log had come. */
+  public void restoreBeforeAWitness(byte[] copy) {
+    ControlPosition seen = state.position();
+    restore(copy);
+    Leader restored = Objects.requireNonNull(leader);
+    restored.run(() -> restored.server.witnessed("witness", seen));
+  }
+
+  /**
+   * Does what an operator would, if there is a leader. No node has ended the epoch {@code present}.
+   */
+  public void acceptLoss(long present) {
+    Leader asked = leader;
+    var request =
+        new LossAcceptance(
+            AcceptedLoss.stampAt(UNIX_SECONDS_AT_THE_START + time.nowMs() / 1_000),
+            OptionalLong.of(present),
+            _ -> {});
+    if (asked != null) {
+      time.after(0, () -> asked.run(() -> asked.server.acceptLoss(request)));
+    }
   }
 
   void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {

@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import obligo.formats.VerdictQuery;
 import obligo.model.BadInput;
 
 /**
@@ -42,6 +43,7 @@ final class Seeker {
   }
 
   private final Endpoints endpoints;
+  private Consumer<String> onLoss = _ -> {};
   private final List<URI> processes;
   private final Consumer<String> whileFailing;
   private int current;
@@ -76,6 +78,7 @@ final class Seeker {
         HttpResponse<InputStream> response = send(call, silence);
         try (InputStream body = response.body()) {
           if (response.statusCode() / 100 == 2) {
+            response.headers().firstValue(VerdictQuery.LOSS_HEADER).ifPresent(onLoss);
             return reader.read(body);
           }
           trouble = process + ": " + turnedAway(call, response, body.readNBytes(MAX_PROBLEM_BYTES));
@@ -134,6 +137,13 @@ final class Seeker {
 
   private static boolean unreachable(IOException e) {
     return e instanceof ConnectException || e instanceof HttpConnectTimeoutException;
+  }
+
+  /**
+   * The listener hears, with each read of verdicts, which ones an operator has accepted as lost.
+   */
+  void onLoss(Consumer<String> listener) {
+    onLoss = listener;
   }
 
   /** Acts on an answer that is not a success, and returns what it said. */

@@ -160,6 +160,7 @@ public final class Subscriber implements AutoCloseable {
     var request = endpoints.request().header("Accept", VerdictFrame.CONTENT_TYPE);
     Duration patience =
         query.follow() && vocabulary != null ? Seeker.FOREVER : endpoints.patience();
+    seeker.onLoss(what -> warnings.accept("an operator has accepted a loss: " + what));
     return seeker.call(
         Call.repeatable(path, request, Duration.ofMillis(query.silenceMillis())),
         patience,

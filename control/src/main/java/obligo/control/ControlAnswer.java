@@ -1,5 +1,6 @@
 package obligo.control;
 
+import java.util.Optional;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,15 @@ public sealed interface ControlAnswer {
    * @param next the one after the partition's newest, if there is one and it may be sent now
    * @param confirmed how many commands the partition is known to have committed
    * @param recalls whether a change of rules waits for the unused epochs of this grant
+   * @param loss the partition's last that was accepted
    */
   record Terms(
-      int version, @Nullable RuleVersion next, EpochGrant grant, long confirmed, boolean recalls)
+      int version,
+      @Nullable RuleVersion next,
+      EpochGrant grant,
+      long confirmed,
+      boolean recalls,
+      Optional<AcceptedLoss> loss)
       implements ControlAnswer {
     public static Terms read(ByteReader in) {
       return new Terms(
@@ -26,7 +33,8 @@ public sealed interface ControlAnswer {
           RuleVersion.readOptional(in),
           EpochGrant.read(in),
           in.readAtMost(Long.MAX_VALUE),
-          in.readBool());
+          in.readBool(),
+          AcceptedLoss.readOptional(in));
     }
 
     public void write(ByteWriter out) {
@@ -35,12 +43,25 @@ public sealed interface ControlAnswer {
       grant.write(out);
       out.writeVarint(confirmed);
       out.writeBool(recalls);
+      AcceptedLoss.writeOptional(loss, out);
+    }
+
+    /** The loss, if a partition that has applied so many commands has yet to take its cut. */
+    public Optional<AcceptedLoss> lossNewTo(long commands) {
+      return loss.filter(accepted -> accepted.isNewTo(commands));
     }
 
     /** Whether a partition of that standing would change by logging these terms, or would halt. */
     public boolean affect(PartitionStanding standing) {
+      boolean hasNext = next != null && next.number() == standing.version() + 1;
+      Optional<AcceptedLoss> toTake = lossNewTo(standing.commands());
+      if (toTake.isPresent()) {
+        return hasNext || toTake.get().grant().version() <= standing.version();
+      } else if (standing.hasHalted()) {
+        return false;
+      }
       return confirmed > standing.commands()
-          || (next != null && next.number() == standing.version() + 1)
+          || hasNext
           || (grant.version() <= standing.version()
               && grant.mark().index() >= standing.grant().index()
               && !grant.mark().equals(standing.grant()));

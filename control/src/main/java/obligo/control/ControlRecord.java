@@ -10,7 +10,8 @@ sealed interface ControlRecord {
    * The cluster begins to go by its control log. Only the versions of the rules that its partitions
    * had before come earlier.
    *
-   * @param incarnation a random number, so that no other control log has the marks that follow
+   * @param incarnation a number that no other control log has, so that none has the marks that
+   *     follow
    */
   record Founded(long incarnation, int formatLevel, Roster roster) implements ControlRecord {}
 
@@ -25,8 +26,23 @@ sealed interface ControlRecord {
   /** A partition has committed so many commands. If it ever has fewer, it has lost some. */
   record Confirmed(int partition, long commands) implements ControlRecord {}
 
-  /** This log has lost records, and takes no more. */
+  /** This log has lost records, and takes no more until it is reopened. */
   record Halted(String reason) implements ControlRecord {}
+
+  /** See {@link AcceptedLoss}. */
+  record LossAccepted(int partition, long cut, long stamp) implements ControlRecord {}
+
+  /**
+   * An operator accepts that this log has lost records. It is then founded again.
+   *
+   * @param stamp see {@link AcceptedLoss}. It is the next incarnation, and the number of this
+   *     record
+   * @param present no node had ended this epoch by then
+   */
+  record Reopened(long stamp, long present) implements ControlRecord {}
+
+  /** A partition keeps a grant that it had from the records that were lost. */
+  record Inherited(int partition, long limit, ChainMark grant) implements ControlRecord {}
 
   default void write(ByteWriter out) {
     switch (this) {
@@ -43,6 +59,19 @@ sealed interface ControlRecord {
       case Granted(int partition, long limit) -> write(out, 2, partition, limit);
       case GivenBack(int partition, long limit) -> write(out, 3, partition, limit);
       case Confirmed(int partition, long commands) -> write(out, 4, partition, commands);
+      case LossAccepted(int partition, long cut, long stamp) -> {
+        write(out, 6, partition, cut);
+        out.writeVarint(stamp);
+      }
+      case Reopened(long stamp, long present) -> {
+        out.writeByte(7);
+        out.writeVarint(stamp);
+        out.writeVarint(present);
+      }
+      case Inherited(int partition, long limit, ChainMark grant) -> {
+        write(out, 8, partition, limit);
+        grant.write(out);
+      }
       case Halted(String reason) -> {
         out.writeByte(5);
         out.writeText(reason);
@@ -64,6 +93,9 @@ sealed interface ControlRecord {
       case 3 -> new GivenBack(in.readInt(), in.readAtMost(Epochs.FOREVER));
       case 4 -> new Confirmed(in.readInt(), in.readVarint());
       case 5 -> new Halted(in.readText());
+      case 6 -> new LossAccepted(in.readInt(), in.readAtMost(Epochs.FOREVER), in.readVarint());
+      case 7 -> new Reopened(in.readVarint(), in.readAtMost(Epochs.FOREVER));
+      case 8 -> new Inherited(in.readInt(), in.readAtMost(Epochs.FOREVER), ChainMark.read(in));
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

@@ -42,8 +42,8 @@ public final class ControlServer {
 
   private static final String BEHIND =
       "the control log lacks records that %s has had from it, so it was"
-          + " lost or put back from a copy. It has halted. Put back its own folders, or restore"
-          + " every process from the same copy";
+          + " lost or put back from a copy. It has halted. Put back its own folders, restore"
+          + " every process from the same copy, or run './obligo accept-loss'";
 
   private record Call(PartitionReport report, Consumer<ControlAnswer> answer, long untilMs) {}
 
@@ -65,6 +65,7 @@ public final class ControlServer {
   private ControlState state;
   private boolean isAppending;
   private @Nullable Change change;
+  private @Nullable LossAcceptance acceptance;
   private @Nullable String lossFound;
   private long confirmAtMs = Long.MIN_VALUE;
 
@@ -125,6 +126,22 @@ public final class ControlServer {
   }
 
   /**
+   * Call {@link #step} afterwards. If the lead is lost first, or another request comes, there is no
+   * answer.
+   */
+  public void acceptLoss(LossAcceptance request) {
+    if (state.haltReason().isPresent() && request.present().isEmpty()) {
+      request
+          .done()
+          .accept(
+              Optional.of(
+                  "the control log has lost its grants, so every node must say how far it is"));
+    } else {
+      acceptance = request;
+    }
+  }
+
+  /**
    * Why its state may not be shown as the cluster's. A new leader first gives the partitions time
    * to show that they are ahead of it.
    */
@@ -160,6 +177,7 @@ public final class ControlServer {
   }
 
   private void committed(ControlState next) {
+    lossFound = state.haltReason().isPresent() ? null : lossFound;
     state = next;
     isAppending = false;
     if (change != null && change.proposal.base() != next.rulebook().version()) {
@@ -170,12 +188,20 @@ public final class ControlServer {
 
   private List<ControlRecord> dueRecords(long nowMs) {
     List<ControlRecord> records = new ArrayList<>();
-    if (state.haltReason().isPresent() || !hasItsRoster()) {
+    if (!hasItsRoster()) {
       return records;
+    } else if (state.haltReason().isPresent()) {
+      if (acceptance != null && acceptance.present().isPresent()) {
+        records.add(
+            new ControlRecord.Reopened(acceptance.stamp(), acceptance.present().getAsLong()));
+      }
     } else if (lossFound != null) {
+      acceptance = null; // The operator cannot have meant this loss.
       records.add(new ControlRecord.Halted(lossFound));
     } else if (state.roster().isEmpty()) {
       found(records);
+    } else if (acceptance != null) {
+      accept(acceptance, records);
     } else if (change != null) {
       enactIfDue(change, nowMs, records);
     } else {
@@ -200,8 +226,31 @@ public final class ControlServer {
     }
     if (reports.unheard().isEmpty()
         && reports.all().stream().allMatch(report -> report.standing().version() <= version)) {
-      records.add(new ControlRecord.Founded(nonce, Format.LEVEL, roster));
-      grant(records);
+      Optional<ControlRecord.Reopened> again = state.reopening();
+      long incarnation = again.map(ControlRecord.Reopened::stamp).orElse(nonce);
+      records.add(new ControlRecord.Founded(incarnation, Format.LEVEL, roster));
+      if (again.isEmpty()) {
+        grant(records);
+        return;
+      }
+      for (PartitionReport report : reports.all()) {
+        records.add(
+            LossAcceptance.after(
+                again.get(), report, reports.hasHalted(report.partition()), state));
+      }
+    }
+  }
+
+  private void accept(LossAcceptance request, List<ControlRecord> records) {
+    for (int partition = 0; partition < roster.partitions(); partition++) {
+      long lastStamp = state.accountOf(partition).loss().map(AcceptedLoss::stamp).orElse(0L);
+      if (reports.hasHalted(partition) && lastStamp < request.stamp()) {
+        records.add(request.of(partition, state));
+      }
+    }
+    if (records.isEmpty()) {
+      acceptance = null;
+      request.done().accept(Optional.empty());
     }
   }
 
@@ -222,7 +271,7 @@ public final class ControlServer {
       return;
     }
     for (PartitionReport report : reports.all()) {
-      if (report.standing().commands() > state.confirmedBy(report.partition())) {
+      if (report.standing().commands() > state.accountOf(report.partition()).confirmed()) {
         records.add(new ControlRecord.Confirmed(report.partition(), report.standing().commands()));
         confirmAtMs = nowMs + CONFIRM_EVERY_MS;
       }
@@ -310,16 +359,25 @@ public final class ControlServer {
   private Terms termsFor(PartitionReport report, long nowMs) {
     int partition = report.partition();
     long reported = reports.standingOf(partition).orElseThrow().commands();
-    long confirmed = Math.max(reported, state.confirmedBy(partition));
+    PartitionAccount account = state.accountOf(partition);
+    long confirmed = Math.max(reported, account.confirmed());
     RuleVersion next =
         state
             .versionAfter(report.standing().version())
             // A deposed hub must not use up the turns of the one that leads.
-            .filter(_ -> report.standing().commands() >= confirmed)
+            .filter(
+                _ ->
+                    report.standing().commands() >= confirmed
+                        || account.predatesLoss(report.standing()))
             .filter(it -> texts.allows(partition, it.number(), it.text().length, nowMs))
             .orElse(null);
     return new Terms(
-        state.rulebook().version(), next, state.grantOf(partition), confirmed, change != null);
+        state.rulebook().version(),
+        next,
+        account.grant(),
+        confirmed,
+        change != null,
+        account.loss());
   }
 
   private Optional<Refusal> refusal() {
@@ -348,7 +406,7 @@ public final class ControlServer {
 
   private boolean isAhead(PartitionReport report) {
     PartitionStanding standing = report.standing();
-    return standing.grant().index() > state.grantOf(report.partition()).mark().index()
+    return (state.reopening().isEmpty() && state.accountOf(report.partition()).isBehind(standing))
         || (state.roster().isPresent() && standing.version() > state.rulebook().version());
   }
 }

@@ -9,6 +9,9 @@ import obligo.control.ControlRecord.Founded;
 import obligo.control.ControlRecord.GivenBack;
 import obligo.control.ControlRecord.Granted;
 import obligo.control.ControlRecord.Halted;
+import obligo.control.ControlRecord.Inherited;
+import obligo.control.ControlRecord.LossAccepted;
+import obligo.control.ControlRecord.Reopened;
 import obligo.control.ControlRecord.RulesChanged;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * command  = header mark-of-the-last-record count record*
- * snapshot = header mark count record* count grant* count confirmed* count digest*
+ * snapshot = header mark count record* count account* count digest*
  * </pre>
  */
 public final class ControlState {
@@ -34,9 +37,8 @@ public final class ControlState {
 
   private final List<RuleVersion> versions = new ArrayList<>();
 
-  // Both are by partition.
-  private final List<EpochGrant> grants = new ArrayList<>();
-  private final List<Long> confirmed = new ArrayList<>();
+  /** By partition. */
+  private final List<PartitionAccount> accounts = new ArrayList<>();
 
   /** The digests of the last records, oldest first. */
   private final List<Long> recent = new ArrayList<>();
@@ -46,6 +48,7 @@ public final class ControlState {
   private Rulebook rulebook;
   private @Nullable Roster roster;
   private @Nullable String haltReason;
+  private @Nullable Reopened reopened;
 
   /** The state before any record, in a cluster that began with these rules. */
   public ControlState(Rulebook first) {
@@ -55,8 +58,8 @@ public final class ControlState {
   private ControlState(ControlState before) {
     lasting.addAll(before.lasting);
     versions.addAll(before.versions);
-    grants.addAll(before.grants);
-    confirmed.addAll(before.confirmed);
+    accounts.addAll(before.accounts);
+    reopened = before.reopened;
     recent.addAll(before.recent);
     incarnation = before.incarnation;
     head = before.head;
@@ -69,12 +72,11 @@ public final class ControlState {
   public static ControlState load(Rulebook first, ByteReader in) {
     Format.CONTROL_LOG.readHeader(in);
     var state = new ControlState(first);
-    state.head = ChainMark.read(in);
+    ChainMark head = ChainMark.read(in);
     Lists.read(in, ControlRecord::read).forEach(state::follow);
-    state.grants.clear();
-    state.grants.addAll(Lists.read(in, EpochGrant::read));
-    state.confirmed.clear();
-    state.confirmed.addAll(Lists.read(in, ByteReader::readVarint));
+    state.head = head;
+    state.accounts.clear();
+    state.accounts.addAll(Lists.read(in, PartitionAccount::read));
     state.recent.addAll(Lists.read(in, ByteReader::readLong));
     in.expectEnd();
     return state;
@@ -82,8 +84,7 @@ public final class ControlState {
 
   public byte[] snapshot() {
     ByteWriter out = headerWith(lasting);
-    Lists.write(grants, out, EpochGrant::write);
-    Lists.write(confirmed, out, (commands, to) -> to.writeVarint(commands));
+    Lists.write(accounts, out, PartitionAccount::write);
     Lists.write(recent, out, (digest, to) -> to.writeLong(digest));
     return out.toByteArray();
   }
@@ -115,11 +116,12 @@ public final class ControlState {
 
   /**
    * Whether the log has passed through that position. Of an old one it can tell only the
-   * incarnation.
+   * incarnation. All from before its own loss was accepted count as passed.
    */
   public boolean contains(ControlPosition position) {
     long age = head.index() - position.mark().index();
     return position.equals(ControlPosition.NONE)
+        || (reopened != null && position.mark().index() < reopened.stamp())
         || (roster != null
             && position.incarnation() == incarnation
             && age >= 0
@@ -154,12 +156,24 @@ public final class ControlState {
     return versions.stream().filter(version -> version.number() == number + 1).findAny();
   }
 
-  EpochGrant grantOf(int partition) {
-    return roster == null ? EpochGrant.NONE : grants.get(partition);
+  /** By partition: the cut of its last {@link AcceptedLoss}, or 0. */
+  public List<Long> cuts() {
+    return accounts.stream()
+        .map(account -> account.loss().map(AcceptedLoss::cut).orElse(0L))
+        .toList();
   }
 
-  long confirmedBy(int partition) {
-    return confirmed.get(partition);
+  /** Present from when the log's own loss is accepted until it is founded again. */
+  Optional<Reopened> reopening() {
+    return Optional.ofNullable(roster == null ? reopened : null);
+  }
+
+  PartitionAccount accountOf(int partition) {
+    return accounts.isEmpty() ? PartitionAccount.NEW : accounts.get(partition);
+  }
+
+  EpochGrant grantOf(int partition) {
+    return accountOf(partition).grant();
   }
 
   private ByteWriter headerWith(List<ControlRecord> records) {
@@ -171,19 +185,22 @@ public final class ControlState {
   }
 
   private void follow(ControlRecord record) {
-    require(haltReason == null, "the log has halted");
+    require(
+        (haltReason != null) == (record instanceof Reopened),
+        "only a log that has halted is reopened, and it takes nothing else");
     switch (record) {
       case Founded founded -> {
         require(roster == null, "the log is founded already");
         incarnation = founded.incarnation();
         roster = founded.roster();
-        grants.addAll(Collections.nCopies(roster.partitions(), EpochGrant.NONE));
-        confirmed.addAll(Collections.nCopies(roster.partitions(), 0L));
+        accounts.addAll(
+            Collections.nCopies(roster.partitions() - accounts.size(), PartitionAccount.NEW));
         lasting.add(record);
       }
       case RulesChanged(RuleVersion version) -> {
         require(
-            grants.stream().allMatch(grant -> grant.limit() <= version.notice()),
+            roster == null
+                || accounts.stream().allMatch(each -> each.grant().limit() <= version.notice()),
             "a version claims epochs that are granted");
         rulebook = version.addTo(rulebook, /* isAdopted= */ false);
         versions.add(version);
@@ -192,17 +209,30 @@ public final class ControlState {
       case Granted(int partition, long limit) -> {
         EpochGrant last = lastGrant(partition);
         require(limit >= last.limit(), "a grant takes back epochs");
-        grants.set(
-            partition, new EpochGrant(head, last.mark(), rulebook.version(), rulebook.id(), limit));
+        setGrant(partition, grantAfter(last.mark(), limit));
       }
       case GivenBack(int partition, long limit) -> {
         EpochGrant last = lastGrant(partition);
         require(limit <= last.limit(), "a partition keeps more than it was granted");
-        grants.set(partition, last.withLimit(limit));
+        setGrant(partition, last.withLimit(limit));
       }
-      case Confirmed(int partition, long commands) -> {
-        require(partition < confirmed.size(), "there is no such partition");
-        confirmed.set(partition, commands);
+      case Confirmed(int partition, long commands) ->
+          accounts.set(
+              partition,
+              new PartitionAccount(lastGrant(partition), commands, accountOf(partition).loss()));
+      case LossAccepted(int partition, long cut, long stamp) -> {
+        require(cut >= lastGrant(partition).limit(), "a cut lies below what was granted");
+        var loss = new AcceptedLoss(grantAfter(ChainMark.NONE, cut), stamp);
+        accounts.set(partition, new PartitionAccount(loss.grant(), 0, Optional.of(loss)));
+      }
+      case Inherited(int partition, long limit, ChainMark grant) ->
+          setGrant(partition, new EpochGrant(grant, lastGrant(partition).mark(), 1, 0, limit));
+      case Reopened again -> {
+        reopened = again;
+        haltReason = null;
+        roster = null;
+        head = new ChainMark(again.stamp(), head.digest());
+        lasting.add(record);
       }
       case Halted(String reason) -> {
         haltReason = reason;
@@ -212,8 +242,16 @@ public final class ControlState {
   }
 
   private EpochGrant lastGrant(int partition) {
-    require(partition < grants.size(), "there is no such partition");
-    return grants.get(partition);
+    require(partition < accounts.size(), "there is no such partition");
+    return grantOf(partition);
+  }
+
+  private EpochGrant grantAfter(ChainMark last, long limit) {
+    return new EpochGrant(head, last, rulebook.version(), rulebook.id(), limit);
+  }
+
+  private void setGrant(int partition, EpochGrant grant) {
+    accounts.set(partition, accountOf(partition).with(grant));
   }
 
   private void require(boolean isLegal, String otherwise) {

@@ -1,6 +1,7 @@
 package obligo.control;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -15,6 +16,11 @@ final class LatestReports {
   /** By partition: when it last reported, or else when the leader began. */
   private final long[] heardMs;
 
+  /**
+   * The partitions whose last report to arrive said so. It has fewer commands than earlier ones.
+   */
+  private final BitSet halted = new BitSet();
+
   LatestReports(int partitions, long nowMs) {
     heardMs = new long[partitions];
     Arrays.fill(heardMs, nowMs);
@@ -25,6 +31,7 @@ final class LatestReports {
       throw new BadInput("The verdict log has no partition " + report.partition());
     }
     heardMs[report.partition()] = nowMs;
+    halted.set(report.partition(), report.standing().hasHalted());
     reports.merge(
         report.partition(),
         report,
@@ -37,6 +44,10 @@ final class LatestReports {
 
   Optional<PartitionStanding> standingOf(int partition) {
     return Optional.ofNullable(reports.get(partition)).map(PartitionReport::standing);
+  }
+
+  boolean hasHalted(int partition) {
+    return halted.get(partition);
   }
 
   List<Integer> unheard() {

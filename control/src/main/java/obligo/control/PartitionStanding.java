@@ -13,9 +13,16 @@ import obligo.model.Epochs;
  * @param limit the first epoch that it will not log under that grant
  * @param gaveBack whether it has lowered that limit for a change of rules
  * @param furthest the first epoch that none of its owners has logged
+ * @param hasHalted whether it has found that it has lost commands
  */
 public record PartitionStanding(
-    long commands, int version, ChainMark grant, long limit, boolean gaveBack, long furthest) {
+    long commands,
+    int version,
+    ChainMark grant,
+    long limit,
+    boolean gaveBack,
+    long furthest,
+    boolean hasHalted) {
   public static PartitionStanding read(ByteReader in) {
     return new PartitionStanding(
         in.readAtMost(Long.MAX_VALUE),
@@ -23,7 +30,8 @@ public record PartitionStanding(
         ChainMark.read(in),
         in.readAtMost(Epochs.FOREVER),
         in.readBool(),
-        in.readAtMost(Epochs.FOREVER));
+        in.readAtMost(Epochs.FOREVER),
+        in.readBool());
   }
 
   public void write(ByteWriter out) {
@@ -33,5 +41,6 @@ public record PartitionStanding(
     out.writeVarint(limit);
     out.writeBool(gaveBack);
     out.writeVarint(furthest);
+    out.writeBool(hasHalted);
   }
 }

@@ -58,7 +58,8 @@ class ControlServerTest {
   /** A new hub does not know how far its owners had told the old one that they were. */
   @Test
   void aPartitionThatGaveBackInVainGetsAllBackThoughItWantsLess() {
-    var standing = new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20);
+    var standing =
+        new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20, false);
     server.receive(new PartitionReport(0, standing, 500, false, null), nowMs, _ -> {});
     pass(0);
 
@@ -120,7 +121,7 @@ class ControlServerTest {
   }
 
   private void report(int partition, ChainMark grant, long limit, boolean gaveBack) {
-    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0);
+    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0, false);
     server.receive(new PartitionReport(partition, standing, 600, false, null), nowMs, _ -> {});
     pass(0);
   }

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import obligo.control.ControlRecord.Confirmed;
 import obligo.control.ControlRecord.Founded;
 import obligo.control.ControlRecord.GivenBack;
 import obligo.control.ControlRecord.Granted;
 import obligo.control.ControlRecord.Halted;
+import obligo.control.ControlRecord.Inherited;
+import obligo.control.ControlRecord.LossAccepted;
+import obligo.control.ControlRecord.Reopened;
 import obligo.control.ControlRecord.RulesChanged;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -36,7 +40,11 @@ class GoldenControlLogTest {
                 new RulesChanged(second),
                 new Granted(1, 900),
                 new Confirmed(0, 5),
-                new Halted("why")));
+                new Halted("why"),
+                new Reopened(1_000, 950),
+                new Founded(1_000, 2, Samples.ROSTER),
+                new Inherited(0, 800, new ChainMark(20, 21)),
+                new LossAccepted(1, 950, 1_000)));
     byte[] snapshot = founded.apply(next).snapshot();
 
     GOLDEN.pin("first-command", first);
@@ -50,7 +58,7 @@ class GoldenControlLogTest {
   @Test
   void soAreReportsAndAnswers() {
     var mark = new ChainMark(1, 2);
-    var standing = new PartitionStanding(3, 4, mark, 5, true, 6);
+    var standing = new PartitionStanding(3, 4, mark, 5, true, 6, true);
     var grant = new EpochGrant(new ChainMark(7, 8), mark, 9, 10, 11);
     var out = new ByteWriter();
     out.writeBytes(
@@ -58,7 +66,8 @@ class GoldenControlLogTest {
             .toBytes());
     for (ControlAnswer answer :
         List.of(
-            new ControlAnswer.Terms(2, second, grant, 13, true),
+            new ControlAnswer.Terms(
+                2, second, grant, 13, true, Optional.of(new AcceptedLoss(grant, 16))),
             new ControlAnswer.Refusal("why", 14))) {
       out.writeBytes(ControlAnswer.parse(answer.toBytes()).toBytes());
     }

@@ -30,6 +30,8 @@ public record VerdictQuery(
     Set<String> nodes,
     OptionalInt partition,
     TimeRange times) {
+  /** The header of an answer that says which verdicts an operator has accepted as lost. */
+  public static final String LOSS_HEADER = "Obligo-Accepted-Loss";
 
   /** Every verdict that is in the log now. */
   public static final VerdictQuery ALL =

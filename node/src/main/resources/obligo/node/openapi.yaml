@@ -394,10 +394,11 @@ paths:
   /v1/accepted-loss:
     post:
       operationId: acceptLoss
-      summary: Let the journals at this process go on, though they have lost epochs that they had saved.
+      summary: Let the journals at this process go on, though they have lost epochs that they had saved. The leader of the control log also lets halted logs go on.
       x-role: operator
       responses:
-        "200": {description: Noted until the process stops., content: {application/json: {schema: {type: object, properties: {}}}}}
+        "200": {description: Done., content: {application/json: {schema: {type: object, properties: {missing_before: {type: object, description: "By partition, the epoch before which verdicts may be missing.", additionalProperties: {type: integer, format: int64}}}}}}}
+        "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 
   /v1/alerter:

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -176,7 +177,8 @@ class ServerTest {
   /** No monitor remembers anything, and the control log goes back with the partitions. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLogThatIsPutBackOrEmptiedWhileAllIsStoppedHalts(boolean isEmptied) throws IOException {
+  void aLogThatIsPutBackOrEmptiedWhileAllIsStoppedHaltsUntilTheLossIsAccepted(boolean isEmptied)
+      throws IOException {
     cluster.startAll();
     breakRuleAt(0);
     cluster.whileAllAreStopped(data -> LocalServers.copy(data, LocalServers.spareOf(data)));
@@ -202,6 +204,23 @@ class ServerTest {
     assertThat(cluster.get("a", "/v1/rules").statusCode()).isEqualTo(503);
     assertThat(cluster.server("log-0").host().partition(0).orElseThrow().log().end())
         .isEqualTo(isEmptied ? 0 : 1);
+
+    var accept =
+        cluster.request("log-0", "/v1/accepted-loss", cluster.token).POST(BodyPublishers.noBody());
+    Await.until("the loss is accepted", () -> cluster.send(accept).body().contains("\"0\":"));
+    int cut =
+        (int) Json.parse(cluster.send(accept).body()).get("missing_before").get("0").integer();
+    save("a", "{'node':'a','epoch':6,'through':%d}".formatted(cut));
+    save("b", "{'node':'b','epoch':6,'through':%d}".formatted(cut));
+    breakRuleAt(cut + 1);
+    assertThat(read("c", "only=broken")).hasSize(isEmptied ? 1 : 2);
+    assertThat(
+            cluster
+                .get("c", "/v1/verdicts")
+                .headers()
+                .firstValue("Obligo-Accepted-Loss")
+                .orElse(""))
+        .contains("partition 0 may lack verdicts of the epochs before " + cut);
   }
 
   /** Changes each replica's folder of partition 0. */

@@ -50,6 +50,7 @@ final class ControlSession {
 
   private int newestVersion;
   private long reached;
+  private long beganMs;
   private long reportedMs;
   private long unhinderedMs;
 
@@ -90,8 +91,23 @@ final class ControlSession {
   boolean isLevel() {
     return standing != null
         && terms != null
+        && !standing.hasHalted()
+        && terms.lossNewTo(standing.commands()).isEmpty()
         && !terms.affect(standing)
         && standing.version() >= newestVersion;
+  }
+
+  /**
+   * Whether a hub that began on a halted partition should stay: the control log may be about to let
+   * the partition go on.
+   */
+  boolean expectsACut(long nowMs) {
+    if (terms != null) {
+      return standing != null
+          && terms.lossNewTo(standing.commands()).isPresent()
+          && (terms.affect(standing) || standing.version() < terms.version());
+    }
+    return reported == null || nowMs - beganMs < PartitionReport.EVERY_MS;
   }
 
   /** Whether that is the newest version, and the hub has not heard that another is being made. */
@@ -127,6 +143,7 @@ final class ControlSession {
     if (own == null) {
       return Long.MAX_VALUE;
     }
+    beganMs = reported == null ? nowMs : beganMs;
     if (reported == null || (!isCold && reached <= own.limit())) {
       unhinderedMs = nowMs;
     }

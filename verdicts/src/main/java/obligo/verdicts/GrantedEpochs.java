@@ -3,6 +3,7 @@ package obligo.verdicts;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import obligo.control.AcceptedLoss;
 import obligo.control.ChainMark;
 import obligo.control.ControlAnswer;
 import obligo.control.EpochGrant;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * level 1 --Begin--> holds a grant --GiveBack--> has given back --next grant--> holds a grant
- *                    either of those --is shown to have lost commands--> halted, for good
+ *                    either of those --is shown to have lost commands--> halted
+ *                    any but the first --accepted loss--> holds a grant
  * </pre>
  *
  * A new partition passes through the first state too, with its first command.
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class GrantedEpochs {
   private static final String ADVICE =
       ". It has halted, since it would give verdicts twice or leave some out. Put back its own"
-          + " folders, or restore every process from the same copy";
+          + " folders, restore every process from the same copy, or run './obligo accept-loss'";
 
   private final int partition;
   private final RuleVersionLog versions;
@@ -76,7 +78,8 @@ final class GrantedEpochs {
   Message.Standing standing(long furthest) {
     int version = versions.rulebook().version();
     return new Message.Standing(
-        new PartitionStanding(commands, version, grant, limit, gaveBack, furthest), haltReason);
+        new PartitionStanding(commands, version, grant, limit, gaveBack, furthest, hasHalted()),
+        haltReason);
   }
 
   void giveBack(Message.GiveBack asked, long furthest) {
@@ -110,6 +113,32 @@ final class GrantedEpochs {
     grant = offered.mark();
     limit = offered.limit();
     gaveBack = false;
+  }
+
+  Optional<AcceptedLoss> lossIn(ControlAnswer.Terms terms) {
+    return terms.lossNewTo(commands);
+  }
+
+  /**
+   * Returns whether it has taken the cut, which it does once it has the versions from before that.
+   */
+  boolean accept(
+      AcceptedLoss loss, @Nullable RuleVersion next, long furthest, Consumer<String> onRejected) {
+    if (next != null
+        && next.number() == versions.rulebook().version() + 1
+        && furthest <= next.notice()) {
+      versions.add(Message.Version.of(next), onRejected);
+    }
+    if (furthest > loss.cut()
+        || !versions.rulebook().has(loss.grant().version(), loss.grant().versionId())) {
+      return false;
+    }
+    commands = loss.stamp();
+    grant = loss.grant().mark();
+    limit = loss.cut();
+    gaveBack = false;
+    haltReason = "";
+    return true;
   }
 
   /** At level 1 a partition went on after this, so a replay does. */

@@ -104,6 +104,13 @@ final class OwnerState {
     return fencingToken;
   }
 
+  /** For a state that is new: ends every lease that a lost history can have given. */
+  Envelope fenceThrough(long token) {
+    fencingToken = token;
+    restartStream("an operator has accepted a loss of the log");
+    return new Envelope(owner, replica, receipt());
+  }
+
   Envelope holder() {
     return new Envelope(owner, replica, new Message.Holder(fencingToken));
   }

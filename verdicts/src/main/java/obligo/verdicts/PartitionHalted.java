@@ -2,7 +2,10 @@ package obligo.verdicts;
 
 import obligo.model.BadInput;
 
-/** A partition has found that it has lost commands, and will never serve again. */
+/**
+ * A partition has found that it has lost commands, and serves nothing unless an operator accepts
+ * that.
+ */
 public final class PartitionHalted extends BadInput {
   private static final long serialVersionUID = 1;
 

@@ -77,6 +77,7 @@ public final class VerdictLogServer {
   private final LeaseAudit audit;
   private final int marginEpochs;
   private boolean hasBegun;
+  private boolean hasServed;
   private @Nullable ColdStart cold;
   private String haltReason = "";
 
@@ -143,7 +144,7 @@ public final class VerdictLogServer {
 
   /** Throws {@link PartitionHalted} if the partition has. A hub calls this before each step. */
   public void requireSound() {
-    if (!haltReason.isEmpty()) {
+    if (!haltReason.isEmpty() && (hasServed || !control.expectsACut(lastMs))) {
       throw new PartitionHalted(haltReason);
     }
   }
@@ -227,11 +228,7 @@ public final class VerdictLogServer {
   public long step(long nowMs) {
     lastMs = nowMs;
     long controlMs = control.step(nowMs, cold != null);
-    if (cold != null
-        && hasBegun
-        && !cold.awaitsNodes(audit, nowMs)
-        && control.isLevel()
-        && haltReason.isEmpty()) {
+    if (cold != null && hasBegun && !cold.awaitsNodes(audit, nowMs) && control.isLevel()) {
       cold.finish(this::gather);
       cold = null;
     }
@@ -297,6 +294,7 @@ public final class VerdictLogServer {
       lastRecordMs = lastMs; // The owners may not have found this hub yet.
     }
     haltReason = committed.haltReason();
+    hasServed |= haltReason.isEmpty();
     control.stand(committed.standing());
   }
 

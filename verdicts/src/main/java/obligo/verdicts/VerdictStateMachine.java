@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
@@ -73,7 +75,7 @@ public final class VerdictStateMachine {
     var reply = new ByteRope();
     List<Envelope> envelopes = parse(command, onRejected);
     for (Envelope envelope : envelopes) {
-      if (!granted.hasHalted()) {
+      if (!granted.hasHalted() || isTakenWhileHalted(envelope.message())) {
         apply(envelope, sink, onRejected, answer -> reply.write(answer::write));
       }
     }
@@ -172,6 +174,15 @@ public final class VerdictStateMachine {
         ownerStates.values().forEach(each -> reply.accept(each.holder()));
         resumeAfter(0, sink, onRejected, reply);
       }
+      case Message.FromControl(ControlAnswer.Terms terms)
+          when granted.lossIn(terms).isPresent() -> {
+        int known = versionLog.versions().size();
+        AcceptedLoss loss = granted.lossIn(terms).orElseThrow();
+        if (granted.accept(loss, terms.next(), furthest(), onRejected)) {
+          beginAtTheCut(loss, reply);
+        }
+        resumeAfter(known, sink, onRejected, reply);
+      }
       case Message.FromControl(ControlAnswer.Terms terms) -> {
         int known = versionLog.versions().size();
         granted.follow(terms, furthest(), onRejected);
@@ -206,6 +217,26 @@ public final class VerdictStateMachine {
               "a message that is not for the log: "
                   + envelope.message().getClass().getSimpleName());
     }
+  }
+
+  private boolean isTakenWhileHalted(Message message) {
+    return message instanceof Message.Begin
+        || (message instanceof Message.FromControl(ControlAnswer.Terms terms)
+            && granted.lossIn(terms).isPresent());
+  }
+
+  private void beginAtTheCut(AcceptedLoss loss, Consumer<Envelope> reply) {
+    for (int owner : IntStream.range(0, layout.participants()).filter(this::serves).toArray()) {
+      PendingInstances none = PendingInstances.from(loss.cut(), layout, owner, rulebook());
+      var state = new OwnerState(owner, none, versionLog, granted, this::windowFor);
+      ownerStates.put(owner, state);
+      reply.accept(state.fenceThrough(loss.stamp()));
+      reply.accept(state.holder());
+    }
+  }
+
+  private PendingRoom.Window windowFor(PendingInstances pending) {
+    return room.windowFor(pending, ownerStates.values());
   }
 
   /** If these counted, a partition that is behind could seem to catch up before it is checked. */
@@ -261,11 +292,7 @@ public final class VerdictStateMachine {
 
   private OwnerState newOwnerState(int owner, RuleVersionLog of, GrantedEpochs epochs) {
     return new OwnerState(
-        owner,
-        new PendingInstances(layout, owner, of.rulebook()),
-        of,
-        epochs,
-        own -> room.windowFor(own, ownerStates.values()));
+        owner, new PendingInstances(layout, owner, of.rulebook()), of, epochs, this::windowFor);
   }
 
   private String mismatch(String who) {

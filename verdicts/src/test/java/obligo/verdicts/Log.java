@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import obligo.control.ChainMark;
@@ -34,7 +35,7 @@ final class Log {
   /** Stands in for a control log that has granted every epoch. */
   static final ControlLink GENEROUS =
       (report, onAnswer) -> {
-        if (report.standing().grant().equals(ChainMark.NONE)) {
+        if (report.isFirst() || report.standing().grant().equals(ChainMark.NONE)) {
           onAnswer.accept(granting(1, Epochs.MAX, null));
         }
       };
@@ -166,7 +167,8 @@ final class Log {
   /** The terms with a partition's first, second or later grant. */
   static ControlAnswer.Terms granting(int number, long limit, @Nullable RuleVersion next) {
     var grant = new EpochGrant(new ChainMark(number, 0), new ChainMark(number - 1, 0), 1, 0, limit);
-    return new ControlAnswer.Terms(next == null ? 1 : next.number(), next, grant, 0, false);
+    return new ControlAnswer.Terms(
+        next == null ? 1 : next.number(), next, grant, 0, false, Optional.empty());
   }
 
   void apply(Message fromTheHub) {

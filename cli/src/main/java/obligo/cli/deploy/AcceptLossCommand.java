@@ -3,6 +3,8 @@ package obligo.cli.deploy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -10,6 +12,8 @@ import obligo.client.Operator;
 import obligo.client.Unavailable;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.MissingVerdicts;
+import obligo.node.report.ReportJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,8 +21,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "accept-loss",
     description = {
-      "Let journals that have lost saved events go on. ./obligo status names them.",
-      "Their ledgers must then send those epochs again, or end them as a gap."
+      "Let the journals and the parts of the log that have lost data go on. ./obligo status names them.",
+      "A journal's ledger must then send those epochs again, or end them as a gap."
     },
     footer = {"", "Example:", "  ./obligo accept-loss --data cluster --yes"})
 public final class AcceptLossCommand implements Subcommand {
@@ -40,22 +44,28 @@ public final class AcceptLossCommand implements Subcommand {
     if (!yes) {
       throw new BadInput(
           "instances that need the lost events become undecided, unless their ledgers send them"
-              + " again. Verdicts that are logged stand. To go on, repeat this with --yes");
+              + " again. Verdicts that are logged stand. A partition of the log that has"
+              + " halted never gives the verdicts that it lacks, of open instances either. To go on, repeat this with --yes");
     }
+    Set<String> losses = new ConcurrentSkipListSet<>();
     long untold =
         cluster.deployment().processes().parallelStream()
-            .filter(process -> !tell(process, cluster))
+            .filter(process -> !tell(process, cluster, losses))
             .count();
+    losses.forEach(System.out::println);
     return untold == 0 ? 0 : 1;
   }
 
-  private static boolean tell(ProcessSpec process, Connection cluster) {
+  private static boolean tell(ProcessSpec process, Connection cluster, Set<String> losses) {
     try {
-      new Operator(cluster.only(process).withPatience(PATIENCE)).post("/v1/accepted-loss", "{}");
+      String answer =
+          new Operator(cluster.only(process).withPatience(PATIENCE))
+              .post("/v1/accepted-loss", "{}");
+      losses.addAll(ReportJson.read(answer, MissingVerdicts.class).lines());
       return true;
     } catch (Unavailable e) {
       System.err.printf(
-          "%s does not answer (%s); repeat this once it runs%n", process.name(), e.getMessage());
+          "%s has not done it (%s); repeat this later%n", process.name(), e.getMessage());
       return false;
     }
   }

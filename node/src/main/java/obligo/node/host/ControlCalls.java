@@ -1,6 +1,7 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request = TAG is-passed-on (0 report | 1 process position)
- * reply   = answer | position halt-reason
+ * reply   = answer | position halt-reason cut*
  * </pre>
  */
 final class ControlCalls {
@@ -47,8 +48,9 @@ final class ControlCalls {
    * What a replica says to a process whose position it has, or to any once the log has halted.
    *
    * @param haltReason empty unless it has halted
+   * @param cuts see {@link ControlState#cuts}
    */
-  record Sighting(ControlPosition position, String haltReason) {}
+  record Sighting(ControlPosition position, String haltReason, List<Long> cuts) {}
 
   private final String self;
   private final Cluster cluster;
@@ -111,7 +113,13 @@ final class ControlCalls {
         seats.size(),
         reply -> {
           var in = new ByteReader(reply);
-          onSighting.accept(new Sighting(ControlPosition.read(in), in.readText()));
+          ControlPosition reached = ControlPosition.read(in);
+          String haltReason = in.readText();
+          List<Long> cuts = new ArrayList<>();
+          while (in.hasMore()) {
+            cuts.add(in.readVarint());
+          }
+          onSighting.accept(new Sighting(reached, haltReason, cuts));
         });
   }
 
@@ -202,6 +210,7 @@ final class ControlCalls {
         var out = new ByteWriter();
         state.position().write(out);
         out.writeText(state.haltReason().orElse(""));
+        state.cuts().forEach(out::writeVarint);
         return CompletableFuture.completedFuture(out.toByteArray());
       }
       own.witnessed(process, position);

@@ -3,8 +3,10 @@ package obligo.node.host;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -12,10 +14,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
 import obligo.control.ControlPosition;
 import obligo.control.ControlServer;
 import obligo.control.ControlState;
+import obligo.control.LossAcceptance;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
 import obligo.control.Roster;
@@ -72,6 +77,24 @@ public final class ControlReplica implements AutoCloseable {
   /** Puts a proposal to the server, and waits. Empty if it is not known what became of it. */
   public Optional<Proposal.Outcome> amend(Proposal proposal) {
     return ask((leading, done) -> leading.amend(proposal, nowMs(), done));
+  }
+
+  /**
+   * Lets what has halted go on, if this replica leads, and waits. Returns why that was not done.
+   *
+   * @param present see {@link LossAcceptance}. It is asked for only by the leader
+   */
+  public Optional<String> acceptLoss(Supplier<OptionalLong> present) {
+    if (this.<Boolean>ask((_, leads) -> leads.accept(true)).isEmpty()) {
+      return leaderSeat().isPresent()
+          ? Optional.empty()
+          : Optional.of("the control log has no leader");
+    }
+    OptionalLong epoch = present.get();
+    long stamp = AcceptedLoss.stampAt(Instant.now().getEpochSecond());
+    return this.<Optional<String>>ask(
+            (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, done)))
+        .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 
   /** Why the control log does not serve, if this replica knows of more than a failover. */

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -45,10 +46,11 @@ final class ControlWitness implements AutoCloseable {
   private final long startedNanos = System.nanoTime();
   private final Path file;
   private final ControlCalls calls;
-  private ControlPosition seen;
+  private volatile ControlPosition seen;
   private boolean lastWriteFailed;
   private volatile boolean isAnswered;
   private volatile String haltReason = "";
+  private volatile List<Long> cuts = List.of();
 
   ControlWitness(Path folder, ControlCalls calls) {
     this.calls = calls;
@@ -64,7 +66,19 @@ final class ControlWitness implements AutoCloseable {
 
   /** Whether the control log has all that this process has seen of it, as far as is known. */
   boolean isSatisfied() {
-    return isAnswered && haltReason.isEmpty();
+    return isAnswered
+        && haltReason.isEmpty()
+        && calls.replica().flatMap(own -> own.state().haltReason()).isEmpty();
+  }
+
+  /** See {@link ControlState#cuts}. */
+  long cutOf(int partition) {
+    List<Long> known = cuts;
+    return known.isEmpty() ? 0 : known.get(partition);
+  }
+
+  long incarnation() {
+    return seen.incarnation();
   }
 
   /** Why it is not, for an operator, unless the process has only just started. */
@@ -91,6 +105,9 @@ final class ControlWitness implements AutoCloseable {
   }
 
   private void note(ControlCalls.Sighting sighting) {
+    if (sighting.position().mark().index() >= seen.mark().index()) {
+      cuts = sighting.cuts();
+    }
     haltReason = sighting.haltReason();
     isAnswered = true;
     if (haltReason.isEmpty() && sighting.position().mark().index() > seen.mark().index()) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -237,6 +239,26 @@ public final class Host implements AutoCloseable {
     return replicas.get(node) instanceof JournalReplica journal
         ? Optional.of(journal)
         : Optional.empty();
+  }
+
+  /** By partition that has lost verdicts: the epoch before which some may be missing. */
+  public SortedMap<Integer, Long> verdictsMissingBefore() {
+    SortedMap<Integer, Long> epochs = new TreeMap<>();
+    List<Long> applied = controlLog().map(own -> own.state().cuts()).orElse(List.of());
+    ControlWitness own = witness;
+    for (int partition = 0; own != null && partition < cluster.layout().partitions(); partition++) {
+      long cut = Math.max(own.cutOf(partition), applied.isEmpty() ? 0 : applied.get(partition));
+      if (cut > 0) {
+        epochs.put(partition, cluster.offset().external(cut));
+      }
+    }
+    return epochs;
+  }
+
+  /** It changes when the control log is founded, and again if its loss is accepted. */
+  public long incarnation() {
+    ControlWitness own = witness;
+    return own == null ? 0 : own.incarnation();
   }
 
   /** Present if this process has a seat of the control log. */

@@ -241,6 +241,8 @@ public final class JournalReplica extends Replica {
     // The journal is read second, since it only grows for as long as this replica leads.
     return Optional.of(monitor.pressure())
         .filter(NodeMonitor.Pressure::knowsTheRules)
+        // A log that goes on from a cut has skipped the epochs before it, saved or not.
+        .filter(known -> known.nextEpoch() > cut())
         .map(known -> cluster.offset().external(known.nextEpoch()) - 1)
         .map(logged -> new JournalLoss.Epochs(savedHere().wholeEpochs(), logged))
         .filter(lost -> lost.first() <= lost.last() && leading());

@@ -210,7 +210,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
         .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
   }
 
-  /** Present once one of its hubs has thrown {@link PartitionHalted}. */
+  /** Present from when one of its hubs throws {@link PartitionHalted} until one gets a lease. */
   Optional<String> whyThePartitionHalted() {
     return Optional.ofNullable(whyThePartitionHalted);
   }
@@ -335,6 +335,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     long dueMs = monitor.step(startMs);
     effort = effort.change(nowMs(), false);
     hasLease = monitor.hasLease();
+    if (hasLease) {
+      whyThePartitionHalted = null;
+    }
     isCatchingUp = monitor.isCatchingUp();
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;

@@ -75,6 +75,14 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return false;
   }
 
+  /**
+   * The first epoch that its partition has judged since it last lost verdicts, as monitors count.
+   */
+  final long cut() {
+    ControlWitness own = witness;
+    return own == null ? 0 : own.cutOf(cluster.layout().partitionOf(address.participant()));
+  }
+
   /** See {@link ControlWitness#isSatisfied}. */
   final boolean isVouchedFor() {
     ControlWitness own = witness;

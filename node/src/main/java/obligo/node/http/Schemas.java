@@ -37,6 +37,7 @@ final class Schemas {
   private final Leaders leaders;
   private final AnswerLimit showing = AnswerLimit.of("the schema");
   private volatile Readers known;
+  private volatile long incarnation;
 
   Schemas(Host host, Leaders leaders) {
     this.host = host;
@@ -57,6 +58,9 @@ final class Schemas {
 
   /** Reads a request. It refuses an event as not declared only on the word of the control log. */
   <T> T read(Request request, Function<Readers, T> reading) {
+    if (incarnation != host.incarnation()) {
+      followIncarnation();
+    }
     try {
       return reading.apply(known);
     } catch (NotDeclared _) {
@@ -73,6 +77,15 @@ final class Schemas {
   /** Whether this process may have saved an event that none of its monitors has heard of. */
   boolean isAheadOfTheMonitors() {
     return known.schema().types().size() > host.newestRules().schema().types().size();
+  }
+
+  /** The one way to undo a declaration is to accept the loss of the control log. */
+  private synchronized void followIncarnation() {
+    long now = host.incarnation();
+    if (incarnation != 0 && incarnation != now) {
+      known = new Readers(host.cluster().vocabulary());
+    }
+    incarnation = now;
   }
 
   private Readers heardOf() {
@@ -100,6 +113,7 @@ final class Schemas {
   }
 
   private synchronized Readers learn(Schema schema) {
+    followIncarnation();
     if (schema.types().size() > known.schema().types().size()) {
       known = new Readers(host.cluster().vocabulary().widened(schema));
     }

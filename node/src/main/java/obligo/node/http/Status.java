@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.report.Census;
 import obligo.node.report.ClusterStatus;
+import obligo.node.report.MissingVerdicts;
 import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
@@ -90,7 +92,24 @@ final class Status {
 
   void acceptLoss(Request request) throws IOException {
     host.acceptLoss();
-    request.json("{}");
+    Optional<String> refusal =
+        host.controlLog().flatMap(log -> log.acceptLoss(() -> present(request.token())));
+    if (refusal.isPresent()) {
+      throw Problem.unavailable(refusal.get());
+    }
+    request.json(ReportJson.write(new MissingVerdicts(host.verdictsMissingBefore())));
+  }
+
+  /** An epoch that no node has ended, if every one says how far it is. */
+  private OptionalLong present(String token) {
+    long present = 0;
+    for (ClusterStatus.Node node : glance(token).nodes()) {
+      if (node.position() == null) {
+        return OptionalLong.empty();
+      }
+      present = Math.max(present, host.cluster().offset().internal(node.position().epoch()));
+    }
+    return OptionalLong.of(present);
   }
 
   void lost(Request request, String process) throws IOException {

@@ -17,6 +17,7 @@ import obligo.monitor.HeapShare;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
+import obligo.node.report.MissingVerdicts;
 import obligo.node.subscription.LocalTap;
 import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Subscription;
@@ -74,6 +75,10 @@ final class Verdicts {
     try (reservation;
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
+      List<String> losses = new MissingVerdicts(host.verdictsMissingBefore()).lines();
+      if (!losses.isEmpty()) {
+        request.setHeader(VerdictQuery.LOSS_HEADER, String.join("; ", losses));
+      }
       if (request.isHead()) {
         var _ =
             request.stream(

@@ -3,6 +3,7 @@ package obligo.testbed.records;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import obligo.control.ChainMark;
 import obligo.control.ControlAnswer;
@@ -83,7 +84,8 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
               onReply.accept(reply);
             },
             (_, onAnswer) ->
-                onAnswer.accept(new ControlAnswer.Terms(1, null, ALL_EPOCHS, 0, false)),
+                onAnswer.accept(
+                    new ControlAnswer.Terms(1, null, ALL_EPOCHS, 0, false, Optional.empty())),
             this);
     for (int node = 0; node < NODES; node++) {
       producers.add(new VerdictProducer(layout, node, 0, node, rulebook));

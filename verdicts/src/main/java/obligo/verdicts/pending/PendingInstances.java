@@ -80,6 +80,15 @@ public final class PendingInstances {
     this.rulebook = rulebook;
   }
 
+  /**
+   * An empty set that takes the epochs before this, and every rule of {@code on start}, as done.
+   */
+  public static PendingInstances from(long epoch, Layout layout, int owner, Rulebook rulebook) {
+    var pending = new PendingInstances(layout, owner, rulebook);
+    pending.adopt(epoch, 0, pending.isHub() ? rulebook.version() : 0, List.of());
+    return pending;
+  }
+
   /** The first epoch of which nothing is declared yet. */
   public long next() {
     return next;

@@ -1,0 +1,140 @@
+package obligo.testbed.simulator;
+
+import static obligo.model.Verdict.BROKEN;
+import static obligo.model.Verdict.MET;
+import static obligo.testbed.simulator.RestorableCluster.BANK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.testbed.simulator.RestorableCluster.Copy;
+import obligo.testbed.simulator.RestorableCluster.Logged;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A log is lost after its nodes' journals have been trimmed, and an operator accepts that. */
+class AcceptedLossTest {
+  /** The rule "t" belongs to the hub of partition 1. */
+  private static final String RULES =
+      """
+      rule paid on s: sale at tills expect eventually[0,%d] paid(id == s.id) at bank
+      rule kept on s: sale(id == 5) at tills expect always[0,2000] not refund(id == s.id) at bank
+      rule t on epoch expect paid at bank
+      """;
+
+  private final RestorableCluster cluster = new RestorableCluster(RULES.formatted(2));
+
+  /** All that subscribers were given and the log has lost. */
+  private final List<Logged> lost = new ArrayList<>();
+
+  AcceptedLossTest() {
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 20", "1, 0", "1, 20"})
+  void aPartitionGoesOnFromAboveItsGrantAndTheOtherLosesNothing(int partition, int epochsInCopy) {
+    cluster.trade(epochsInCopy);
+    Copy copy = cluster.copy(partition);
+    long start = cluster.change(RULES.formatted(1));
+    cluster.trade(1_200);
+    long present = cluster.epoch();
+
+    loseAndAccept(copy);
+    cluster.trade(1_000);
+
+    assertGoesOnFrom(present + 600, partition, BROKEN);
+    assertGoesOnFrom(start, 1 - partition, BROKEN);
+    assertThat(cluster.verdicts("kept", partition, 0, 10)).isEmpty();
+    assertThat(cluster.verdicts("kept", 1 - partition, 0, 10)).containsExactly(MET);
+  }
+
+  @Test
+  void theSameCopyHaltsAgainOnceThePartitionHasGoneOn() {
+    cluster.trade(20);
+    Copy copy = cluster.copy(1);
+    for (int losses = 0; losses < 2; losses++) {
+      cluster.trade(700);
+      loseAndAccept(copy);
+    }
+    cluster.trade(700);
+
+    assertGoesOnFrom(cluster.epoch() - 100, 1, MET);
+  }
+
+  @Test
+  void aControlLogThatIsLostWithAllPartitionsGoesOnFromThePresentUnderTheRulesOfItsCopy() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(RULES.formatted(1));
+    cluster.trade(1_200);
+    long present = cluster.epoch();
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAccept(log);
+    cluster.change(RULES.formatted(3));
+    cluster.trade(700);
+
+    assertGoesOnFrom(present, 0, MET);
+    assertGoesOnFrom(present, 1, MET);
+  }
+
+  @Test
+  void oneThatIsLostAloneGetsItsVersionsBackAndNoVerdictIsLost() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    long start = cluster.change(RULES.formatted(1));
+    cluster.trade(1_200);
+
+    cluster.virtual.control().restore(control);
+    loseAndAccept();
+    cluster.virtual.control().lead(0);
+    cluster.trade(1_000);
+
+    assertGoesOnFrom(start, 0, BROKEN);
+    assertGoesOnFrom(start, 1, BROKEN);
+    assertThat(cluster.verdicts("kept", 1, 0, 10)).containsExactly(MET);
+  }
+
+  private void loseAndAccept(Copy... copies) {
+    List<Logged> before = new ArrayList<>(cluster.logged());
+    cluster.restore(copies);
+    before.removeAll(new HashSet<>(cluster.logged()));
+    lost.addAll(before);
+    restartHaltedHubs(copies);
+    cluster.rest();
+    cluster.virtual.control().acceptLoss(cluster.epoch());
+    restartHaltedHubs(copies);
+    cluster.rest();
+  }
+
+  /** A process does that by itself. */
+  private void restartHaltedHubs(Copy... copies) {
+    cluster.rest();
+    for (Copy copy : copies) {
+      assertThat(cluster.virtual.whyHalted(copy.partition())).isPresent();
+      cluster.restartHub(copy.partition());
+    }
+  }
+
+  private void assertGoesOnFrom(long from, int till, Verdict verdict) {
+    cluster.rest();
+    long end = cluster.epoch() - 2;
+    assertThat(cluster.verdicts("paid", till, from, end))
+        .hasSize((int) (end - from))
+        .containsOnly(verdict);
+    assertThat(cluster.verdicts("t", VerdictSink.NONE, end - 50, end)).hasSize(50);
+    assertThat(
+            Stream.concat(lost.stream(), cluster.logged().stream())
+                .map(it -> List.of(it.rule(), it.node(), it.epoch())))
+        .doesNotHaveDuplicates();
+    assertThat(cluster.claimsThatAllIsLogged()).isTrue();
+  }
+}
