@@ -17,7 +17,6 @@ import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
-import obligo.planner.Plan;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Peers;
 import obligo.verdicts.VerdictProducer;
@@ -39,6 +38,14 @@ public final class EventOwner {
   /** A node counts as behind once an answer is overdue by so many epochs. */
   private static final int OVERDUE_EPOCHS = 5;
 
+  /** It counts as absent after so many, and what waits only for it is parked. */
+  private static final int ABSENT_EPOCHS = 64;
+
+  /** Old epochs are opened no faster than they are answered, so many instances at a time. */
+  private static final int MOST_BACKLOG = 1 << 18;
+
+  private static final int REVIEW_EVERY_MS = 500;
+
   /** The entries of an epoch that have yet to go to a job. */
   private static final class Owed {
     final long epoch;
@@ -59,6 +66,7 @@ public final class EventOwner {
   private final PendingInstances pending;
   private final Plans plans;
   private final Jobs jobs;
+  private final ParkedInstances parked;
   private final Handover durable;
 
   /** Earlier monitors declared the epochs before this one, or began to. */
@@ -68,6 +76,7 @@ public final class EventOwner {
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
   private int versionSeen;
+  private long reviewAtMs = Long.MIN_VALUE;
   private long handedOverBefore;
   private long workDone;
 
@@ -97,6 +106,7 @@ public final class EventOwner {
                 new KeyDigest(cache.digestSecret()),
                 new Facts(cache.pastEpochs()),
                 new Evaluator()));
+    parked = new ParkedInstances(peers);
     firstOwnEpoch = pending.next();
     nextToRecover = firstPendingFrom(0);
     versionSeen = plans.rulebook().version();
@@ -108,9 +118,15 @@ public final class EventOwner {
    * @param end the first epoch whose instances may not be started yet
    */
   public boolean step(long end, int budget, long nowMs) {
+    jobs.tick(nowMs);
+    if (nowMs >= reviewAtMs) {
+      reviewAtMs = nowMs + REVIEW_EVERY_MS;
+      jobs.review(journal.closed() ? Epochs.FOREVER : journal.next() - ABSENT_EPOCHS, parked);
+    }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
       jobs.followVersions();
+      parked.resumeAll();
     }
     if (handedOverBefore < durable.before()) {
       handedOverBefore = durable.before();
@@ -121,8 +137,16 @@ public final class EventOwner {
     if (jobs.hasNews()) {
       return true;
     }
-    boolean isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
-    isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
+    long oldBefore = journal.next() - ABSENT_EPOCHS;
+    boolean mayOpenOld = jobs.backlog(oldBefore) < MOST_BACKLOG;
+    boolean isLeft = false;
+    if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
+      isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
+    }
+    if (mayOpenOld) {
+      isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
+      isLeft |= repeat(budget / 2, this::resumeParked);
+    }
     workDone += jobs.judgeSome(2 * budget);
     return isLeft || jobs.hasNews();
   }
@@ -143,6 +167,7 @@ public final class EventOwner {
         Math.min(jobs.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
     first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
     first = Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
+    first = Math.min(first, parked.firstEpoch());
     return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
   }
 
@@ -158,6 +183,7 @@ public final class EventOwner {
   public Waits waits() {
     var waits = new Waits();
     jobs.countWaits(journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS, waits);
+    parked.countWaits(plans, waits);
     return waits;
   }
 
@@ -238,6 +264,24 @@ public final class EventOwner {
     return 1L + events.size() + (instances == null ? 0 : instances.size());
   }
 
+  private long resumeParked() {
+    ParkedInstances.Epoch resumed = parked.takeResumed();
+    if (resumed == null) {
+      return 0;
+    }
+    EpochInstances instances = pending.epochInstances(resumed.epoch);
+    List<Event> events = read(resumed.epoch).events();
+    for (int i = 0; instances != null && i < resumed.entriesAndRules.size(); i += 2) {
+      int entry = resumed.entriesAndRules.getInt(i);
+      int rule = resumed.entriesAndRules.getInt(i + 1);
+      if (instances.isOpen(entry) && !isDurable(resumed.epoch, rule)) {
+        int index = instances.index(entry);
+        jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, events.get(index)));
+      }
+    }
+    return 1L + events.size() + resumed.entriesAndRules.size() / 2;
+  }
+
   /** If so, the journal may have dropped their epoch. */
   private boolean areAllDurable(EpochInstances instances) {
     for (int entry = 0; entry < instances.size(); entry++) {
@@ -252,8 +296,7 @@ public final class EventOwner {
   }
 
   private boolean isDurable(long epoch, int rule) {
-    Plan plan = plans.version(plans.rulebook().inForceAt(epoch).number());
-    return durable.has(epoch, plan.rule(rule));
+    return epoch < durable.before() && durable.takes(plans.inForceAt(epoch).rule(rule));
   }
 
   /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */

@@ -1,6 +1,9 @@
 package obligo.engine.catchup;
 
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,17 +40,32 @@ final class Job {
   private final InstanceRows rows = new InstanceRows();
   private final Readings readings = new Readings();
   private final BitSet woken = new BitSet();
+  private final long startedMs;
+  private long firstEpoch = Epochs.FOREVER;
   private int open;
+
+  /** No instance can be parked until this epoch is overdue. */
+  private long firstWindowEnd = -1;
 
   /** The durable path has been offered every instance before this epoch. */
   private long firstUnoffered = Epochs.FOREVER;
 
-  Job(OwnerContext owner, int version, Consumer<Job> whenWoken) {
+  Job(OwnerContext owner, int version, long nowMs, Consumer<Job> whenWoken) {
+    startedMs = nowMs;
     this.owner = owner;
     this.version = version;
     this.whenWoken = whenWoken;
     plan = owner.plans().version(version);
     facts = owner.facts();
+  }
+
+  /** When it had its first turn. */
+  long startedMs() {
+    return startedMs;
+  }
+
+  long firstEpoch() {
+    return firstEpoch;
   }
 
   int size() {
@@ -68,6 +86,7 @@ final class Job {
 
   void add(OpenInstance instance) {
     open++;
+    firstEpoch = Math.min(firstEpoch, instance.epoch());
     firstUnoffered = Math.min(firstUnoffered, instance.epoch());
     wake(rows.add(instance, plan.rule(instance.rule())));
   }
@@ -124,6 +143,57 @@ final class Job {
         firstUnoffered = Math.min(firstUnoffered, rows.epoch[row]);
       }
     }
+  }
+
+  /** Parks the instances that await only windows which ended before this epoch. */
+  void park(long overdueBefore, ParkedInstances parked) {
+    if (overdueBefore <= firstWindowEnd) {
+      return;
+    }
+    firstWindowEnd = Epochs.FOREVER;
+    for (int row = 0; row < rows.size(); row++) {
+      if (!rows.isOpen(row)) {
+        continue;
+      }
+      long end = lastAwaited(row);
+      if (end >= 0
+          && end < overdueBefore
+          && !woken.get(row)
+          && parked.offer(rows.instance(row), absenceOf(row))) {
+        leave(row, InstanceState.CATCH_UP);
+      } else {
+        firstWindowEnd = Math.min(firstWindowEnd, end);
+      }
+    }
+  }
+
+  private long lastAwaited(int row) {
+    long end = -1;
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      if (awaited(row, slot) != null) {
+        end = Math.max(end, lastRead(row, rows.rule[row].lookups().get(slot)));
+      }
+    }
+    return end;
+  }
+
+  private Absence absenceOf(int row) {
+    Set<Absence.Source> sources = new LinkedHashSet<>();
+    long from = Epochs.FOREVER;
+    Absence.Probe probe = null;
+    for (Lookup lookup : rows.rule[row].lookups()) {
+      JobBatch batch = awaited(row, lookup.slot());
+      if (batch != null) {
+        from = Math.min(from, firstRead(row, lookup));
+        probe =
+            Absence.Probe.of(
+                batch.asked.obligations(), readings.row(rows.firstReading[row] + lookup.slot()));
+        batch.asked.forEachBehind(
+            lastRead(row, lookup),
+            late -> sources.add(new Absence.Source(batch.participant, late.node())));
+      }
+    }
+    return new Absence(sources, from, Objects.requireNonNull(probe));
   }
 
   long firstOpenEpoch() {

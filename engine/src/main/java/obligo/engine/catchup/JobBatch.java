@@ -21,9 +21,10 @@ final class JobBatch implements Peers.Listener {
   private static final int NONE = -1;
 
   final AskedBatch asked;
+  final int participant;
 
   private final Job job;
-  private final int participant;
+
   private final Alarms alarms = new Alarms();
 
   /** The instances that read each obligation are chained from the newest back. */

@@ -2,9 +2,11 @@ package obligo.engine.catchup;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import obligo.engine.owner.Handover;
@@ -20,7 +22,13 @@ final class Jobs {
    * A job hands back what is open once that is under one part in so many. Asking about those again
    * costs as small a part of the job's work, and frees the rest of its memory.
    */
-  private static final int HAND_BACK_BELOW = 64;
+  private static final int HAND_BACK_BELOW = 16;
+
+  /** Short windows end sooner by themselves. */
+  private static final int HAND_BACK_AFTER_MS = 8_000;
+
+  /** Peers get so long to answer a job about the past, before they are taken to be absent. */
+  private static final int GRACE_MS = 2_000;
 
   private final OwnerContext owner;
   private final Set<Job> all = new LinkedHashSet<>();
@@ -29,8 +37,49 @@ final class Jobs {
   /** By version, the job that takes new instances. It takes none once it has had a turn. */
   private final Int2ObjectMap<Job> filling = new Int2ObjectOpenHashMap<>(2);
 
+  /** The jobs that are within their grace, oldest first. */
+  private final Queue<Job> young = new ArrayDeque<>();
+
+  private long nowMs;
+
   Jobs(OwnerContext owner) {
     this.owner = owner;
+  }
+
+  void tick(long timeMs) {
+    nowMs = timeMs;
+    young.removeIf(job -> job.open() == 0 || !isYoung(job));
+  }
+
+  /** How many instances have lately asked about epochs before this one, and have no verdict yet. */
+  long backlog(long epoch) {
+    long open = 0;
+    for (Job job : young) {
+      open += job.firstEpoch() < epoch ? job.open() : 0;
+    }
+    return open;
+  }
+
+  /** Parks what waits for absent nodes, and gathers what is left of old jobs into new ones. */
+  void review(long overdueBefore, ParkedInstances parked) {
+    filling.clear();
+    List<OpenInstance> leftOver = new ArrayList<>();
+    for (Job job : all) {
+      if (!isYoung(job)) {
+        job.park(overdueBefore, parked);
+      }
+      if (nowMs >= job.startedMs() + HAND_BACK_AFTER_MS
+          && job.open() * HAND_BACK_BELOW < job.size()) {
+        job.handBack(_ -> true, leftOver::add);
+      }
+    }
+    all.removeIf(job -> job.open() == 0);
+    leftOver.forEach(this::add);
+    parked.probe();
+  }
+
+  private boolean isYoung(Job job) {
+    return nowMs < job.startedMs() + GRACE_MS;
   }
 
   boolean hasNews() {
@@ -41,9 +90,10 @@ final class Jobs {
     int version = owner.plans().rulebook().inForceAt(instance.epoch()).number();
     Job job = filling.get(version);
     if (job == null || job.size() == MOST_INSTANCES_A_JOB) {
-      job = new Job(owner, version, withNews::add);
+      job = new Job(owner, version, nowMs, withNews::add);
       filling.put(version, job);
       all.add(job);
+      young.add(job);
     }
     job.add(instance);
   }
@@ -51,19 +101,19 @@ final class Jobs {
   /** Does up to about so much work, and returns how much. */
   int judgeSome(int budget) {
     int work = 0;
-    List<OpenInstance> leftOver = new ArrayList<>();
+
     filling.clear();
     while (work < budget && hasNews()) {
       Job job = withNews.removeFirst();
       work += job.judgeSome(budget - work);
       if (job.hasNews()) {
         withNews.add(job);
-      } else if (job.open() * HAND_BACK_BELOW < job.size()) {
-        job.handBack(_ -> true, leftOver::add);
+      } else if (job.open() == 0) {
+
         all.remove(job);
       }
     }
-    leftOver.forEach(this::add);
+
     return work;
   }
 

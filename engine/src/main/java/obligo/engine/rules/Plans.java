@@ -59,6 +59,10 @@ public final class Plans {
     return rulebook;
   }
 
+  public Plan inForceAt(long epoch) {
+    return version(rulebook.inForceAt(epoch).number());
+  }
+
   public Plan version(int number) {
     return plans.get(number - 1);
   }
@@ -67,8 +71,9 @@ public final class Plans {
   public long firstReadFrom(long epoch) {
     long first = epoch;
     for (int number = rulebook.inForceAt(epoch).number(); number <= plans.size(); number++) {
+      long keptFrom = rulebook.version(number).starts().keptFrom();
       long start = Math.max(epoch, rulebook.version(number).start());
-      first = Math.min(first, start - lookBacks.getLong(number - 1));
+      first = Math.min(first, Math.max(keptFrom, start - lookBacks.getLong(number - 1)));
     }
     return Math.max(0, first);
   }

@@ -1,0 +1,35 @@
+package obligo.engine.catchup;
+
+import java.util.Set;
+import obligo.planner.Values;
+import obligo.protocol.Obligations;
+import obligo.protocol.Question;
+
+/**
+ * Why an instance is stuck: it awaits only these sources, and none has reached its windows.
+ *
+ * @param from the first epoch that it awaits
+ * @param probe serves to ask how far a source has come
+ */
+record Absence(Set<Source> sources, long from, Probe probe) {
+  /** A node, and the participant that answers for it: itself or a hub. */
+  record Source(int participant, int node) {}
+
+  /** One of the instance's obligations, without its window and place. */
+  record Probe(Question question, long keyHigh, long keyLow, Values arguments) {
+    static Probe of(Obligations batch, int row) {
+      return new Probe(
+          batch.questions().get(batch.question(row)),
+          batch.keyHigh(row),
+          batch.keyLow(row),
+          batch.arguments(row));
+    }
+
+    /** A batch that is answered when the node reaches the epoch, or closes. */
+    Obligations at(int node, long epoch) {
+      var batch = new Obligations(new int[] {node});
+      batch.add(batch.number(question), keyHigh, keyLow, arguments, epoch, epoch);
+      return batch;
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.model.Epochs;
+import obligo.planner.Plan;
+import obligo.protocol.Answers;
+import obligo.protocol.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instances that wait only for absent nodes. Each takes eight bytes here: its trigger is read
+ * from the journal again, and its questions are asked again, when one of those nodes gets to an
+ * epoch that it reads. Meanwhile an absent node is asked one question for all of them.
+ */
+final class ParkedInstances {
+  /** After so many have been resumed, the nodes must show that they have reached the next. */
+  private static final int INSTANCES_A_STRETCH = 1 << 16;
+
+  /** The parked instances of one epoch, as pairs of an entry and a rule. */
+  static final class Epoch {
+    final long epoch;
+    final IntArrayList entriesAndRules = new IntArrayList();
+    private long from = Epochs.FOREVER;
+
+    private Epoch(long epoch) {
+      this.epoch = epoch;
+    }
+  }
+
+  private final Peers peers;
+  private final Map<Set<Absence.Source>, Waiting> bySources = new LinkedHashMap<>();
+  private final Map<Absence.Source, Long> reached = new HashMap<>();
+  private final Queue<Epoch> resumed = new ArrayDeque<>();
+
+  ParkedInstances(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** Takes an instance, unless a source is known to be within its window, and could decide it. */
+  boolean offer(OpenInstance instance, Absence absence) {
+    for (Absence.Source source : absence.sources()) {
+      if (reached.getOrDefault(source, -1L) >= absence.from()) {
+        return false;
+      }
+    }
+    bySources
+        .computeIfAbsent(absence.sources(), _ -> new Waiting(absence))
+        .add(instance, absence.from());
+    return true;
+  }
+
+  /** Call this after offering instances. */
+  void probe() {
+    bySources.values().forEach(Waiting::probe);
+  }
+
+  /** Resumes all, as when the rules change. */
+  void resumeAll() {
+    List.copyOf(bySources.values()).forEach(each -> each.resume(Long.MAX_VALUE));
+  }
+
+  /** The next epoch whose instances should go to a job again, if any. */
+  @Nullable Epoch takeResumed() {
+    return resumed.poll();
+  }
+
+  long firstEpoch() {
+    return Stream.concat(
+            resumed.stream().map(each -> each.epoch),
+            bySources.values().stream().map(each -> each.epochs.firstKey()))
+        .reduce(Epochs.FOREVER, Math::min);
+  }
+
+  void countWaits(Plans plans, Waits waits) {
+    bySources.forEach(
+        (sources, waiting) -> {
+          Map<String, Long> byRule = new HashMap<>();
+          for (Epoch parked : waiting.epochs.values()) {
+            Plan plan = plans.inForceAt(parked.epoch);
+            for (int i = 1; i < parked.entriesAndRules.size(); i += 2) {
+              byRule.merge(
+                  plan.rule(parked.entriesAndRules.getInt(i)).source().name(), 1L, Long::sum);
+            }
+          }
+          sources.stream()
+              .map(Absence.Source::node)
+              .distinct()
+              .forEach(
+                  node ->
+                      byRule.forEach(
+                          (rule, count) -> waits.add(node, waiting.from - 1, rule, count)));
+        });
+  }
+
+  /** What waits for one set of sources. */
+  private final class Waiting {
+    private final Absence absence;
+    private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
+    private final List<Peers.Inquiry> probes = new ArrayList<>();
+    private long from = Epochs.FOREVER;
+    private long probed = Epochs.FOREVER;
+
+    Waiting(Absence absence) {
+      this.absence = absence;
+    }
+
+    void add(OpenInstance instance, long awaitedFrom) {
+      Epoch parked = epochs.computeIfAbsent(instance.epoch(), Epoch::new);
+      parked.entriesAndRules.add(instance.entry());
+      parked.entriesAndRules.add(instance.rule());
+      parked.from = Math.min(parked.from, awaitedFrom);
+      from = Math.min(from, awaitedFrom);
+    }
+
+    void probe() {
+      if (probed == from) {
+        return;
+      }
+      probed = from;
+      probes.forEach(Peers.Inquiry::cancel);
+      probes.clear();
+      for (Absence.Source source :
+          epochs.isEmpty() ? Set.<Absence.Source>of() : absence.sources()) {
+        probes.add(
+            peers.ask(
+                source.participant(),
+                absence.probe().at(source.node(), from),
+                new Arrival(this, source, from)));
+      }
+    }
+
+    void resume(long mostInstances) {
+      for (long taken = 0; taken < mostInstances && !epochs.isEmpty(); ) {
+        Epoch first = epochs.pollFirstEntry().getValue();
+        resumed.add(first);
+        taken += first.entriesAndRules.size() / 2;
+      }
+      from = epochs.values().stream().mapToLong(each -> each.from).min().orElse(Epochs.FOREVER);
+      probed = -1;
+      probe();
+      if (epochs.isEmpty()) {
+        bySources.remove(absence.sources());
+      }
+    }
+  }
+
+  /** Learns that a source has reached an epoch. */
+  private final class Arrival implements Peers.Listener {
+    private final Waiting waiting;
+    private final Absence.Source source;
+    private final long epoch;
+
+    Arrival(Waiting waiting, Absence.Source source, long epoch) {
+      this.waiting = waiting;
+      this.source = source;
+      this.epoch = epoch;
+    }
+
+    @Override
+    public void answered(Answers answers) {
+      if (answers.coverage().least() >= epoch || answers.matches().size() > 0) {
+        reached.merge(source, epoch, Math::max);
+        waiting.resume(INSTANCES_A_STRETCH);
+      }
+    }
+
+    @Override
+    public void voided() {}
+  }
+}
