@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -143,8 +144,14 @@ final class ParkedInstances {
     }
 
     void resume(long mostInstances) {
-      for (long taken = 0; taken < mostInstances && !epochs.isEmpty(); ) {
-        Epoch first = epochs.pollFirstEntry().getValue();
+      long taken = 0;
+      // What was probed for comes first. It cannot be parked again, so each probe is progress.
+      for (Epoch first :
+          epochs.values().stream().sorted(Comparator.comparingLong(each -> each.from)).toList()) {
+        if (taken >= mostInstances) {
+          break;
+        }
+        epochs.remove(first.epoch);
         resumed.add(first);
         taken += first.entriesAndRules.size() / 2;
       }

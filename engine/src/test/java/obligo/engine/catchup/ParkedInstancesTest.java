@@ -1,0 +1,91 @@
+package obligo.engine.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import obligo.model.Event;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.protocol.Question;
+import org.junit.jupiter.api.Test;
+
+class ParkedInstancesTest {
+  private record Probe(int node, long epoch, Peers.Listener listener) {}
+
+  private final List<Probe> probes = new ArrayList<>();
+  private final ParkedInstances parked =
+      new ParkedInstances(
+          new Peers() {
+            @Override
+            public Inquiry ask(int participant, Obligations batch, Listener listener) {
+              var probe = new Probe(participant, batch.from(0), listener);
+              probes.add(probe);
+              return () -> probes.remove(probe);
+            }
+
+            @Override
+            public boolean hasCredit(int participant) {
+              return true;
+            }
+          });
+
+  @Test
+  void eachAbsentNodeIsAskedOnceAndAnyOneBringsTheInstancesBack() {
+    IntStream.range(10, 20).forEach(epoch -> park(epoch, epoch, 1, 2));
+    assertThat(probes)
+        .map(each -> each.node() + " at " + each.epoch())
+        .containsExactly("1 at 10", "2 at 10");
+    arrive(probes.getLast());
+    assertThat(resumed()).hasSize(10);
+    assertThat(probes).isEmpty();
+  }
+
+  @Test
+  void anInstanceStaysInItsJobIfANodeHasReachedItsWindow() {
+    park(10, 10, 1);
+    arrive(probes.getLast());
+    assertThat(List.of(park(10, 10, 1), park(11, 11, 1))).containsExactly(false, true);
+  }
+
+  /** Otherwise earlier epochs could be resumed and parked again for ever, on its account. */
+  @Test
+  void theInstanceThatAProbeWasForIsAmongThoseResumed() {
+    IntStream.range(0, 70_000).forEach(_ -> park(40, 40, 1));
+    park(62, 32, 1);
+    arrive(probes.getLast());
+    assertThat(resumed()).contains(62L);
+  }
+
+  private boolean park(int epoch, int from, int... nodes) {
+    Set<Absence.Source> sources = new LinkedHashSet<>();
+    IntStream.of(nodes).forEach(node -> sources.add(new Absence.Source(node, node)));
+    var probe = new Absence.Probe(new Question(new QueryName(1, 2), Need.ANY), 3, 4, Values.NONE);
+    boolean isTaken =
+        parked.offer(
+            new OpenInstance(epoch, 0, 0, 0, Event.UNDECLARED), new Absence(sources, from, probe));
+    parked.probe();
+    return isTaken;
+  }
+
+  private static void arrive(Probe probe) {
+    probe.listener().answered(new Answers(new Matches(), List.of(), Coverage.EVERYTHING));
+  }
+
+  private List<Long> resumed() {
+    List<Long> epochs = new ArrayList<>();
+    for (var next = parked.takeResumed(); next != null; next = parked.takeResumed()) {
+      epochs.add(next.epoch);
+    }
+    return epochs;
+  }
+}
