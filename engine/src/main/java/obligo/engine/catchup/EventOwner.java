@@ -108,7 +108,7 @@ public final class EventOwner {
                 new Evaluator()));
     parked = new ParkedInstances(peers);
     firstOwnEpoch = pending.next();
-    nextToRecover = firstPendingFrom(0);
+    nextToRecover = pending.firstPendingFrom(0);
     versionSeen = plans.rulebook().version();
   }
 
@@ -255,13 +255,15 @@ public final class EventOwner {
       return 0;
     }
     EpochInstances instances = pending.epochInstances(nextToRecover);
-    List<Event> events = List.of();
-    if (instances != null && !areAllDurable(instances)) {
-      events = read(nextToRecover).events();
-      recovering = new Owed(instances, events, 0);
+    long work = 1L + (instances == null ? 0 : instances.size());
+    if (instances != null && areAllDurable(instances)) {
+      pending.pack(instances);
+    } else if (instances != null) {
+      recovering = new Owed(instances, read(nextToRecover).events(), 0);
+      work += recovering.events.size();
     }
-    nextToRecover = firstPendingFrom(nextToRecover + 1);
-    return 1L + events.size() + (instances == null ? 0 : instances.size());
+    nextToRecover = pending.firstPendingFrom(nextToRecover + 1);
+    return work;
   }
 
   private long resumeParked() {
@@ -302,14 +304,6 @@ public final class EventOwner {
   /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */
   private boolean canRead(long epoch) {
     return journal.closed() || epoch < journal.next();
-  }
-
-  private long firstPendingFrom(long first) {
-    return pending.pendingEpochs().stream()
-        .mapToLong(EpochInstances::epoch)
-        .filter(epoch -> epoch >= first)
-        .findFirst()
-        .orElse(Epochs.FOREVER);
   }
 
   private Batch read(long epoch) {
