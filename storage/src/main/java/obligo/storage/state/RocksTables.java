@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import obligo.engine.store.Changes;
 import obligo.engine.store.Row;
@@ -11,6 +12,7 @@ import obligo.engine.store.Table;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -36,6 +38,7 @@ final class RocksTables implements AutoCloseable {
   private static final long CACHE_BYTES = 128 << 20;
   private static final int CACHE_SHARD_BITS = 2;
   private static final long WRITE_BUFFER_BYTES = 32 << 20;
+  private static final double FILTERS_PART_OF_A_BUFFER = 0.03;
 
   /** Bounds what is replayed at a start, though a table that is seldom written pins old logs. */
   private static final long LOG_BYTES = 128 << 20;
@@ -77,16 +80,27 @@ final class RocksTables implements AutoCloseable {
     }
   }
 
+  /**
+   * Most rows lie in the last level, and most reads find theirs. So only the smaller levels have
+   * filters, which lead a read past them.
+   */
   private ColumnFamilyOptions optionsOf(Table table, Cache cache) {
-    return own(new ColumnFamilyOptions())
-        .setWriteBufferSize(WRITE_BUFFER_BYTES)
-        .setCompressionType(
-            table.isByDigest() ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig()
-                .setBlockCache(cache)
-                .setCacheIndexAndFilterBlocks(true)
-                .setPinL0FilterAndIndexBlocksInCache(true));
+    ColumnFamilyOptions options =
+        own(new ColumnFamilyOptions())
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setOptimizeFiltersForHits(true)
+            .setMemtablePrefixBloomSizeRatio(FILTERS_PART_OF_A_BUFFER)
+            .setMemtableWholeKeyFiltering(!table.isByDigest())
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setFilterPolicy(own(new BloomFilter()))
+                    .setWholeKeyFiltering(!table.isByDigest())
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setPinL0FilterAndIndexBlocksInCache(true));
+    return table.isByDigest()
+        ? options.useFixedLengthPrefixExtractor(Long.BYTES).setCompressionType(CompressionType.NO_COMPRESSION)
+        : options.setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
   byte @Nullable [] get(Table table, byte[] key) throws RocksDBException {
@@ -95,9 +109,10 @@ final class RocksTables implements AutoCloseable {
 
   List<Row> scan(Table table, byte[] from, byte[] end, int limit) throws RocksDBException {
     List<Row> rows = new ArrayList<>();
+    boolean isOfOneDigest = table.isByDigest() && Arrays.mismatch(from, end) >= Long.BYTES;
     try (var bound = new Slice(end);
         var options = new ReadOptions();
-        RocksIterator at = db.newIterator(familyOf(table), options.setIterateUpperBound(bound))) {
+        RocksIterator at = db.newIterator(familyOf(table), options.setIterateUpperBound(bound).setTotalOrderSeek(!isOfOneDigest))) {
       for (at.seek(from); at.isValid(); at.next()) {
         rows.add(new Row(at.key(), at.value()));
         if (rows.size() == limit) {

@@ -60,7 +60,10 @@ final class CompactedEpoch {
     CompactedEpoch compacted = new CompactedEpoch(in.readBytes());
     compacted.forEach(
         (_, _, _, slots) -> {
-          int open = Arrays.stream(slots).map(slot -> slot & 1).sum();
+          int open = 0;
+          for (int slot : slots) {
+            open += slot & 1;
+          }
           if (open == 0 || slots[slots.length - 1] / 2 >= ruleCount) {
             throw in.bad("an entry is closed, or has a rule that its version lacks");
           }
