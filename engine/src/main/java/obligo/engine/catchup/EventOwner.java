@@ -182,7 +182,9 @@ public final class EventOwner {
 
   public Waits waits() {
     var waits = new Waits();
-    jobs.countWaits(journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS, waits);
+    long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS;
+    jobs.countWaits(overdue, waits);
+    durable.countWaits(overdue, waits);
     parked.countWaits(plans, waits);
     return waits;
   }

@@ -2,7 +2,6 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
@@ -35,24 +34,35 @@ final class Deadlines {
     tables.put(Table.DEADLINES, key.toByteArray(), NO_VALUE);
   }
 
-  /** Removes and returns at most so many of those that are due. */
+  /** At most so many of those that are due through an epoch. */
+  List<InstanceId> peek(int node, long through, int limit) {
+    return tables.scan(Table.DEADLINES, firstKey(node), endKey(node, through), limit).stream()
+        .map(Deadlines::instanceOf)
+        .toList();
+  }
+
+  /** The same, and removes them. */
   List<InstanceId> take(int node, long through, int limit) {
-    if (through < 0) {
-      return List.of();
-    }
-    byte[] from = firstKeys.computeIfAbsent(node, _ -> prefix(node, 0).toByteArray());
-    byte[] end = Keys.endOf(prefix(node, through).toByteArray());
-    List<Row> rows = tables.scan(Table.DEADLINES, from, end, limit);
+    byte[] end = endKey(node, through);
+    List<Row> rows = tables.scan(Table.DEADLINES, firstKey(node), end, limit);
     firstKeys.put(node, rows.size() < limit ? end : rows.getLast().key());
-    List<InstanceId> due = new ArrayList<>();
-    for (Row row : rows) {
-      var key = new ByteReader(row.key());
-      var _ = Keys.readNumber(key);
-      var _ = Keys.readNumber(key);
-      due.add(InstanceKeys.read(key));
-      tables.delete(Table.DEADLINES, row.key());
-    }
-    return due;
+    rows.forEach(row -> tables.delete(Table.DEADLINES, row.key()));
+    return rows.isEmpty() ? List.of() : rows.stream().map(Deadlines::instanceOf).toList();
+  }
+
+  private byte[] firstKey(int node) {
+    return firstKeys.computeIfAbsent(node, _ -> endKey(node, -1));
+  }
+
+  private static byte[] endKey(int node, long through) {
+    return prefix(node, through + 1).toByteArray();
+  }
+
+  private static InstanceId instanceOf(Row row) {
+    var key = new ByteReader(row.key());
+    var _ = Keys.readNumber(key);
+    var _ = Keys.readNumber(key);
+    return InstanceKeys.read(key);
   }
 
   private static ByteWriter prefix(int node, long epoch) {

@@ -2,8 +2,11 @@ package obligo.engine.durable;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import obligo.engine.owner.Waits;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.planner.Lookup;
@@ -17,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges the stored instances that have news, and gives them their verdicts. */
 final class DurableOwner {
+  /** A status reads about so many rows, however many wait. */
+  private static final int MOST_COUNTED = 2048;
+
+  private static final int LEAST_COUNTED_OF_A_NODE = 16;
+
   private final DurableContext context;
   private final PendingInstances pending;
   private final InstanceTable instances;
@@ -87,6 +95,34 @@ final class DurableOwner {
     List<StoredInstance> reviewed = review.take(budget);
     reviewed.forEach(this::staysOpen);
     return work + budget - left + reviewed.size();
+  }
+
+  /** Counts instances before this one that wait for a node which is behind an epoch. */
+  void countWaits(long epoch, InstanceId end, Waits waits) {
+    int left = MOST_COUNTED;
+    for (AskedNode asked : nodes.all()) {
+      if (asked.heard().cursor().through() < epoch) {
+        int limit = Math.max(LEAST_COUNTED_OF_A_NODE, left / 2);
+        Set<InstanceId> due = new TreeSet<>(deadlines.peek(asked.node(), epoch, limit));
+        instances.scan(asked.heard().cursor().end(), end, limit).forEach(each -> due.add(each.id));
+        due.stream()
+            .filter(id -> id.isBefore(end))
+            .forEach(id -> countWait(id, asked, epoch, waits));
+        left -= due.size();
+      }
+    }
+  }
+
+  private void countWait(InstanceId id, AskedNode asked, long epoch, Waits waits) {
+    StoredInstance instance = instances.get(id);
+    long through = asked.heard().through(id);
+    if (instance != null
+        && instance.rule.lookups().stream()
+            .filter(lookup -> through < instance.to(lookup) && instance.to(lookup) <= epoch)
+            .filter(lookup -> !instance.isSatisfied(lookup, epoch))
+            .anyMatch(lookup -> instance.nodesOf(lookup, context.node()).contains(asked.node()))) {
+      waits.add(asked.node(), through, instance.rule.source().name(), 1);
+    }
   }
 
   private int takeNews(int budget) {

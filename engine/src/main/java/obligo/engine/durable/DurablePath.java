@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.Waits;
 import obligo.engine.store.Tables;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
@@ -93,6 +94,11 @@ public final class DurablePath implements Handover {
   @Override
   public boolean takes(RulePlan rule) {
     return rules.isLasting(rule);
+  }
+
+  @Override
+  public void countWaits(long epoch, Waits waits) {
+    owner.countWaits(epoch, InstanceId.firstOf(handedOver), waits);
   }
 
   public void receive(int node, Lasting frame) {

@@ -4,24 +4,13 @@ import obligo.planner.RulePlan;
 
 /** Which instances the durable path has taken for good, so that no other path need hold them. */
 public interface Handover {
-  /** For an owner that has no store. */
-  Handover NONE =
-      new Handover() {
-        @Override
-        public long before() {
-          return 0;
-        }
-
-        @Override
-        public boolean takes(RulePlan rule) {
-          return false;
-        }
-      };
-
   /** It has the instances of earlier epochs, of the rules that it takes. This never goes back. */
   long before();
 
   boolean takes(RulePlan rule);
+
+  /** Adds some of its instances that wait for a node to answer through this epoch. */
+  void countWaits(long epoch, Waits waits);
 
   default boolean has(long epoch, RulePlan rule) {
     return epoch < before() && takes(rule);

@@ -13,7 +13,7 @@ package obligo.engine.owner;
  * any        DECIDED    which is final
  * </pre>
  *
- * <p>Only catch-up is built, so that is where every instance begins and stays.
+ * <p>The live path is not built, so every instance begins in catch-up.
  */
 public enum InstanceState {
   LIVE,

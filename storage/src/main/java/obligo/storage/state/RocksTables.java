@@ -99,7 +99,9 @@ final class RocksTables implements AutoCloseable {
                     .setCacheIndexAndFilterBlocks(true)
                     .setPinL0FilterAndIndexBlocksInCache(true));
     return table.isByDigest()
-        ? options.useFixedLengthPrefixExtractor(Long.BYTES).setCompressionType(CompressionType.NO_COMPRESSION)
+        ? options
+            .useFixedLengthPrefixExtractor(Long.BYTES)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
         : options.setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
@@ -112,7 +114,10 @@ final class RocksTables implements AutoCloseable {
     boolean isOfOneDigest = table.isByDigest() && Arrays.mismatch(from, end) >= Long.BYTES;
     try (var bound = new Slice(end);
         var options = new ReadOptions();
-        RocksIterator at = db.newIterator(familyOf(table), options.setIterateUpperBound(bound).setTotalOrderSeek(!isOfOneDigest))) {
+        RocksIterator at =
+            db.newIterator(
+                familyOf(table),
+                options.setIterateUpperBound(bound).setTotalOrderSeek(!isOfOneDigest))) {
       for (at.seek(from); at.isValid(); at.next()) {
         rows.add(new Row(at.key(), at.value()));
         if (rows.size() == limit) {

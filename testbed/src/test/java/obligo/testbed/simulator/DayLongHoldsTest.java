@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import obligo.backtest.Conditions;
+import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.language.Rules;
@@ -17,6 +18,7 @@ import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** A tenth of a default partition: five nodes of fifty, and a tenth of a heap of 3 GiB. */
 class DayLongHoldsTest {
@@ -32,6 +34,17 @@ class DayLongHoldsTest {
 
   @Test
   void oneInEachEpochLeavesTheLogRoomForOtherRules() {
+    run(Core.NEW);
+  }
+
+  /** It takes two minutes. Both cores have the same log. */
+  @Test
+  @EnabledIfSystemProperty(named = "slow", matches = "true")
+  void soItDoesUnderTheOldCore() {
+    run(Core.OLD);
+  }
+
+  private static void run(Core core) {
     var heaps =
         new Conditions() {
           @Override
@@ -58,6 +71,7 @@ class DayLongHoldsTest {
             new VirtualTime(),
             heaps,
             (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch));
+    cluster.use(core);
     cluster.start();
 
     for (int epoch = 0; epoch <= EPOCHS; epoch++) {

@@ -17,6 +17,7 @@ import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
+import obligo.engine.MonitorStatus;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Table;
 import obligo.language.RuleSet;
@@ -182,6 +183,20 @@ class DurablePathTest {
     assertThat(log).hasSize(200);
     assertThat(List.of(Table.INSTANCES, Table.DEADLINES, Table.OBLIGATIONS))
         .allMatch(table -> rows(cluster, table) == 0);
+  }
+
+  @Test
+  void statusNamesTheSilentNodeThatStoredInstancesWaitFor() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,60] capture(id == h.id) at b", 0);
+    seal(cluster, 0, 0, events(HOLD, 100));
+    IntStream.range(1, 40).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    cluster.save(0, new Batch(40, 0, List.of(), Batch.End.SEAL, 100, false, false));
+    cluster.runFor(1_000);
+
+    assertThat(cluster.leader(0).orElseThrow().monitor().status().waits())
+        .containsExactly(new MonitorStatus.Wait(1, 39, Map.of("r", 100L)));
   }
 
   @Test

@@ -120,7 +120,8 @@ class OpenHoldsBenchmark {
   }
 
   private void passThirtyDays() {
-    cluster.save(SETTLER, new Batch(epoch, 0, List.of(), Batch.End.SEAL, epoch + THIRTY_DAYS, false, false));
+    cluster.save(
+        SETTLER, new Batch(epoch, 0, List.of(), Batch.End.SEAL, epoch + THIRTY_DAYS, false, false));
     awaitVerdicts(HOLDS);
   }
 
@@ -142,7 +143,8 @@ class OpenHoldsBenchmark {
   private static Event event(int type, long hold) {
     long high = HashCommon.murmurHash3(hold + 1);
     long low = HashCommon.murmurHash3(high);
-    return new Event(type, new long[] {high, low, Math.floorMod(high ^ low, 100_000)}, Event.NO_TEXTS);
+    return new Event(
+        type, new long[] {high, low, Math.floorMod(high ^ low, 100_000)}, Event.NO_TEXTS);
   }
 
   private void check(long holdsEpoch, int index, Verdict verdict) {
@@ -185,7 +187,9 @@ class OpenHoldsBenchmark {
         diskOf(SETTLER) / HOLDS,
         memory.getHeapMemoryUsage().getUsed() >> 20,
         memory.getHeapMemoryUsage().getCommitted() >> 20,
-        Files.readAllLines(Path.of("/proc/self/status")).stream().filter(line -> line.startsWith("VmHWM")).toList());
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith("VmHWM"))
+            .toList());
   }
 
   private double diskOf(int node) throws IOException {
@@ -216,7 +220,8 @@ class OpenHoldsBenchmark {
           }
 
           @Override
-          public StateStore storeOf(int node, MemoryStateStore inTheHeap, Consumer<Runnable> later) {
+          public StateStore storeOf(
+              int node, MemoryStateStore inTheHeap, Consumer<Runnable> later) {
             return new InVirtualTime(node, later);
           }
         };
