@@ -197,6 +197,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/late:
+    post:
+      operationId: inquireLate
+      tags: [internal]
+      summary: A step of `explain`, for the late events that an instance has missed. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, lookups, epoch, index]}
+            example: {node: a, epoch: 0, index: 0, lookups: []}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [notes]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/key:
     post:
       operationId: inquireKey
@@ -581,6 +599,7 @@ components:
         version: {type: integer}
         node: {type: [string, "null"]}
         epoch: {type: integer, format: int64}
+        time: {type: [string, "null"], format: date-time}
         index: {type: [integer, "null"]}
         owner: {type: string, description: The node or partition that judges it.}
         "on": {type: string, description: The rule's trigger.}

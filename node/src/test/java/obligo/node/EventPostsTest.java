@@ -32,7 +32,7 @@ class EventPostsTest {
     String sources =
         """
         {'from': 'http', 'at': 'a', 'time': '/ts', 'id': '/id', 'lateness': '200ms', 'writers': ['w'], 'retry': '500ms'},
-        {'from': 'http', 'at': 'b', 'time': 'arrival'}
+        {'from': 'http', 'at': 'b', 'time': '/ts', 'lateness': '200ms', 'writers': 'any', 'retry': '500ms'}
         """;
     cluster = LocalServers.withSources(folder, sources).startAll();
   }
@@ -74,6 +74,23 @@ class EventPostsTest {
         .map(line -> Instant.parse(Json.parse(line).get("time").text()))
         .containsExactly(start);
     assertThat(cluster.get("c", "/v1/verdicts?until=" + start).body()).isEmpty();
+    post("b", "b/events", first.replace("ask", "reply") + ask(3, time).replace("ask", "reply"));
+    List<String> explain =
+        verdicts()
+            .map(
+                line ->
+                    "/v1/explain?rule=answered&node=a&index=0&epoch="
+                        + Json.parse(line).get("epoch").integer())
+            .toList();
+    Await.until(
+        "the late reply is sealed",
+        () -> cluster.get("c", explain.getFirst()).body().contains("A match was late"));
+    assertThat(cluster.get("c", explain.getFirst()).body())
+        .containsOnlyOnce("was late")
+        .contains("\"outcome\":\"broken\"");
+    assertThat(cluster.get("c", explain.getLast()).body())
+        .containsOnlyOnce("was late")
+        .contains("The trigger was late");
     ClusterStatus status = cluster.status("c");
     assertThat(Objects.requireNonNull(status.nodes().getFirst().source()).records().saved())
         .isEqualTo(2);

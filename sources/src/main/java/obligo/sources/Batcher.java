@@ -52,6 +52,7 @@ public final class Batcher {
   private final OpenEpochs open;
   private final RecentIds ids;
   private long nextEpoch;
+  private List<LateEvent> lateInLastBatches = new ArrayList<>();
 
   /** For a node whose epochs before {@code nextEpoch} have ended. */
   public Batcher(SourceContext context, long nextEpoch) {
@@ -229,6 +230,7 @@ public final class Batcher {
    */
   public List<Batch> batchesBefore(long before, long gapsBefore) {
     List<Batch> batches = new ArrayList<>();
+    lateInLastBatches = new ArrayList<>();
     long bytes = 0;
     long epoch = nextEpoch;
     while (epoch < before && batches.size() < ENOUGH_BATCHES && bytes < ENOUGH_BYTES) {
@@ -248,6 +250,10 @@ public final class Batcher {
     // The sort is stable, so ties stay in the order of arrival.
     content.events.sort(
         Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
+    for (int i = 0; i < content.events.size() && content.events.get(i).sinceStartNs() < 0; i++) {
+      long timeNs = startNs(epoch) + content.events.get(i).sinceStartNs();
+      lateInLastBatches.add(new LateEvent(epoch, i, Timestamps.toMs(timeNs)));
+    }
     boolean isGap = epoch < gapsBefore || content.isGap || isAnyDeclaredNow(content.passedOver);
     long alikeBefore = isGap ? Math.max(gapsBefore, epoch + 1) : Long.MAX_VALUE;
     return new Batch(
@@ -266,6 +272,11 @@ public final class Batcher {
         && context.newest().get().types().stream()
             .skip(context.first().types().size())
             .anyMatch(type -> passedOver.contains(type.name().hashCode()));
+  }
+
+  /** Those in the batches that {@link #batchesBefore} has last returned. */
+  List<LateEvent> lateEvents() {
+    return lateInLastBatches;
   }
 
   /** It is an error to {@link #place} anything between {@link #batchesBefore} and this. */

@@ -20,6 +20,7 @@ import obligo.sources.NoRoomForRecords.Kind;
  *
  * <pre>
  * entry    = (see {@link Batcher}) position
+ * seal     = count (epoch index time)* position       see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil
  * </pre>
  */
@@ -77,7 +78,11 @@ public final class LiveSource {
 
   /** Begins to serve, with the position of the journal's last seal if it has one. */
   public void begin(Optional<byte[]> position, long nowMs) {
-    position.ifPresent(bytes -> readPosition(new ByteReader(bytes)));
+    if (position.isPresent()) {
+      var in = new ByteReader(position.get());
+      var _ = LateEvent.readAll(in);
+      readPosition(in);
+    }
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);
   }
@@ -207,6 +212,7 @@ public final class LiveSource {
   public Seal seal(List<Batch> batches) {
     batcher.sealed(batches);
     var position = new ByteWriter();
+    LateEvent.writeAll(batcher.lateEvents(), position);
     writePosition(source.timing().writers(), position);
     return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
   }

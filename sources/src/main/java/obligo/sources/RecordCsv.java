@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.model.BadInput;
@@ -33,6 +34,9 @@ public final class RecordCsv implements RecordReader {
   private List<String> header = List.of();
   private List<String> row = List.of();
   private long line = 1;
+
+  /** Whether a space follows each separator, as the first row shows. */
+  private boolean isSpaced;
 
   public RecordCsv(RecordMaker maker, Reader text, char separator) {
     this.maker = maker;
@@ -84,6 +88,7 @@ public final class RecordCsv implements RecordReader {
 
   private void readHeader() {
     header = row.stream().map(String::strip).toList();
+    isSpaced = row.size() > 1 && row.stream().skip(1).allMatch(name -> name.startsWith(" "));
     for (int column = 0; column < header.size(); column++) {
       if (columns.put(header.get(column), column) != null && !header.get(column).isEmpty()) {
         throw new BadInput("two columns are called " + Json.quote(header.get(column)));
@@ -92,7 +97,7 @@ public final class RecordCsv implements RecordReader {
     Source.Shape shape = maker.shape();
     for (JsonPointer pointer :
         Arrays.asList(shape.type(), shape.time(), shape.id(), shape.node())) {
-      if (pointer != null && !columns.containsKey(nameOf(pointer))) {
+      if (pointer != null && columnOf(nameOf(pointer)) < 0) {
         throw new BadInput(
             "sources.json points to the column %s, but the first row, which must name the columns, has %s"
                 .formatted(Json.quote(nameOf(pointer)), Json.quote(String.join(", ", header))));
@@ -121,8 +126,27 @@ public final class RecordCsv implements RecordReader {
   }
 
   private @Nullable String cell(String name) {
-    Integer column = columns.get(name);
-    return column == null ? null : column < row.size() ? row.get(column) : "";
+    int column = columnOf(name);
+    if (column < 0) {
+      return null;
+    }
+    String cell = column < row.size() ? row.get(column) : "";
+    if (isSpaced && cell.startsWith(" \"")) {
+      throw new BadInput(
+          "a space comes before a quoted cell; take out the spaces after the separators");
+    }
+    return isSpaced && cell.startsWith(" ") ? cell.substring(1) : cell;
+  }
+
+  /** The column of that name, or else of that name in another case, or else -1. */
+  private int columnOf(String name) {
+    return columns.computeIfAbsent(
+        name,
+        _ ->
+            IntStream.range(0, header.size())
+                .filter(it -> header.get(it).equalsIgnoreCase(name))
+                .findFirst()
+                .orElse(-1));
   }
 
   private String nameOf(JsonPointer pointer) {

@@ -1,5 +1,6 @@
 package obligo.storage;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,9 @@ public interface Journal {
    * that and also to {@link #append} batches.
    */
   Optional<SourceJournal> forSource();
+
+  /** The position that a source saved with the end of an epoch. May wait for the disk. */
+  Optional<byte[]> sourcePositionAt(long epoch) throws IOException;
 
   ReplicaStatus status();
 

@@ -71,6 +71,9 @@ final class InquiryText {
       line("  %s", told.description());
     }
     line("  rule     on %s expect %s", told.on(), told.formula());
+    if (told.time() != null) {
+      line("  time     %s", told.time());
+    }
     line("  judged   at %s, under version %d of the rules", told.owner(), told.version());
     if (told.trigger() != null) {
       line("  trigger  %s", event(told.trigger()));

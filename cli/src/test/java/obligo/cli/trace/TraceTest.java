@@ -85,7 +85,9 @@ class TraceTest {
   void silenceAfterAFilesEndIsAbsenceOnlyWhereTheClockSeals(String writers, String verdict)
       throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': " + writers + "}]}");
-    write("trace/till.csv", "type,n,ts\nsale,1,%d\ntick,,%d".formatted(NOON_MS, NOON_MS + 5000));
+    write(
+        "trace/till.csv",
+        "Type, N, TS\nsale, 1, %d\ntick, , %d".formatted(NOON_MS, NOON_MS + 5000));
     write("trace/bank.jsonl", "");
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }

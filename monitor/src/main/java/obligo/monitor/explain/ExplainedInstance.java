@@ -53,7 +53,7 @@ public record ExplainedInstance(
     };
   }
 
-  List<Integer> nodes() {
+  public List<Integer> nodes() {
     return rule.queries().stream()
         .flatMap(query -> nodesOf(query).stream())
         .distinct()

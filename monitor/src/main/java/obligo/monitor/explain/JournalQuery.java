@@ -9,6 +9,7 @@ import java.util.function.LongPredicate;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Format;
+import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
@@ -91,6 +92,23 @@ public final class JournalQuery {
     return new JournalAnswer(firstKept, through, rest, gaps, matches);
   }
 
+  /** The event as JSON, if it would match a lookup were it in that epoch. */
+  public Optional<String> quoteIfMatches(Event event, long epoch) {
+    return lookups.stream()
+        .filter(
+            each ->
+                !each.query().index().ofState()
+                    && each.lookup.covers(epoch)
+                    && isMatch(event, each.query()))
+        .findAny()
+        .map(_ -> Json.write(out -> json.write(EvidenceTexts.cut(event), out)));
+  }
+
+  private static boolean isMatch(Event event, AtomQuery target) {
+    return event.type() == target.index().type().id()
+        && FieldTests.passes(target.atom().tests(), event, Event.UNDECLARED);
+  }
+
   private boolean hasRoom() {
     return matches.size() < MOST_MATCHES && mayGoOn.getAsBoolean();
   }
@@ -121,8 +139,7 @@ public final class JournalQuery {
     int first = 0;
     for (int index = 0; index < epoch.events().size(); index++) {
       Event event = epoch.events().get(index);
-      if (event.type() == target.index().type().id()
-          && FieldTests.passes(target.atom().tests(), event, Event.UNDECLARED)) {
+      if (isMatch(event, target)) {
         first = count++ == 0 ? index : first;
       }
     }

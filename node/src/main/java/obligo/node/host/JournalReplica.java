@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble;
+import obligo.sources.LateEvent;
 import obligo.sources.SourceStatus;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
@@ -104,6 +107,15 @@ public final class JournalReplica extends Replica {
                 its ->
                     new HttpSource(
                         name(), its, new SourceTerms(this, journal, its, settings, heap)));
+  }
+
+  /** The late events of an epoch, and of any others that were sealed with it. */
+  public List<LateEvent> lateEventsAround(long epoch) {
+    try {
+      return journal.sourcePositionAt(epoch).map(LateEvent::allIn).orElse(List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Present if the node keeps its own epochs. */

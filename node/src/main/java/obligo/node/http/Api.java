@@ -86,6 +86,7 @@ public final class Api {
             post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),
             post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
             post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),
+            post(Inquiry.Late.PATH, READER, (request, _) -> records.late(request)),
             post(Inquiry.Subformulas.PATH, READER, (request, _) -> records.subformulas(request)),
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),

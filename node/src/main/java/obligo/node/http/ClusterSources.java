@@ -14,6 +14,7 @@ import obligo.monitor.explain.Search;
 import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.LateSearch;
 import obligo.node.inquiry.LogSearch;
 import obligo.node.inquiry.Sources;
 import obligo.storage.LogPartition;
@@ -65,6 +66,21 @@ record ClusterSources(
                 inquiries.apply(node),
                 request.token(),
                 JournalAnswer.class));
+  }
+
+  @Override
+  public List<String> lateEvents(Set<Integer> nodes, IntFunction<Inquiry.Late> inquiries) {
+    Map<Integer, LateSearch.Result> answers =
+        leaders.askEach(
+            cluster.sources().nodes().stream().filter(nodes::contains).toList(),
+            node ->
+                leaders.ask(
+                    node,
+                    Inquiry.Late.PATH,
+                    inquiries.apply(node),
+                    request.token(),
+                    LateSearch.Result.class));
+    return answers.values().stream().flatMap(answer -> answer.notes().stream()).toList();
   }
 
   @Override

@@ -23,15 +23,18 @@ import obligo.model.TranslatedEpochs;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.explain.JournalAnswer.Span;
 import obligo.monitor.explain.JournalQuery;
+import obligo.monitor.explain.Lookup;
 import obligo.monitor.explain.Search;
 import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
+import obligo.node.host.HttpSource;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.PartitionReplica;
 import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.LateSearch;
 import obligo.node.inquiry.LogSearch;
 import obligo.node.report.ReportJson;
 import obligo.storage.LogPartition;
@@ -87,9 +90,7 @@ final class Records {
 
   void matches(Request request) throws IOException {
     Inquiry.Matches asked = parse(request, Inquiry.Matches.class);
-    if (asked.lookups().size() > MOST_LOOKUPS) {
-      throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
-    }
+    requireFew(asked.lookups());
     Span epochs = new Span(asked.from(), asked.to());
     fromJournal(
         request,
@@ -100,6 +101,35 @@ final class Records {
                   host.newestRules(), asked.lookups(), journal, cluster.offset(), mayGoOn)
               .ask(epochs);
         });
+  }
+
+  void late(Request request) throws IOException {
+    Inquiry.Late asked = parse(request, Inquiry.Late.class);
+    requireFew(asked.lookups());
+    fromJournal(
+        request,
+        asked,
+        (journal, mayGoOn) -> {
+          JournalReplica replica = host.journal(numberOf(cluster, asked.node())).orElseThrow();
+          if (replica
+              .source()
+              .flatMap(HttpSource::status)
+              .filter(it -> it.records().late() == 0)
+              .isPresent()) {
+            return new LateSearch.Result(List.of());
+          }
+          var query =
+              new JournalQuery(
+                  host.newestRules(), asked.lookups(), journal, cluster.offset(), mayGoOn);
+          return new LateSearch(cluster, journal, replica::lateEventsAround, query)
+              .run(asked, mayGoOn);
+        });
+  }
+
+  private static void requireFew(List<Lookup> lookups) {
+    if (lookups.size() > MOST_LOOKUPS) {
+      throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
+    }
   }
 
   void subformulas(Request request) throws IOException {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to {@code GET /v1/explain}: an instance, its {@link InstanceHistory}, and what the log
  * says.
  *
+ * @param time when its epoch began, if epochs are times of day
  * @param owner the node or the partition that judges it
  * @param on the rule's trigger, as it is written
  * @param trigger the triggering event, if there is one and it can still be had
@@ -22,6 +23,7 @@ public record Explanation(
     int version,
     @Nullable String node,
     long epoch,
+    @Nullable String time,
     @Nullable Integer index,
     String owner,
     String on,

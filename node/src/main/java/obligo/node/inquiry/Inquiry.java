@@ -28,6 +28,15 @@ public sealed interface Inquiry {
   }
 
   /**
+   * For the late events that lookups have missed. The answer is a {@link LateSearch.Result}.
+   *
+   * @param index of the instance's trigger in {@code epoch}, if that is at this node, or else -1
+   */
+  record Late(String node, List<Lookup> lookups, long epoch, int index) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/late";
+  }
+
+  /**
    * To the node's monitor, for the parts of an instance that travelled whole. The answer is a
    * {@link obligo.monitor.explain.Travel}.
    */

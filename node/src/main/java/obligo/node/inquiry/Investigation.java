@@ -3,10 +3,12 @@ package obligo.node.inquiry;
 import static obligo.model.VerdictSink.NONE;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Json;
@@ -116,7 +118,7 @@ public final class Investigation {
   private Explanation tell(Event trigger) {
     InstanceHistory story = storyOf(trigger);
     LogSearch.Entry logged = logged(Objects.requireNonNullElse(story.decidedAt(), epoch));
-    return explanation(trigger, story, travel(), logged, List.of());
+    return explanation(trigger, story, travel(), logged, lateEvents(trigger));
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
@@ -131,10 +133,27 @@ public final class Investigation {
     return explanation(Event.UNDECLARED, InstanceHistory.untold(why), travel, logged, List.of());
   }
 
+  private ExplainedInstance subjectOf(Event trigger) {
+    return new ExplainedInstance(
+        rule, wanted.node, sources.offset().internal(epoch), trigger, sources.offset());
+  }
+
+  private List<String> lateEvents(Event trigger) {
+    ExplainedInstance subject = subjectOf(trigger);
+    Set<Integer> nodes = new HashSet<>(subject.nodes());
+    nodes.add(wanted.node);
+    return sources.lateEvents(
+        nodes,
+        node ->
+            new Inquiry.Late(
+                sources.nameOf(node),
+                subject.lookupsAt(node),
+                epoch,
+                node == wanted.node ? wanted.index : NONE));
+  }
+
   private InstanceHistory storyOf(Event trigger) {
-    ExplainedInstance subject =
-        new ExplainedInstance(
-            rule, wanted.node, sources.offset().internal(epoch), trigger, sources.offset());
+    ExplainedInstance subject = subjectOf(trigger);
     InstanceExplainer.Nodes nodes =
         (asked, epochs) ->
             sources.matches(
@@ -177,6 +196,7 @@ public final class Investigation {
         version.number(),
         wanted.node == NONE ? null : sources.nameOf(wanted.node),
         epoch,
+        sources.vocabulary().timetable().map(times -> times.startText(epoch)).orElse(null),
         wanted.node == NONE ? null : wanted.index,
         sources.nameOf(wanted.owner(sources.layout())),
         rule.triggerText(),

@@ -3,6 +3,7 @@ package obligo.node.inquiry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
@@ -32,6 +33,11 @@ public interface Sources {
 
   /** Nodes that do not answer are left out. */
   Map<Integer, JournalAnswer> matches(List<Integer> nodes, IntFunction<Inquiry.Matches> inquiries);
+
+  /** What those of these nodes that have sources say of late events. A backtest has none. */
+  default List<String> lateEvents(Set<Integer> nodes, IntFunction<Inquiry.Late> inquiries) {
+    return List.of();
+  }
 
   Travel travel(int node, Inquiry.Subformulas inquiry);
 

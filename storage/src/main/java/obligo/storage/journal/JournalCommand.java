@@ -81,6 +81,16 @@ final class JournalCommand {
     return Optional.of(in.readBytes());
   }
 
+  /** Empty unless it is the command of a seal. */
+  static Optional<byte[]> sourcePositionOf(byte[] command) {
+    ByteReader in = new ByteReader(command);
+    if (readKind(in) != Kind.SEAL) {
+      return Optional.empty();
+    }
+    in.readVarint();
+    return Optional.of(in.readBytes());
+  }
+
   private static byte[] endWithBatches(ByteWriter out, List<Batch> batches, BatchBytes codec) {
     out.writeVarint(batches.getLast().through());
     Frontier.after(batches.getLast()).write(out);

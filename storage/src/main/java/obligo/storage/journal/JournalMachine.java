@@ -173,6 +173,13 @@ final class JournalMachine implements Machine {
     return Optional.ofNullable(sourcePosition);
   }
 
+  Optional<byte[]> sourcePositionAt(long epoch) throws IOException {
+    List<Entry> entries = entriesOf(epoch);
+    return entries.isEmpty()
+        ? Optional.empty()
+        : JournalCommand.sourcePositionOf(bytesOf(entries.getLast()));
+  }
+
   void readPosts(Predicate<SourceJournal.Extent> wanted, Consumer<byte[]> reader)
       throws IOException {
     for (Pieces.Span span : posts.spans(wanted)) {

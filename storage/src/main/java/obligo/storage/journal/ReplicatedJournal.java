@@ -152,6 +152,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   @Override
+  public Optional<byte[]> sourcePositionAt(long epoch) throws IOException {
+    return machine.sourcePositionAt(epoch);
+  }
+
+  @Override
   public Optional<SourceJournal> forSource() {
     return replica
         .tenure()

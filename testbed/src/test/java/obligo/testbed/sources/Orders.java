@@ -83,7 +83,12 @@ record Orders(
     if (!reaches(service, order) || timeNs(0, order) / EPOCH_NS != epoch) {
       return "no such instance";
     }
-    return timeNs(service, order) / EPOCH_NS - epoch <= 10L * service ? "met" : "broken";
+    return isMet(rule, order) ? "met" : "broken";
+  }
+
+  boolean isMet(String rule, long order) {
+    int service = TYPES.indexOf(rule);
+    return timeNs(service, order) / EPOCH_NS - timeNs(0, order) / EPOCH_NS <= 10L * service;
   }
 
   long order(long epoch, long index) {

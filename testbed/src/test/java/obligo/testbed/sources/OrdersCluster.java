@@ -21,11 +21,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.cli.cluster.LocalCluster;
 import obligo.cli.cluster.Processes;
+import obligo.client.LoggedVerdict;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
+import obligo.model.Verdict;
 import obligo.node.deployment.Settings;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ProcessReport;
@@ -108,12 +110,7 @@ final class OrdersCluster implements AutoCloseable {
    * Once all is sent: every event was saved once and in time, and every instance has its verdict.
    */
   void assertEveryVerdictIsRight(Orders orders) throws InterruptedException {
-    keepAliveUntil(() -> status().nodes().stream().allMatch(OrdersCluster::hasSealedAll));
-    long sealed = shop().savedThrough() + 1;
-    keepAliveUntil(() -> shop().progressedThrough() >= sealed && shop().openInstances() == 0);
-    // Records reach the log in order. A cluster whose epochs go on ending is never "settled".
-    long decided = shop().progressedThrough() + 1;
-    keepAliveUntil(() -> shop().loggedThrough() >= decided);
+    awaitAllVerdicts();
     for (ClusterStatus.Node node : status().nodes()) {
       RecordCounts records = Objects.requireNonNull(node.source()).records();
       System.out.println(node.name() + ": " + records);
@@ -134,6 +131,36 @@ final class OrdersCluster implements AutoCloseable {
           });
     }
     assertThat(judged.values()).allMatch(seen -> seen.cardinality() == orders.events(1));
+  }
+
+  /** The broken verdicts that the sorted events would not give, each with its explanation. */
+  Map<LoggedVerdict, String> falseAlarms(Orders orders) throws InterruptedException {
+    awaitAllVerdicts();
+    List<LoggedVerdict> broken = new ArrayList<>();
+    try (var log =
+        new Subscriber(cluster.connection().any(), VerdictQuery.ALL.withOnly(Verdict.BROKEN))) {
+      log.forEach(broken::add);
+    }
+    var operator = new Operator(cluster.connection().any());
+    return broken.stream()
+        .filter(
+            it -> orders.isMet(it.rule(), (Long) Objects.requireNonNull(it.trigger().get("order"))))
+        .collect(
+            Collectors.toMap(
+                it -> it,
+                it ->
+                    operator.get(
+                        "/v1/explain?node=shop&rule=%s&epoch=%d&index=%d"
+                            .formatted(it.rule(), it.epoch(), it.index().orElseThrow()))));
+  }
+
+  private void awaitAllVerdicts() throws InterruptedException {
+    keepAliveUntil(() -> status().nodes().stream().allMatch(OrdersCluster::hasSealedAll));
+    long sealed = shop().savedThrough() + 1;
+    keepAliveUntil(() -> shop().progressedThrough() >= sealed && shop().openInstances() == 0);
+    // Records reach the log in order. A cluster whose epochs go on ending is never "settled".
+    long decided = shop().progressedThrough() + 1;
+    keepAliveUntil(() -> shop().loggedThrough() >= decided);
   }
 
   private void keepAliveUntil(BooleanSupplier condition) throws InterruptedException {

@@ -1,11 +1,15 @@
 package obligo.testbed.sources;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Future;
+import obligo.client.LoggedVerdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -59,6 +63,29 @@ class PostsUnderFaultsTest {
         each.get();
       }
       cluster.assertEveryVerdictIsRight(orders);
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
+  void withTooLittleLatenessFalseAlarmsEndWithinAMinuteAndEachIsExplained() throws Exception {
+    try (var cluster = new OrdersCluster(folder, "'lateness': '2s'")) {
+      var orders =
+          new Orders(
+              1, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
+      for (Future<Long> each : cluster.send(orders)) {
+        each.get();
+      }
+      Map<LoggedVerdict, String> alarms = cluster.falseAlarms(orders);
+      System.out.println(
+          "false alarms, by second: "
+              + alarms.keySet().stream()
+                  .mapToLong(it -> it.epoch() / 10 - orders.startMs() / 1000)
+                  .summaryStatistics());
+      assertThat(alarms.keySet())
+          .isNotEmpty()
+          .allMatch(it -> it.epoch() * 100 < orders.startMs() + 60_000);
+      assertThat(alarms.values()).allMatch(story -> story.contains("was late"));
     }
   }
 
