@@ -1,0 +1,113 @@
+"""Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
+
+import http.client
+import json
+import ssl
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+_TRY_AGAIN = (408, 429, 500, 502, 503, 504)
+_PAUSE_S = 0.2
+
+# Shorter than a source's usual retry, so that a hung process does not make events late.
+_POST_TIMEOUT_S = 4
+
+# A followed read that has no verdicts sends a space about once a minute.
+_READ_TIMEOUT_S = 90
+
+
+class Refused(Exception):
+    """The cluster has refused a request, and sending it again cannot help."""
+
+    def __init__(self, status, detail):
+        super().__init__(f"{status}: {detail}")
+        self.status = status
+        self.detail = detail
+
+
+class Unavailable(Exception):
+    """No process has served a request in time. A post may or may not be saved."""
+
+
+class Client:
+    """Tries each of some processes in turn, for up to `patience` seconds. Threads may share it."""
+
+    def __init__(self, urls, token, ca_file=None, patience=60):
+        self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
+        self._headers = {"Authorization": "Bearer " + token.strip(), "Content-Type": "application/x-ndjson"}
+        self._patience = patience
+        self._turn = 0
+        self._opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
+        )
+
+    def post(self, node, records=(), writer=None):
+        """Returns, once the records are saved, how many were saved, late, repeated and passed over.
+
+        With no records, it says that the writer is alive. It sends again when it is in doubt, so give
+        the source an `id`.
+        """
+        path = f"/v1/nodes/{urllib.parse.quote(node, safe='')}/events"
+        body = "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
+        deadline = time.monotonic() + self._patience
+        while True:
+            try:
+                with self._open(path, {"writer": writer}, body, _POST_TIMEOUT_S) as answer:
+                    return json.load(answer)
+            except (OSError, http.client.HTTPException) as failure:
+                self._move_on(failure, deadline)
+
+    def verdicts(self, follow=False, after=None, **filters):
+        """Yields each verdict once, as a dict, whichever processes fail.
+
+        `after` is a verdict's cursor. The filters are `only`, `rule`, `node`, `since` and `until`.
+        """
+        query = {**filters, "follow": "true" if follow else "false", "after": after}
+        heard = time.monotonic()
+        while True:
+            try:
+                with self._open("/v1/verdicts", query, None, _READ_TIMEOUT_S) as answer:
+                    rest = b""
+                    # Unlike readline, this raises if the answer is cut short.
+                    while chunk := answer.read1(1 << 16):
+                        *lines, rest = (rest + chunk).split(b"\n")
+                        for line in map(json.loads, lines):
+                            if line.get("status") == 410:
+                                raise Refused(410, line["detail"])
+                            if "status" in line:
+                                raise ConnectionError(line["detail"])
+                            query["after"] = line["cursor"]
+                            yield line
+                        heard = time.monotonic()
+                    return
+            except (OSError, http.client.HTTPException) as failure:
+                self._move_on(failure, heard + self._patience + (_READ_TIMEOUT_S if follow else 0))
+
+    def _open(self, path, query, body, timeout):
+        given = urllib.parse.urlencode({name: _text(value) for name, value in query.items() if value is not None})
+        url = f"{self._urls[self._turn % len(self._urls)]}{path}?{given}"
+        try:
+            return self._opener.open(urllib.request.Request(url, body, self._headers), timeout=timeout)
+        except urllib.error.HTTPError as problem:
+            with problem:
+                detail = problem.read().decode()
+            if problem.headers.get_content_type() == "application/problem+json":
+                detail = json.loads(detail)["detail"]
+            if problem.code in _TRY_AGAIN:
+                raise ConnectionError(f"{problem.code}: {detail}") from None
+            raise Refused(problem.code, detail) from None
+
+    def _move_on(self, failure, deadline):
+        if time.monotonic() > deadline:
+            raise Unavailable(str(failure)) from failure
+        self._turn += 1
+        time.sleep(_PAUSE_S)
+
+
+def _text(value):
+    if isinstance(value, (list, tuple, set)):
+        return ",".join(value)
+    return value.isoformat() if hasattr(value, "isoformat") else str(value)
