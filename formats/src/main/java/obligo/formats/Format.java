@@ -50,6 +50,9 @@ public enum Format {
   /** The residuals that a hub of the new core logs. */
   HUB_CHECKPOINT(Scope.STORED, 'H', 1),
 
+  /** The states that a node's settler saves, in the new core. */
+  NODE_CHECKPOINT(Scope.STORED, 'N', 1),
+
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 

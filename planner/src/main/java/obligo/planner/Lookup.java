@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param name stands for the slot wherever it is stored
  * @param first the first epoch that is read, counted from the instance's
  * @param last the last one, or {@link obligo.model.Epochs#FOREVER}
+ * @param isDueAtEnd whether silence can decide nothing until the whole window is over
  */
 public record Lookup(
     int slot,
@@ -24,7 +25,8 @@ public record Lookup(
     Place place,
     long first,
     long last,
-    Need need) {
+    Need need,
+    boolean isDueAtEnd) {
 
   /**
    * False if the trigger leaves the place or a part of the key absent. Nothing can match then, and

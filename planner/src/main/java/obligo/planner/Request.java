@@ -23,7 +23,12 @@ record Request(
       last = Math.max(last, use.last());
       need = need(use).compareTo(need) > 0 ? need(use) : need;
     }
-    return new Lookup(slot, name, query, key, parameters, entry.place(), first, last, need);
+    boolean countedOnce =
+        uses.size() == 1
+            && !uses.getFirst().repeated()
+            && uses.getFirst().reader() instanceof Formula.Count;
+    return new Lookup(
+        slot, name, query, key, parameters, entry.place(), first, last, need, countedOnce);
   }
 
   private Need need(SlotUse use) {

@@ -103,6 +103,7 @@ public record Steps(
         place,
         template.first(),
         template.last(),
-        template.need());
+        template.need(),
+        template.isDueAtEnd());
   }
 }

@@ -21,8 +21,8 @@ public interface Answerer {
    * query that no known version of the rules has waits for that version.
    *
    * <p>An answer is due when there is a new match or gap, and when silence may decide something:
-   * coverage has reached the end of a window of {@link obligo.planner.Need#ANY} that has no match,
-   * or has moved within any other window.
+   * coverage has reached the end of a window that {@linkplain Obligations#isDueAtEnd is due only
+   * then}, or has moved within any other.
    *
    * @param answeredThrough -1, or the epoch through which a node has answered this batch in an
    *     earlier session. Only later epochs are answered, and each state's value is told anew in the

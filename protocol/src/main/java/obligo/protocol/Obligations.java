@@ -2,6 +2,7 @@ package obligo.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class Obligations {
   private final Map<Question, Integer> questionNumbers;
   private final LongArrayList words;
   private final List<Values> arguments;
+  private final BitSet dueAtEnd;
 
   /** For the place that has these nodes, in ascending order. */
   public Obligations(int[] nodes) {
@@ -30,6 +32,7 @@ public final class Obligations {
     questionNumbers = new HashMap<>();
     words = new LongArrayList();
     arguments = new ArrayList<>();
+    dueAtEnd = new BitSet();
   }
 
   private Obligations(int node, Obligations rows) {
@@ -38,6 +41,7 @@ public final class Obligations {
     questionNumbers = rows.questionNumbers;
     words = rows.words;
     arguments = rows.arguments;
+    dueAtEnd = rows.dueAtEnd;
   }
 
   /** The same rows, which it shares, about one member of the place. */
@@ -73,6 +77,15 @@ public final class Obligations {
   public void widen(int row, long from, long to) {
     words.set(row * WIDTH + 3, Math.min(from(row), from));
     words.set(row * WIDTH + 4, Math.max(to(row), to));
+  }
+
+  public void setDueAtEnd(int row, boolean isDueAtEnd) {
+    dueAtEnd.set(row, isDueAtEnd && need(row) != Need.ANY);
+  }
+
+  /** Whether the asker has no use for a row's silence until its whole window is over. */
+  public boolean isDueAtEnd(int row) {
+    return dueAtEnd.get(row) || need(row) == Need.ANY;
   }
 
   public int[] nodes() {

@@ -19,14 +19,14 @@ import obligo.planner.QueryName;
  * <pre>
  * batch    = place, count, questions that the rows do not imply, step of the anchor, count, rows
  * row      = shape, error of the expected first epoch, key, arguments
- * shape    = question, length of the window
+ * shape    = question, length of the window, is due at its end
  * question = name (16 bytes), need, is feed
  * key      = 0, 12 bytes | 1, how many rows ago it stood
  * </pre>
  */
 final class ObligationsCodec {
   /** A length of 0 stands for a window with no end. */
-  private record Shape(Question question, long epochs) {}
+  private record Shape(Question question, long epochs, boolean isDueAtEnd) {}
 
   private final int nodes;
   private final Dictionary<IntArrayList> places = new Dictionary<>(255);
@@ -78,7 +78,7 @@ final class ObligationsCodec {
     }
     anchor = in.within(anchor + in.signed(), 0, FOREVER - 1);
     for (long left = in.number(); left > 0; left--) {
-      Shape shape = shapes.read(in, () -> new Shape(readQuestion(in), in.number()));
+      Shape shape = shapes.read(in, () -> new Shape(readQuestion(in), in.number(), in.flag()));
       long from = in.within(expectedFrom() + in.signed(), 0, FOREVER - 1);
       offsets.set(shapes.last(), from - anchor);
       long to = shape.epochs() == 0 ? FOREVER : in.within(from + shape.epochs() - 1, from, FOREVER);
@@ -86,7 +86,8 @@ final class ObligationsCodec {
       long high = earlier < 0 ? in.bytes.readLong() : batch.keyHigh(earlier);
       long low =
           earlier < 0 ? Integer.toUnsignedLong(KeyCoding.readLow(in.bytes)) : batch.keyLow(earlier);
-      batch.add(batch.number(shape.question()), high, low, arguments.read(in), from, to);
+      int row = batch.add(batch.number(shape.question()), high, low, arguments.read(in), from, to);
+      batch.setDueAtEnd(row, shape.isDueAtEnd());
     }
     return batch;
   }
@@ -96,10 +97,11 @@ final class ObligationsCodec {
     long epochs = batch.to(row) == FOREVER ? 0 : batch.to(row) - from + 1;
     shapes.write(
         out,
-        new Shape(batch.questions().get(batch.question(row)), epochs),
+        new Shape(batch.questions().get(batch.question(row)), epochs, batch.isDueAtEnd(row)),
         shape -> {
           write(out, shape.question());
           out.number(shape.epochs());
+          var _ = out.flag(shape.isDueAtEnd());
         });
     out.signed(from - expectedFrom());
     offsets.set(shapes.last(), from - anchor);

@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.HashCommon;
 import obligo.planner.Need;
 import obligo.planner.Values;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 
 /** Adds obligations to a batch, so that those which repeat a key share one row. */
@@ -17,6 +18,15 @@ final class SharedRows {
 
   SharedRows(Obligations batch) {
     this.batch = batch;
+  }
+
+  /** Returns the row. It is due only at its end if that is all that each of its readers needs. */
+  int add(int question, KeyDigest key, Values arguments, long from, long to, boolean isDueAtEnd) {
+    int known = table[find(question, key.high(), key.low(), arguments)] - 1;
+    boolean agrees = known >= 0 && batch.isDueAtEnd(known) && batch.to(known) == to;
+    int row = add(question, key.high(), key.low(), arguments, from, to);
+    batch.setDueAtEnd(row, isDueAtEnd && (row != known || agrees));
+    return row;
   }
 
   int add(int question, long keyHigh, long keyLow, Values arguments, long from, long to) {

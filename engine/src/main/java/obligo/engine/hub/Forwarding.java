@@ -24,7 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Forwarding {
   private record Row(
-      Question question, long keyHigh, long keyLow, Values arguments, long from, long to) {}
+      Question question,
+      long keyHigh,
+      long keyLow,
+      Values arguments,
+      long from,
+      long to,
+      boolean isDueAtEnd) {}
 
   private record Reader(RoutedBatch batch, IntList rows) {}
 
@@ -59,7 +65,8 @@ final class Forwarding {
                   rows.keyLow(row),
                   rows.arguments(row),
                   rows.from(row),
-                  rows.to(row)));
+                  rows.to(row),
+                  rows.isDueAtEnd(row)));
       int earlier = firstUse.set(shared, uses.size());
       uses.add(readers.size());
       uses.add(row);
@@ -83,7 +90,14 @@ final class Forwarding {
       if (due.first(range) <= Epochs.MAX) {
         var _ =
             numberOf(
-                new Row(question, 0, 0, rows.arguments(model), due.first(range), due.last(range)));
+                new Row(
+                    question,
+                    0,
+                    0,
+                    rows.arguments(model),
+                    due.first(range),
+                    due.last(range),
+                    false));
       }
     }
   }
@@ -93,13 +107,16 @@ final class Forwarding {
         row,
         _ -> {
           firstUse.add(NONE);
-          return merged.add(
-              merged.number(row.question),
-              row.keyHigh,
-              row.keyLow,
-              row.arguments,
-              row.from,
-              row.to);
+          int number =
+              merged.add(
+                  merged.number(row.question),
+                  row.keyHigh,
+                  row.keyLow,
+                  row.arguments,
+                  row.from,
+                  row.to);
+          merged.setDueAtEnd(number, row.isDueAtEnd);
+          return number;
         });
   }
 

@@ -76,7 +76,12 @@ final class Group {
   long publish(long nowMs) {
     isAwake = false;
     if (coverage.publish(nowMs)) {
-      readers.forEach(agenda::wake);
+      long through = coverage.published().through();
+      for (RoutedBatch reader : readers) {
+        if (reader.due() <= through) {
+          agenda.wake(reader);
+        }
+      }
     }
     return coverage.deadlineMs();
   }

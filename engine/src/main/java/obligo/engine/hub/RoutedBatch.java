@@ -30,6 +30,7 @@ final class RoutedBatch {
   private final List<Leg> legs = new ArrayList<>(2);
   private final GapSet gaps = new GapSet();
   private Coverage told = Coverage.NOTHING;
+  private long due;
   private boolean ended;
 
   /** It is given the queries of those of its questions that a rendezvous could answer. */
@@ -39,6 +40,7 @@ final class RoutedBatch {
     this.reply = reply;
     findings = new Findings(rows);
     dueEpochs = new DueEpochs(rows);
+    due = dueEpochs.after(-1);
   }
 
   Obligations rows() {
@@ -51,6 +53,11 @@ final class RoutedBatch {
 
   Findings findings() {
     return findings;
+  }
+
+  /** Until some member reaches this epoch, only a match or a gap calls for an answer. */
+  long due() {
+    return due;
   }
 
   DueEpochs dueEpochs() {
@@ -78,6 +85,7 @@ final class RoutedBatch {
     ended = legs.isEmpty();
     if (ended || findings.size() > 0 || isDue(coverage)) {
       told = coverage;
+      due = dueEpochs.after(told.least());
       reply.send(findings.take(coverage));
     }
   }

@@ -4,12 +4,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import obligo.model.Epochs;
-import obligo.planner.Need;
 import obligo.protocol.Obligations;
 
 /**
- * The epochs in which silence may decide something for a batch: the last one of a window that needs
- * any one match, and every one of any other window.
+ * The epochs in which silence may decide something for a batch: the last one of a window that is
+ * due at its end, and every one of any other window.
  */
 public final class DueEpochs {
   /** The ends of ranges that do not overlap, in ascending order. */
@@ -21,7 +20,7 @@ public final class DueEpochs {
     var ranges = new Long2LongAVLTreeMap();
     ranges.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
-      long first = batch.need(row) == Need.ANY ? batch.to(row) : batch.from(row);
+      long first = batch.isDueAtEnd(row) ? batch.to(row) : batch.from(row);
       if (ranges.get(first) < batch.to(row)) {
         ranges.put(first, batch.to(row));
       }

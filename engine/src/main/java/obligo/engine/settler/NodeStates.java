@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -81,6 +82,7 @@ final class NodeStates {
   /** Forgets what no epoch from this one on needs, and writes each history after its name. */
   byte[] checkpoint(long keepFrom) {
     var out = new ByteWriter();
+    Format.NODE_CHECKPOINT.writeHeader(out);
     out.writeVarint(histories.size());
     histories.forEach(
         (name, history) -> {
@@ -92,7 +94,7 @@ final class NodeStates {
   }
 
   void restore(byte[] checkpoint) {
-    var in = new ByteReader(checkpoint);
+    ByteReader in = Format.NODE_CHECKPOINT.open(checkpoint);
     for (int left = in.readCount(); left > 0; left--) {
       histories.put(in.readText(), StateHistory.load(in));
     }

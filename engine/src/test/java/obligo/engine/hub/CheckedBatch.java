@@ -110,9 +110,11 @@ final class CheckedBatch implements Peers.Listener {
   void requireUpToDate() {
     for (int node : obligations.nodes()) {
       long reached = journals.get(node).next() - (journals.get(node).closed() ? 0 : 1);
-      for (Row row : rows) {
+      for (int number = 0; number < rows.size(); number++) {
+        Row row = rows.get(number);
         boolean isDue =
-            row.need == Need.ANY ? row.told.isEmpty() && reached >= row.to : reached >= row.from;
+            (row.need != Need.ANY || row.told.isEmpty())
+                && reached >= (obligations.isDueAtEnd(number) ? row.to : row.from);
         require(
             !isDue || of(coverage, node) >= Math.min(reached, row.to),
             "an answer is overdue",
@@ -154,6 +156,10 @@ final class CheckedBatch implements Peers.Listener {
     require(
         gapsTold == (saved.end() == Batch.End.SEAL ? 0 : 1), "gaps are wrong in " + epoch, gaps);
     int[] positions = positions(row, node, epoch);
+    for (int position : query.reportsEvents() && !isSum(row) ? positions : new int[0]) {
+      Values report = query.report(saved.events().get(position));
+      require(row.told.contains(new Told(node, epoch, position, report)), "a report is wrong", row);
+    }
     if (isSum(row) && positions.length > 0) {
       long sum =
           Arrays.stream(positions)
@@ -214,9 +220,13 @@ final class CheckedBatch implements Peers.Listener {
         : Math.min(positions(row, node, epoch).length, isSum(row) ? 1 : Integer.MAX_VALUE);
   }
 
-  /** The only query with reports is a sum, which has one for each node and epoch with a match. */
+  /**
+   * The sum has one report for each node and epoch. The other query with reports has two fields.
+   */
   private static boolean isSum(Row row) {
-    return row.query instanceof Query.Events query && query.reportsEvents();
+    return row.query instanceof Query.Events query
+        && query.reportsEvents()
+        && query.fieldsRead().size() == 1;
   }
 
   private int[] positions(Row row, int node, long epoch) {

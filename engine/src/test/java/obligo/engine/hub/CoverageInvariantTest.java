@@ -44,6 +44,8 @@ class CoverageInvariantTest {
               rule r8 on h: hold at all expect count[0,5](hold(id == h.id, after h) at all) <= 3
               rule r9 on h: hold at all expect always[0,5] held(id == h.id) at all
               rule r10 on h: hold at all expect held(id == h.id) at all
+              rule r11 on h: hold at all
+                expect some[0,5] c: capture(id == h.id) at all then c.amount + c.id > h.amount
               """,
               new Topology(List.of("a", "b", "c", "d"), Map.of())),
           Set.of(Ability.EVENTS));
@@ -161,6 +163,7 @@ class CoverageInvariantTest {
             epochs < 100 && random.nextInt(100) == 0 ? Epochs.FOREVER : from + random.nextInt(12);
         Values arguments = lookup.arguments(trigger, random.nextInt(4), epoch, random.nextInt(4));
         batch.add(lookup.query(), lookup.need(), trigger.words()[0], arguments, from, to);
+        batch.obligations.setDueAtEnd(batch.obligations.size() - 1, lookup.isDueAtEnd());
       }
       if (nodes.length == 1) {
         open.put(batch, cluster.ask(nodes[0], batch.obligations, batch)::cancel);
