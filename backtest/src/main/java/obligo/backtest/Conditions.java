@@ -2,6 +2,7 @@ package obligo.backtest;
 
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.StateStore;
@@ -68,6 +69,10 @@ public interface Conditions {
   /** See {@link Durability}. It must not change. */
   default long durableAgeEpochs() {
     return Durability.USUAL_AGE_EPOCHS;
+  }
+
+  default CatchUpLimits catchUpLimits() {
+    return CatchUpLimits.USUAL;
   }
 
   /** Asked once for each node's monitor. See {@link MemoryStateStore#open}. */

@@ -355,7 +355,8 @@ public final class VirtualCluster {
             newPlans,
             Throttle.NONE,
             plan.tuning().epochMs(),
-            plan.tuning().checkpointEpochs());
+            plan.tuning().checkpointEpochs(),
+            conditions.catchUpLimits());
     if (!layout.isHub(self.participant())) {
       return new obligo.engine.NodeMonitor(
           context, journalOf(replica), stores.openFor(replica), wire);

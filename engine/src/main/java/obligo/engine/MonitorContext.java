@@ -1,5 +1,6 @@
 package obligo.engine;
 
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.rules.PlanCache;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
@@ -23,7 +24,8 @@ public record MonitorContext(
     PlanCache planCache,
     Throttle throttle,
     int epochMs,
-    long checkpointEpochs) {
+    long checkpointEpochs,
+    CatchUpLimits limits) {
 
   VerdictProducer newProducer() {
     return new VerdictProducer(layout, self.participant(), term, nonce, rulebook);

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's monitor: the owner of what its events trigger, and the settler of what they prove. */
 public final class NodeMonitor implements Monitor {
-  /** The work of each role in one step, in events, obligations or instances. */
-  private static final int WORK_A_STEP = 1 << 14;
 
   /** Verdicts gather for so long before they are written as a record. */
   private static final int RECORD_WAIT_MS = 20;
@@ -108,7 +106,8 @@ public final class NodeMonitor implements Monitor {
               producer,
               plans,
               sessions,
-              durable);
+              durable,
+              context.limits());
       return nowMs;
     }
     long workAtMs = owner == null || durable == null ? Long.MAX_VALUE : work(owner, durable);
@@ -132,13 +131,13 @@ public final class NodeMonitor implements Monitor {
 
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
-    boolean isLeft = settler.step(WORK_A_STEP);
+    boolean isLeft = settler.step(context.limits().workAStep());
     sessions.deliverToSelf();
     long dueMs = lasting.step(!leased.isRecovering(), nowMs);
     long started = producer.pending().firstIncomplete();
     long end =
         transport.lacksCredit(nowMs) ? started : context.throttle().allow(started, journal.next());
-    isLeft |= leased.step(end, WORK_A_STEP, nowMs);
+    isLeft |= leased.step(end, nowMs);
     release.step(() -> Math.min(leased.lowWatermark(), lasting.lowWatermark()), nowMs);
     tellTheHub();
     return isLeft ? nowMs : dueMs;

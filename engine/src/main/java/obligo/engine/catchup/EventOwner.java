@@ -32,19 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventOwner {
   private static final String TRIGGER_LOST = "the triggering event was lost with a disk";
 
-  /** A huge epoch is declared in slices of so many instances. */
-  private static final int INSTANCES_A_SLICE = 1 << 18;
-
   /** A node counts as behind once an answer is overdue by so many epochs. */
   private static final int OVERDUE_EPOCHS = 5;
-
-  /** It counts as absent after so many, and what waits only for it is parked. */
-  private static final int ABSENT_EPOCHS = 64;
-
-  /** Old epochs are opened no faster than they are answered, so many instances at a time. */
-  private static final int MOST_BACKLOG = 1 << 18;
-
-  private static final int REVIEW_EVERY_MS = 500;
 
   /** The entries of an epoch that have yet to go to a job. */
   private static final class Owed {
@@ -65,6 +54,7 @@ public final class EventOwner {
   private final VerdictProducer producer;
   private final PendingInstances pending;
   private final Plans plans;
+  private final CatchUpLimits limits;
   private final Jobs jobs;
   private final ParkedInstances parked;
   private final Handover durable;
@@ -88,7 +78,9 @@ public final class EventOwner {
       VerdictProducer producer,
       Plans plans,
       Peers peers,
-      Handover durable) {
+      Handover durable,
+      CatchUpLimits limits) {
+    this.limits = limits;
     this.durable = durable;
     this.journal = journal;
     this.producer = producer;
@@ -105,8 +97,9 @@ public final class EventOwner {
                 pending,
                 new KeyDigest(cache.digestSecret()),
                 new Facts(cache.pastEpochs()),
-                new Evaluator()));
-    parked = new ParkedInstances(peers);
+                new Evaluator(),
+                limits));
+    parked = new ParkedInstances(peers, limits.instancesASlice());
     firstOwnEpoch = pending.next();
     nextToRecover = pending.firstPendingFrom(0);
     versionSeen = plans.rulebook().version();
@@ -117,11 +110,13 @@ public final class EventOwner {
    *
    * @param end the first epoch whose instances may not be started yet
    */
-  public boolean step(long end, int budget, long nowMs) {
+  public boolean step(long end, long nowMs) {
+    int budget = limits.workAStep();
     jobs.tick(nowMs);
     if (nowMs >= reviewAtMs) {
-      reviewAtMs = nowMs + REVIEW_EVERY_MS;
-      jobs.review(journal.closed() ? Epochs.FOREVER : journal.next() - ABSENT_EPOCHS, parked);
+      reviewAtMs = nowMs + limits.reviewEveryMs();
+      jobs.review(
+          journal.closed() ? Epochs.FOREVER : journal.next() - limits.absentEpochs(), parked);
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
@@ -137,8 +132,8 @@ public final class EventOwner {
     if (jobs.hasNews()) {
       return true;
     }
-    long oldBefore = journal.next() - ABSENT_EPOCHS;
-    boolean mayOpenOld = jobs.backlog(oldBefore) < MOST_BACKLOG;
+    long oldBefore = journal.next() - limits.absentEpochs();
+    boolean mayOpenOld = jobs.backlog(oldBefore) < limits.mostBacklog();
     boolean isLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
       isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
@@ -224,7 +219,9 @@ public final class EventOwner {
     if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
       producer.writeNews(nowMs);
     }
-    owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), INSTANCES_A_SLICE, selection));
+    owe(
+        epoch,
+        () -> pending.declare(epoch.epoch(), epoch.events(), limits.instancesASlice(), selection));
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch() && selection instanceof Selection.All) {
       pending.declare(through, List.of());
@@ -235,7 +232,7 @@ public final class EventOwner {
   /** This core postpones nothing, but a stored pending set may have postponed epochs. */
   private long resumePostponed(Batch epoch, long nowMs) {
     producer.writeNews(nowMs);
-    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), INSTANCES_A_SLICE));
+    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), limits.instancesASlice()));
     return 1L + epoch.events().size();
   }
 

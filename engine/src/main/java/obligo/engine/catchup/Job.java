@@ -1,5 +1,8 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -15,6 +18,8 @@ import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
+import obligo.logic.Formula;
+import obligo.logic.Residual;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * its forecast waits for.
  */
 final class Job {
+  /** What is left to prove of an instance, and the first epoch that each slot still reads. */
+  private record Folded(Formula formula, LongList keepFrom) {}
+
   private final OwnerContext owner;
   private final int version;
   private final Plan plan;
@@ -40,6 +48,7 @@ final class Job {
   private final InstanceRows rows = new InstanceRows();
   private final Readings readings = new Readings();
   private final BitSet woken = new BitSet();
+  private final Int2ObjectMap<Folded> folded = new Int2ObjectOpenHashMap<>(0);
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
   private int open;
@@ -239,7 +248,7 @@ final class Job {
     RulePlan rule = rows.rule[row];
     rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
     rule.lookups().forEach(lookup -> read(row, lookup));
-    return owner.evaluator().forecast(rule.formula(), rows.epoch[row], facts).isProved();
+    return owner.evaluator().forecast(formulaOf(row), rows.epoch[row], facts).isProved();
   }
 
   private void judge(int row, Routes routes) {
@@ -252,13 +261,13 @@ final class Job {
     rows.judged[row]++;
     RulePlan rule = gatherFacts(row, lastChance, routes);
     long epoch = rows.epoch[row];
-    Forecast forecast = owner.evaluator().forecast(rule.formula(), epoch, facts);
+    Forecast forecast = owner.evaluator().forecast(formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
       decide(
           row,
           verdict,
-          verdict == Verdict.MET ? "" : plan.reason(rule, rule.formula(), epoch, facts, verdict));
+          verdict == Verdict.MET ? "" : plan.reason(rule, formulaOf(row), epoch, facts, verdict));
     } else if (!setAlarms(row, forecast.due(), lastChance)) {
       if (lastChance == Epochs.FOREVER) {
         throw new IllegalStateException(
@@ -267,7 +276,30 @@ final class Job {
                 + ", yet it has no verdict");
       }
       decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
+    } else if (rows.judged[row] % owner.limits().foldEvery() == 0 && rule.steps().isEmpty()) {
+      fold(row);
     }
+  }
+
+  /**
+   * If a residual needs under half of the facts, goes on with that, and asks only what it reads.
+   */
+  private void fold(int row) {
+    int before = facts.size();
+    Residual residual = Residual.of(formulaOf(row), rows.epoch[row], facts);
+    long[] keepFrom = residual.keepFrom(facts);
+    residual.trim(facts);
+    if (2 * facts.size() < before) {
+      folded.put(row, new Folded(residual.formula(), LongList.of(keepFrom)));
+      readings.release(rows.firstReading[row], rows.readings[row]);
+      rows.readings[row] = 0;
+      wake(row);
+    }
+  }
+
+  private Formula formulaOf(int row) {
+    Folded rest = folded.get(row);
+    return rest == null ? rows.rule[row].formula() : rest.formula();
   }
 
   /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
@@ -294,7 +326,7 @@ final class Job {
     Event trigger = rows.trigger[row];
     long from = firstRead(row, lookup);
     long to = Math.min(lastRead(row, lookup), lastChance);
-    if (to < from || !lookup.isWorthAsking(trigger)) {
+    if (to < from || from == Epochs.FOREVER || !lookup.isWorthAsking(trigger)) {
       readings.add(null, 0);
       return;
     }
@@ -326,7 +358,7 @@ final class Job {
     RulePlan rule = rows.rule[row];
     long[] epochs =
         isAnyNodePast(row, due)
-            ? owner.evaluator().wakeEpochs(rule.formula(), rows.epoch[row], facts)
+            ? owner.evaluator().wakeEpochs(formulaOf(row), rows.epoch[row], facts)
             : new long[] {due};
     boolean waits = false;
     for (int slot = 0; slot < rows.readings[row]; slot++) {
@@ -368,7 +400,9 @@ final class Job {
   }
 
   private long firstRead(int row, Lookup lookup) {
-    return Math.max(0, rows.epoch[row] + lookup.first());
+    Folded rest = folded.get(row);
+    long keepFrom = rest == null ? 0 : Math.max(0, rest.keepFrom().getLong(lookup.slot()));
+    return Math.max(keepFrom, rows.epoch[row] + lookup.first());
   }
 
   private long lastRead(int row, Lookup lookup) {
@@ -398,11 +432,7 @@ final class Job {
     rows.leave(row, next);
     woken.clear(row);
     open--;
-    for (int slot = 0; slot < rows.readings[row]; slot++) {
-      JobBatch batch = readings.batch(rows.firstReading[row] + slot);
-      if (batch != null) {
-        batch.release();
-      }
-    }
+    folded.remove(row);
+    readings.release(rows.firstReading[row], rows.readings[row]);
   }
 }

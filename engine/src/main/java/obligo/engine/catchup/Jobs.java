@@ -18,18 +18,6 @@ import obligo.model.Epochs;
 final class Jobs {
   private static final int MOST_INSTANCES_A_JOB = 1 << 14;
 
-  /**
-   * A job hands back what is open once that is under one part in so many. Asking about those again
-   * costs as small a part of the job's work, and frees the rest of its memory.
-   */
-  private static final int HAND_BACK_BELOW = 16;
-
-  /** Short windows end sooner by themselves. */
-  private static final int HAND_BACK_AFTER_MS = 8_000;
-
-  /** Peers get so long to answer a job about the past, before they are taken to be absent. */
-  private static final int GRACE_MS = 2_000;
-
   private final OwnerContext owner;
   private final Set<Job> all = new LinkedHashSet<>();
   private final SequencedSet<Job> withNews = new LinkedHashSet<>();
@@ -68,8 +56,8 @@ final class Jobs {
       if (!isYoung(job)) {
         job.park(overdueBefore, parked);
       }
-      if (nowMs >= job.startedMs() + HAND_BACK_AFTER_MS
-          && job.open() * HAND_BACK_BELOW < job.size()) {
+      if (nowMs >= job.startedMs() + owner.limits().handBackAfterMs()
+          && job.open() * owner.limits().handBackBelow() < job.size()) {
         job.handBack(_ -> true, leftOver::add);
       }
     }
@@ -79,7 +67,7 @@ final class Jobs {
   }
 
   private boolean isYoung(Job job) {
-    return nowMs < job.startedMs() + GRACE_MS;
+    return nowMs < job.startedMs() + owner.limits().graceMs();
   }
 
   boolean hasNews() {

@@ -22,4 +22,5 @@ record OwnerContext(
     PendingInstances pending,
     KeyDigest key,
     Facts facts,
-    Evaluator evaluator) {}
+    Evaluator evaluator,
+    CatchUpLimits limits) {}

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * epoch that it reads. Meanwhile an absent node is asked one question for all of them.
  */
 final class ParkedInstances {
-  /** After so many have been resumed, the nodes must show that they have reached the next. */
-  private static final int INSTANCES_A_STRETCH = 1 << 16;
 
   /** The parked instances of one epoch, as pairs of an entry and a rule. */
   static final class Epoch {
@@ -42,11 +40,16 @@ final class ParkedInstances {
   }
 
   private final Peers peers;
+
+  /** After so many have been resumed, the nodes must show that they have reached the next. */
+  private final int instancesASlice;
+
   private final Map<Set<Absence.Source>, Waiting> bySources = new LinkedHashMap<>();
   private final Map<Absence.Source, Long> reached = new HashMap<>();
   private final Queue<Epoch> resumed = new ArrayDeque<>();
 
-  ParkedInstances(Peers peers) {
+  ParkedInstances(Peers peers, int instancesASlice) {
+    this.instancesASlice = instancesASlice;
     this.peers = peers;
   }
 
@@ -180,7 +183,7 @@ final class ParkedInstances {
     public void answered(Answers answers) {
       if (answers.coverage().least() >= epoch || answers.matches().size() > 0) {
         reached.merge(source, epoch, Math::max);
-        waiting.resume(INSTANCES_A_STRETCH);
+        waiting.resume(instancesASlice);
       }
     }
 

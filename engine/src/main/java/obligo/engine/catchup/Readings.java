@@ -28,6 +28,16 @@ final class Readings {
     return rows.getInt(reading);
   }
 
+  /** Gives up some readings, so that their batches can be cancelled and forgotten. */
+  void release(int first, int count) {
+    for (int reading = first; reading < first + count; reading++) {
+      JobBatch batch = batches.set(reading, null);
+      if (batch != null) {
+        batch.release();
+      }
+    }
+  }
+
   /** Copies some readings to the end, so that more can follow them, and says where they begin. */
   int moveToEnd(int first, int count) {
     if (first + count != size()) {

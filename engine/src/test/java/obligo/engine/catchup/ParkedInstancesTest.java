@@ -37,7 +37,8 @@ class ParkedInstancesTest {
             public boolean hasCredit(int participant) {
               return true;
             }
-          });
+          },
+          100);
 
   @Test
   void eachAbsentNodeIsAskedOnceAndAnyOneBringsTheInstancesBack() {
@@ -60,7 +61,7 @@ class ParkedInstancesTest {
   /** Otherwise earlier epochs could be resumed and parked again for ever, on its account. */
   @Test
   void theInstanceThatAProbeWasForIsAmongThoseResumed() {
-    IntStream.range(0, 70_000).forEach(_ -> park(40, 40, 1));
+    IntStream.range(0, 100).forEach(_ -> park(40, 40, 1));
     park(62, 32, 1);
     arrive(probes.getLast());
     assertThat(resumed()).contains(62L);

@@ -1,0 +1,37 @@
+package obligo.engine.catchup;
+
+/**
+ * When catch-up pauses, parks and regroups. No verdict depends on these.
+ *
+ * @param workAStep for each task of a node, in events, obligations or instances
+ * @param instancesASlice a huge epoch is declared, and parked instances resume, so many at a time
+ * @param mostBacklog no more old epochs are opened while so many of their instances await answers
+ * @param absentEpochs a node is absent once an answer is overdue by so many epochs
+ * @param graceMs but it always gets so long to answer a job about the past
+ * @param handBackBelow an old job hands back what is open once that is under one part in so many.
+ *     Asking again costs as small a part of the job's work, and frees the rest of its memory
+ * @param foldEvery an instance is folded each time that it has been judged so often
+ */
+public record CatchUpLimits(
+    int workAStep,
+    int instancesASlice,
+    int mostBacklog,
+    int absentEpochs,
+    int graceMs,
+    int handBackBelow,
+    int foldEvery) {
+  public static final CatchUpLimits USUAL =
+      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128);
+
+  /** Makes the rare paths common, for the simulator. */
+  public static final CatchUpLimits TINY = new CatchUpLimits(8, 3, 30, 1, 100, 2, 3);
+
+  int reviewEveryMs() {
+    return graceMs / 4;
+  }
+
+  /** Short windows end sooner than this by themselves. */
+  int handBackAfterMs() {
+    return 4 * graceMs;
+  }
+}
