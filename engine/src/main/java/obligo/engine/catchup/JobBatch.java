@@ -47,7 +47,7 @@ final class JobBatch implements Peers.Listener {
   int add(int instance, Lookup lookup, KeyDigest key, Values arguments, long from, long to) {
     int question = asked.obligations().number(new Question(lookup.query().name(), lookup.need()));
     int row =
-        Objects.requireNonNull(unsent).add(question, key.high(), key.low(), arguments, from, to);
+        Objects.requireNonNull(unsent).add(question, key, arguments, from, to, lookup.isDueAtEnd());
     if (row == newestReader.size()) {
       newestReader.add(NONE);
     }
