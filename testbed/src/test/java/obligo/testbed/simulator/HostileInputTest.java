@@ -12,7 +12,7 @@ import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Legal rules and ledgers that do harm, and monitors that have little to spend. */
 class HostileInputTest {
@@ -84,11 +84,12 @@ class HostileInputTest {
   /**
    * Fresh seeds get more time in bad weather, which could hide a slower recovery from lost packets.
    * These lose a fifth of theirs. Which ones decides whether a run takes 55 s or 270, and any
-   * change to any message draws others. So the limit is on the median of nine draws.
+   * change to any message draws others. So each scenario runs with nine draws. Only 10,254 has slow
+   * ones, about one in five.
    */
   @ParameterizedTest
-  @ValueSource(longs = {10_006, 10_228, 10_254, 10_300})
-  void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed) {
+  @CsvSource({"10006, 0", "10228, 0", "10254, 4", "10300, 0"})
+  void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed, int mostSlowRuns) {
     Scenario scenario = Scenario.of(seed, Mode.STARVED);
     Trouble trouble = scenario.trouble();
     List<Scenario> slow =
@@ -100,7 +101,7 @@ class HostileInputTest {
             .filter(each -> !Simulation.run(each, new Patience(180_000, 0)).violations().isEmpty())
             .toList();
 
-    assertThat(slow.size()).as("runs of over 180 s").isLessThan(5);
+    assertThat(slow.size()).as("runs of over 180 s").isLessThanOrEqualTo(mostSlowRuns);
     slow.forEach(each -> assertThat(Simulation.run(each).violations()).isEmpty());
   }
 

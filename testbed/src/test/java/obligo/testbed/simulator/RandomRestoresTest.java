@@ -3,8 +3,10 @@ package obligo.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -25,6 +27,8 @@ class RandomRestoresTest {
   private static final int NODES = 3;
 
   private final List<Copy[]> copies = new ArrayList<>();
+  private final Set<Integer> putBack = new HashSet<>();
+  private boolean mayPutBack = true;
   private int partitions = 2;
   private IntFunction<String> rules = RandomRestoresTest::paidWithin;
   private RestorableCluster cluster = new RestorableCluster(rules.apply(2));
@@ -44,6 +48,7 @@ class RandomRestoresTest {
     }
     cluster.rest();
     cluster.rest();
+    assertThat(halted()).as("seed %d", seed).isSubsetOf(putBack);
     if (hasHalted()) {
       Rulebook decided = cluster.virtual.control().rulebook();
       assertThat(cluster.logged())
@@ -100,8 +105,26 @@ class RandomRestoresTest {
     soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory(seed);
   }
 
+  /**
+   * Nearly every run that puts a copy back halts, and so cannot show that no verdict is missing.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void ifNothingIsPutBackNoneHaltsAndTheLogEndsWhole(int seed) {
+    mayPutBack = false;
+    partitions = 2 + seed % 2;
+    soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory(seed);
+  }
+
   private boolean hasHalted() {
-    return IntStream.range(0, partitions).anyMatch(it -> cluster.virtual.whyHalted(it).isPresent());
+    return !halted().isEmpty();
+  }
+
+  private List<Integer> halted() {
+    return IntStream.range(0, partitions)
+        .filter(it -> cluster.virtual.whyHalted(it).isPresent())
+        .boxed()
+        .toList();
   }
 
   private static Verdict rightAt(long epoch, Rulebook book) {
@@ -127,12 +150,13 @@ class RandomRestoresTest {
   }
 
   private void restore(Random random) {
-    if (!copies.isEmpty()) {
+    if (mayPutBack && !copies.isEmpty()) {
       // Later copies would be of another history.
       copies.subList(1 + random.nextInt(copies.size()), copies.size()).clear();
       Copy[] log = copies.getLast();
-      cluster.restore(
-          how, random.nextBoolean() ? log : new Copy[] {log[random.nextInt(partitions)]});
+      Copy[] chosen = random.nextBoolean() ? log : new Copy[] {log[random.nextInt(partitions)]};
+      List.of(chosen).forEach(copy -> putBack.add(copy.partition()));
+      cluster.restore(how, chosen);
     }
   }
 
