@@ -24,6 +24,9 @@ No replica can tell, so the witness must be outside the group.
 - A ledger could end the lost epochs as a gap before the lease came. So after a cold start the journal waits for it, but for 5 s at most, since ledgers must be served while the log is away. A failover never waits.
 - The first version took a replica that had been in the phase `following` for one that had failed over. A new leader is briefly in that phase too, and the test's gap got through. It now goes by who is elected.
 - A node with a source would have sealed its lost epochs as empty, which gave a false `broken` in the test. It ends everything up to the present as a gap.
+- Every test lost a journal that was in its first term. After any failover the log denied the emptied journal its lease, so that never heard of the loss, answered from epoch 0, and gave no verdict.
+  A denial now carries the lease's term. To step down until Raft's term passed it would take an election for each lost term, and a rank from the clock would let one fast clock lock the others out.
+  The price is one denial at each later failover of that journal.
 - An acceptance is kept in memory. Kept on disk, it would have to be withdrawn, or it would cover the next loss too.
 
 ## Results

@@ -19,7 +19,7 @@ final class Producers {
       throw new BadInput(producer.refusal().get());
     }
     if (producer.deposedBecause().isPresent()) {
-      throw new Fenced(producer.deposedBecause().get());
+      throw new Fenced(producer.deposedBecause().get(), producer.laterTerm());
     }
   }
 

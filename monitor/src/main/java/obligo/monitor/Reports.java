@@ -27,7 +27,7 @@ final class Reports {
       throw new BadInput(producer.refusal().get());
     }
     if (producer.deposedBecause().isPresent()) {
-      throw new Fenced(producer.deposedBecause().get());
+      throw new Fenced(producer.deposedBecause().get(), producer.laterTerm());
     }
   }
 

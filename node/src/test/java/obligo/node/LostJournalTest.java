@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(180)
 class LostJournalTest {
@@ -22,15 +22,22 @@ class LostJournalTest {
 
   @TempDir Path folder;
 
-  /** With no epoch kept, the three disks are empty. */
+  /**
+   * With no epoch kept, the three disks are empty. Each restart adds a Raft term to what is lost.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(int kept) throws IOException {
+  @CsvSource({"0, 0", "2, 0", "0, 4"})
+  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(int kept, int restarts)
+      throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       save(cluster, "{'node':'a','epoch':0,'through':1}");
       if (kept > 0) {
         changeTheJournal(
             cluster, journal -> LocalServers.copy(journal, journal.resolveSibling("copy")));
+      }
+      for (int each = 0; each < restarts; each++) {
+        changeTheJournal(cluster, _ -> {});
+        save(cluster, "{'node':'a','epoch':0,'through':1}");
       }
       save(
           cluster, "{'node':'a','epoch':2,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");

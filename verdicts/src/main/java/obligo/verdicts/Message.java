@@ -69,8 +69,8 @@ sealed interface Message {
   /** The leases up to this fencing token have ended. */
   record Fenced(long fencingToken, String reason) implements Message {}
 
-  /** A later monitor has the lease. */
-  record Denied(long nonce) implements Message {}
+  /** A later monitor has the lease, which it asked for with this term. */
+  record Denied(long nonce, long term) implements Message {}
 
   /** The monitor was started with files that the log does not agree with. */
   record Refused(long nonce, String reason) implements Message {}
@@ -222,9 +222,10 @@ sealed interface Message {
         out.writeVarint(fencingToken);
         out.writeText(reason);
       }
-      case Denied(long nonce) -> {
+      case Denied(long nonce, long term) -> {
         out.writeByte(5);
         out.writeLong(nonce);
+        out.writeLong(term);
       }
       case Refused(long nonce, String reason) -> {
         out.writeByte(6);
@@ -330,7 +331,7 @@ sealed interface Message {
               in.readBytes());
       case 3 -> readAck(in, false);
       case 4 -> new Fenced(readToken(in), in.readText());
-      case 5 -> new Denied(in.readLong());
+      case 5 -> new Denied(in.readLong(), in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
       case 8 -> new Holder(readToken(in));
       case 9 -> new VersionQuery();

@@ -120,7 +120,7 @@ final class OwnerState {
     int known = request.term() == term ? nonces.indexOf(request.nonce()) : -1;
     boolean holds = known >= 0 && known == nonces.size() - 1 && revoked.isEmpty();
     if (request.term() < term || (known >= 0 && !holds) || !versionLog.has(request.known())) {
-      reply.accept(new Envelope(owner, fromReplica, new Message.Denied(request.nonce())));
+      reply.accept(new Envelope(owner, fromReplica, new Message.Denied(request.nonce(), term)));
       return;
     }
     if (!holds) {

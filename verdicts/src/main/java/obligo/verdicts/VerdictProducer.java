@@ -42,6 +42,7 @@ public final class VerdictProducer {
   private long requestAtMs;
   private long fencingToken;
   private long laterToken;
+  private long laterTerm;
   private long toldReach;
   private boolean hasWarned;
   private ByteRope image = new ByteRope();
@@ -91,8 +92,9 @@ public final class VerdictProducer {
           deposedBecause = reason;
         }
       }
-      case Message.Denied(long denied) -> {
+      case Message.Denied(long denied, long holdersTerm) -> {
         if (denied == nonce) {
+          laterTerm = holdersTerm > term ? holdersTerm : 0;
           deposedBecause = "a later monitor has the lease";
         }
       }
@@ -255,6 +257,11 @@ public final class VerdictProducer {
 
   public Optional<String> deposedBecause() {
     return Optional.ofNullable(deposedBecause);
+  }
+
+  /** The higher term for which it was denied the lease, or else 0. */
+  public long laterTerm() {
+    return laterTerm;
   }
 
   /** Why no producer with these rules and this layout will get the lease, for an operator. */

@@ -177,7 +177,7 @@ class GoldenRecordsTest {
             new Message.Ack(1, 2, 3, false),
             new Message.Ack(1, 2, 3, true),
             new Message.Fenced(1, "why"),
-            new Message.Denied(1),
+            new Message.Denied(1, 2),
             new Message.Refused(1, "why"),
             new Message.Begin(),
             new Message.Holder(1),

@@ -85,6 +85,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile @Nullable String whyTheLogWaits;
   private volatile @Nullable String whyThePartitionHalted;
+  private volatile long laterTerm;
   private volatile @Nullable String lackOfThePast;
   private volatile boolean logIsFull;
   private volatile boolean postpones;
@@ -215,6 +216,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Optional.ofNullable(whyThePartitionHalted);
   }
 
+  /** The highest term for which one of its monitors was denied the lease, or else 0. */
+  long laterTerm() {
+    return laterTerm;
+  }
+
   long failures() {
     return failures.sum();
   }
@@ -297,6 +303,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
         }
       }
     } catch (Fenced deposed) {
+      laterTerm = Math.max(laterTerm, deposed.laterTerm());
       LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
     } catch (UnreadableData e) {
       unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));

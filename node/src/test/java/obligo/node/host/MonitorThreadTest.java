@@ -260,7 +260,7 @@ class MonitorThreadTest {
 
   @Test
   void beingDeposedIsNoFailure() {
-    throwAtNextPacket(running(0), new Fenced("planted by a test"));
+    throwAtNextPacket(running(0), new Fenced("planted by a test", 0));
 
     running(1);
     assertThat(thread.failures()).isZero();
