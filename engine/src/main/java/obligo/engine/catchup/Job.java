@@ -1,12 +1,6 @@
 package obligo.engine.catchup;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -18,18 +12,12 @@ import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
-import obligo.logic.Formula;
-import obligo.logic.Residual;
 import obligo.model.Epochs;
-import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
-import obligo.planner.Values;
 import obligo.verdicts.pending.EpochInstances;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Some open instances of one version of the rules, which ask their questions together. An instance
@@ -37,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * its forecast waits for.
  */
 final class Job {
-  /** What is left to prove of an instance, and the first epoch that each slot still reads. */
-  private record Folded(Formula formula, LongList keepFrom) {}
+  /** Reading so many facts counts as one unit of work. */
+  private static final int FACTS_A_UNIT = 16;
 
   private final OwnerContext owner;
   private final int version;
@@ -46,9 +34,9 @@ final class Job {
   private final Facts facts;
   private final Consumer<Job> whenWoken;
   private final InstanceRows rows = new InstanceRows();
-  private final Readings readings = new Readings();
+  private final JobLookups lookups;
   private final BitSet woken = new BitSet();
-  private final Int2ObjectMap<Folded> folded = new Int2ObjectOpenHashMap<>(0);
+
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
   private int open;
@@ -66,6 +54,7 @@ final class Job {
     this.whenWoken = whenWoken;
     plan = owner.plans().version(version);
     facts = owner.facts();
+    lookups = new JobLookups(owner, rows);
   }
 
   /** When it had its first turn. */
@@ -122,8 +111,9 @@ final class Job {
     int work = 0;
     for (int row = woken.nextSetBit(0); row >= 0 && work < budget; row = woken.nextSetBit(row)) {
       woken.clear(row);
+      long read = lookups.factsRead();
       judge(row, routes);
-      work += 1 + rows.readings[row] / 8;
+      work += 1 + (int) ((lookups.factsRead() - read) / FACTS_A_UNIT);
     }
     routes.send();
     return work;
@@ -164,45 +154,16 @@ final class Job {
       if (!rows.isOpen(row)) {
         continue;
       }
-      long end = lastAwaited(row);
+      long end = lookups.lastAwaited(row);
       if (end >= 0
           && end < overdueBefore
           && !woken.get(row)
-          && parked.offer(rows.instance(row), absenceOf(row))) {
+          && parked.offer(rows.instance(row), lookups.absenceOf(row))) {
         leave(row, InstanceState.CATCH_UP);
       } else {
         firstWindowEnd = Math.min(firstWindowEnd, end);
       }
     }
-  }
-
-  private long lastAwaited(int row) {
-    long end = -1;
-    for (int slot = 0; slot < rows.readings[row]; slot++) {
-      if (awaited(row, slot) != null) {
-        end = Math.max(end, lastRead(row, rows.rule[row].lookups().get(slot)));
-      }
-    }
-    return end;
-  }
-
-  private Absence absenceOf(int row) {
-    Set<Absence.Source> sources = new LinkedHashSet<>();
-    long from = Epochs.FOREVER;
-    Absence.Probe probe = null;
-    for (Lookup lookup : rows.rule[row].lookups()) {
-      JobBatch batch = awaited(row, lookup.slot());
-      if (batch != null) {
-        from = Math.min(from, firstRead(row, lookup));
-        probe =
-            Absence.Probe.of(
-                batch.asked.obligations(), readings.row(rows.firstReading[row] + lookup.slot()));
-        batch.asked.forEachBehind(
-            lastRead(row, lookup),
-            late -> sources.add(new Absence.Source(batch.participant, late.node())));
-      }
-    }
-    return new Absence(sources, from, Objects.requireNonNull(probe));
   }
 
   long firstOpenEpoch() {
@@ -213,26 +174,8 @@ final class Job {
         .orElse(Epochs.FOREVER);
   }
 
-  /** Counts the instances that wait for a node which has not answered through this epoch. */
   void countWaits(long epoch, Waits waits) {
-    for (int row = 0; row < rows.size(); row++) {
-      var counted = new BitSet();
-      String rule = rows.rule[row].source().name();
-      for (int slot = 0; rows.isOpen(row) && slot < rows.readings[row]; slot++) {
-        JobBatch batch = awaited(row, slot);
-        long to = lastRead(row, rows.rule[row].lookups().get(slot));
-        if (batch != null && to <= epoch) {
-          batch.asked.forEachBehind(
-              to,
-              late -> {
-                if (!counted.get(late.node())) {
-                  counted.set(late.node());
-                  waits.add(late.node(), late.through(), rule, 1);
-                }
-              });
-        }
-      }
-    }
+    lookups.countWaits(epoch, waits);
   }
 
   Stream<String> oversleepers() {
@@ -244,11 +187,10 @@ final class Job {
                     .formatted(rows.rule[row].source().name(), rows.epoch[row]));
   }
 
+  /** A sleeper has asked all that it can, so this asks nothing. */
   private boolean isProved(int row) {
-    RulePlan rule = rows.rule[row];
-    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
-    rule.lookups().forEach(lookup -> read(row, lookup));
-    return owner.evaluator().forecast(formulaOf(row), rows.epoch[row], facts).isProved();
+    var _ = lookups.gatherFacts(row, Epochs.FOREVER, new Routes(this, owner));
+    return owner.evaluator().forecast(lookups.formulaOf(row), rows.epoch[row], facts).isProved();
   }
 
   private void judge(int row, Routes routes) {
@@ -259,15 +201,17 @@ final class Job {
     }
     long lastChance = owner.plans().lastChance(version, number);
     rows.judged[row]++;
-    RulePlan rule = gatherFacts(row, lastChance, routes);
+    RulePlan rule = lookups.gatherFacts(row, lastChance, routes);
     long epoch = rows.epoch[row];
-    Forecast forecast = owner.evaluator().forecast(formulaOf(row), epoch, facts);
+    Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
       decide(
           row,
           verdict,
-          verdict == Verdict.MET ? "" : plan.reason(rule, formulaOf(row), epoch, facts, verdict));
+          verdict == Verdict.MET
+              ? ""
+              : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict));
     } else if (!setAlarms(row, forecast.due(), lastChance)) {
       if (lastChance == Epochs.FOREVER) {
         throw new IllegalStateException(
@@ -276,80 +220,10 @@ final class Job {
                 + ", yet it has no verdict");
       }
       decide(row, Verdict.UNDECIDED, Plans.RULE_ENDED);
-    } else if (rows.judged[row] % owner.limits().foldEvery() == 0 && rule.steps().isEmpty()) {
-      fold(row);
-    }
-  }
-
-  /**
-   * If a residual needs under half of the facts, goes on with that, and asks only what it reads.
-   */
-  private void fold(int row) {
-    int before = facts.size();
-    Residual residual = Residual.of(formulaOf(row), rows.epoch[row], facts);
-    long[] keepFrom = residual.keepFrom(facts);
-    residual.trim(facts);
-    if (2 * facts.size() < before) {
-      folded.put(row, new Folded(residual.formula(), LongList.of(keepFrom)));
-      readings.release(rows.firstReading[row], rows.readings[row]);
-      rows.readings[row] = 0;
+    } else if (rows.judged[row] % owner.limits().foldEvery() == 0
+        && rule.steps().isEmpty()
+        && lookups.fold(row)) {
       wake(row);
-    }
-  }
-
-  private Formula formulaOf(int row) {
-    Folded rest = folded.get(row);
-    return rest == null ? rows.rule[row].formula() : rest.formula();
-  }
-
-  /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
-  private RulePlan gatherFacts(int row, long lastChance, Routes routes) {
-    RulePlan rule = rows.rule[row];
-    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
-    int slot = 0;
-    do {
-      for (; slot < rule.lookups().size(); slot++) {
-        Lookup lookup = rule.lookups().get(slot);
-        if (slot == rows.readings[row]) {
-          ask(row, lookup, lastChance, routes);
-        }
-        read(row, lookup);
-      }
-      rule = rule.following(facts);
-    } while (slot < rule.lookups().size());
-    rows.rule[row] = rule;
-    return rule;
-  }
-
-  private void ask(int row, Lookup lookup, long lastChance, Routes routes) {
-    rows.firstReading[row] = readings.moveToEnd(rows.firstReading[row], rows.readings[row]++);
-    Event trigger = rows.trigger[row];
-    long from = firstRead(row, lookup);
-    long to = Math.min(lastRead(row, lookup), lastChance);
-    if (to < from || from == Epochs.FOREVER || !lookup.isWorthAsking(trigger)) {
-      readings.add(null, 0);
-      return;
-    }
-    lookup.key(trigger, owner.key());
-    owner.key().finish();
-    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch[row], rows.index[row]);
-    JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
-    readings.add(batch, batch.add(row, lookup, owner.key(), arguments, from, to));
-  }
-
-  private void read(int row, Lookup lookup) {
-    int reading = rows.firstReading[row] + lookup.slot();
-    JobBatch batch = readings.batch(reading);
-    if (batch != null) {
-      batch.asked.copyTo(
-          facts,
-          lookup.slot(),
-          lookup,
-          readings.row(reading),
-          firstRead(row, lookup),
-          lastRead(row, lookup));
-    } else if (lastRead(row, lookup) < 0 || !lookup.isWorthAsking(rows.trigger[row])) {
-      facts.heard(lookup.slot(), Epochs.FOREVER);
     }
   }
 
@@ -357,17 +231,17 @@ final class Job {
   private boolean setAlarms(int row, long due, long lastChance) {
     RulePlan rule = rows.rule[row];
     long[] epochs =
-        isAnyNodePast(row, due)
-            ? owner.evaluator().wakeEpochs(formulaOf(row), rows.epoch[row], facts)
+        lookups.isAnyNodePast(row, due)
+            ? owner.evaluator().wakeEpochs(lookups.formulaOf(row), rows.epoch[row], facts)
             : new long[] {due};
     boolean waits = false;
     for (int slot = 0; slot < rows.readings[row]; slot++) {
-      JobBatch batch = awaited(row, slot);
+      JobBatch batch = lookups.awaited(row, slot);
       if (batch == null) {
         continue;
       }
       waits = true;
-      long to = Math.min(lastRead(row, rule.lookups().get(slot)), lastChance);
+      long to = Math.min(lookups.lastRead(row, rule.lookups().get(slot)), lastChance);
       for (long epoch : epochs) {
         if (epoch <= to && epoch < Epochs.FOREVER && epoch > batch.asked.coverage().least()) {
           batch.setAlarm(epoch, alarmOf(row));
@@ -379,34 +253,6 @@ final class Job {
       }
     }
     return waits;
-  }
-
-  /** If so, that node's further silence may decide the instance while another node is late. */
-  private boolean isAnyNodePast(int row, long due) {
-    for (int slot = 0; slot < rows.readings[row]; slot++) {
-      JobBatch batch = awaited(row, slot);
-      if (batch != null && batch.asked.coverage().through() >= due) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** The batch that a slot reads, unless it has all that it needs. */
-  private @Nullable JobBatch awaited(int row, int slot) {
-    int reading = rows.firstReading[row] + slot;
-    JobBatch batch = readings.batch(reading);
-    return batch == null || batch.asked.isComplete(readings.row(reading)) ? null : batch;
-  }
-
-  private long firstRead(int row, Lookup lookup) {
-    Folded rest = folded.get(row);
-    long keepFrom = rest == null ? 0 : Math.max(0, rest.keepFrom().getLong(lookup.slot()));
-    return Math.max(keepFrom, rows.epoch[row] + lookup.first());
-  }
-
-  private long lastRead(int row, Lookup lookup) {
-    return Epochs.plus(rows.epoch[row], lookup.last());
   }
 
   private long alarmOf(int row) {
@@ -432,7 +278,6 @@ final class Job {
     rows.leave(row, next);
     woken.clear(row);
     open--;
-    folded.remove(row);
-    readings.release(rows.firstReading[row], rows.readings[row]);
+    lookups.release(row);
   }
 }

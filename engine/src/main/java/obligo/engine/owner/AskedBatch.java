@@ -74,8 +74,8 @@ public final class AskedBatch implements Peers.Listener {
         || (newestMatchOf(row) != NONE && obligations.need(row) == Need.ANY);
   }
 
-  /** Gives a slot what an obligation's answers say of the epochs from one to another. */
-  public void copyTo(Facts facts, int slot, Lookup lookup, int row, long from, long to) {
+  /** Gives a slot what an obligation's answers say of some epochs. Returns the matches walked. */
+  public int copyTo(Facts facts, int slot, Lookup lookup, int row, long from, long to) {
     // Coverage speaks only for the obligation's window, which may be shorter than the lookup's.
     long through = Math.min(coverage.through(), Math.min(to, obligations.to(row)));
     facts.heard(slot, through);
@@ -85,27 +85,29 @@ public final class AskedBatch implements Peers.Listener {
         facts.late(slot, late.node(), late.through());
       }
     }
-    switch (lookup.query()) {
+    return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);
       case Query.States _ -> copyStates(facts, slot, row, to);
       case Query.Part _ -> throw new IllegalArgumentException("No part of a rule is asked whole");
-    }
+    };
   }
 
-  private void copyEvents(Facts facts, int slot, Query.Events query, int row, long from, long to) {
+  private int copyEvents(Facts facts, int slot, Query.Events query, int row, long from, long to) {
     for (int i = 0; i < gaps.size(); i++) {
       Gap gap = gaps.get(i);
       if (gap.from() <= to && gap.to() >= from) {
         facts.gap(slot, gap.node(), gap.from(), gap.to());
       }
     }
-    for (int at = newestMatchOf(row); at != NONE; at = earlierMatch.getInt(at)) {
+    int walked = 0;
+    for (int at = newestMatchOf(row); at != NONE; at = earlierMatch.getInt(at), walked++) {
       long epoch = matches.epoch(at);
       if (epoch < from || epoch > to) {
         continue;
       }
       copyMatch(facts, slot, query, matches, at);
     }
+    return walked;
   }
 
   /** Gives a slot one row of an answer about events. */
@@ -122,9 +124,9 @@ public final class AskedBatch implements Peers.Listener {
     }
   }
 
-  private void copyStates(Facts facts, int slot, int row, long to) {
+  private int copyStates(Facts facts, int slot, int row, long to) {
     if (newestMatchOf(row) == NONE) {
-      return;
+      return 0;
     }
     var newestFirst = new IntArrayList();
     for (int at = newestMatchOf(row); at != NONE; at = earlierMatch.getInt(at)) {
@@ -132,6 +134,7 @@ public final class AskedBatch implements Peers.Listener {
         newestFirst.add(at);
       }
     }
+    int walked = newestFirst.size();
     var valueAtNode = new Int2IntOpenHashMap(2);
     valueAtNode.defaultReturnValue(Matches.OFF);
     while (!newestFirst.isEmpty()) {
@@ -147,6 +150,7 @@ public final class AskedBatch implements Peers.Listener {
             Boolean.compare(value == Matches.UNKNOWN, was == Matches.UNKNOWN));
       }
     }
+    return walked;
   }
 
   /** Gives each node of the place that has not answered through an epoch, with its own. */

@@ -1,0 +1,204 @@
+package obligo.engine.catchup;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import obligo.engine.owner.Waits;
+import obligo.logic.Facts;
+import obligo.logic.Formula;
+import obligo.logic.Residual;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.planner.Lookup;
+import obligo.planner.RulePlan;
+import obligo.planner.Values;
+import org.jspecify.annotations.Nullable;
+
+/** What each instance of a job asks, what it has been answered, and what it still awaits. */
+final class JobLookups {
+  /** What is left to prove of an instance, and the first epoch that each slot still reads. */
+  private record Folded(Formula formula, LongList keepFrom) {}
+
+  private final OwnerContext owner;
+  private final InstanceRows rows;
+  private final Facts facts;
+  private final Readings readings = new Readings();
+  private final Int2ObjectMap<Folded> folded = new Int2ObjectOpenHashMap<>(0);
+  private long factsRead;
+
+  JobLookups(OwnerContext owner, InstanceRows rows) {
+    this.owner = owner;
+    this.rows = rows;
+    facts = owner.facts();
+  }
+
+  /** A running count of the lookups and matches that instances have read. */
+  long factsRead() {
+    return factsRead;
+  }
+
+  /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
+  RulePlan gatherFacts(int row, long lastChance, Routes routes) {
+    RulePlan rule = rows.rule[row];
+    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
+    int slot = 0;
+    do {
+      for (; slot < rule.lookups().size(); slot++) {
+        Lookup lookup = rule.lookups().get(slot);
+        if (slot == rows.readings[row]) {
+          ask(row, lookup, lastChance, routes);
+        }
+        read(row, lookup);
+      }
+      rule = rule.following(facts);
+    } while (slot < rule.lookups().size());
+    rows.rule[row] = rule;
+    return rule;
+  }
+
+  private void ask(int row, Lookup lookup, long lastChance, Routes routes) {
+    rows.firstReading[row] = readings.moveToEnd(rows.firstReading[row], rows.readings[row]++);
+    Event trigger = rows.trigger[row];
+    long from = firstRead(row, lookup);
+    long to = Math.min(lastRead(row, lookup), lastChance);
+    if (to < from || from == Epochs.FOREVER || !lookup.isWorthAsking(trigger)) {
+      readings.add(null, 0);
+      return;
+    }
+    lookup.key(trigger, owner.key());
+    owner.key().finish();
+    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch[row], rows.index[row]);
+    JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
+    readings.add(batch, batch.add(row, lookup, owner.key(), arguments, from, to));
+  }
+
+  private void read(int row, Lookup lookup) {
+    int reading = rows.firstReading[row] + lookup.slot();
+    JobBatch batch = readings.batch(reading);
+    if (batch != null) {
+      factsRead +=
+          1L
+              + batch.asked.copyTo(
+                  facts,
+                  lookup.slot(),
+                  lookup,
+                  readings.row(reading),
+                  firstRead(row, lookup),
+                  lastRead(row, lookup));
+    } else if (lastRead(row, lookup) < 0 || !lookup.isWorthAsking(rows.trigger[row])) {
+      facts.heard(lookup.slot(), Epochs.FOREVER);
+    }
+  }
+
+  /**
+   * If a residual needs under half of the facts, goes on with that, and returns true. The instance
+   * must then ask again.
+   */
+  boolean fold(int row) {
+    int before = facts.size();
+    Residual residual = Residual.of(formulaOf(row), rows.epoch[row], facts);
+    long[] keepFrom = residual.keepFrom(facts);
+    residual.trim(facts);
+    if (2 * facts.size() >= before) {
+      return false;
+    }
+    folded.put(row, new Folded(residual.formula(), LongList.of(keepFrom)));
+    readings.release(rows.firstReading[row], rows.readings[row]);
+    rows.readings[row] = 0;
+    return true;
+  }
+
+  Formula formulaOf(int row) {
+    Folded rest = folded.get(row);
+    return rest == null ? rows.rule[row].formula() : rest.formula();
+  }
+
+  long lastAwaited(int row) {
+    long end = -1;
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      if (awaited(row, slot) != null) {
+        end = Math.max(end, lastRead(row, rows.rule[row].lookups().get(slot)));
+      }
+    }
+    return end;
+  }
+
+  Absence absenceOf(int row) {
+    Set<Absence.Source> sources = new LinkedHashSet<>();
+    long from = Epochs.FOREVER;
+    Absence.Probe probe = null;
+    for (Lookup lookup : rows.rule[row].lookups()) {
+      JobBatch batch = awaited(row, lookup.slot());
+      if (batch != null) {
+        from = Math.min(from, firstRead(row, lookup));
+        probe =
+            Absence.Probe.of(
+                batch.asked.obligations(), readings.row(rows.firstReading[row] + lookup.slot()));
+        batch.asked.forEachBehind(
+            lastRead(row, lookup),
+            late -> sources.add(new Absence.Source(batch.participant, late.node())));
+      }
+    }
+    return new Absence(sources, from, Objects.requireNonNull(probe));
+  }
+
+  /** If so, that node's further silence may decide the instance while another node is late. */
+  boolean isAnyNodePast(int row, long due) {
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = awaited(row, slot);
+      if (batch != null && batch.asked.coverage().through() >= due) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The batch that a slot reads, unless it has all that it needs. */
+  @Nullable JobBatch awaited(int row, int slot) {
+    int reading = rows.firstReading[row] + slot;
+    JobBatch batch = readings.batch(reading);
+    return batch == null || batch.asked.isComplete(readings.row(reading)) ? null : batch;
+  }
+
+  private long firstRead(int row, Lookup lookup) {
+    Folded rest = folded.get(row);
+    long keepFrom = rest == null ? 0 : Math.max(0, rest.keepFrom().getLong(lookup.slot()));
+    return Math.max(keepFrom, rows.epoch[row] + lookup.first());
+  }
+
+  long lastRead(int row, Lookup lookup) {
+    return Epochs.plus(rows.epoch[row], lookup.last());
+  }
+
+  /** Counts the instances that wait for a node which has not answered through this epoch. */
+  void countWaits(long epoch, Waits waits) {
+    for (int row = 0; row < rows.size(); row++) {
+      var counted = new BitSet();
+      String rule = rows.rule[row].source().name();
+      for (int slot = 0; rows.isOpen(row) && slot < rows.readings[row]; slot++) {
+        JobBatch batch = awaited(row, slot);
+        long to = lastRead(row, rows.rule[row].lookups().get(slot));
+        if (batch != null && to <= epoch) {
+          batch.asked.forEachBehind(
+              to,
+              late -> {
+                if (!counted.get(late.node())) {
+                  counted.set(late.node());
+                  waits.add(late.node(), late.through(), rule, 1);
+                }
+              });
+        }
+      }
+    }
+  }
+
+  /** Forgets an instance that has left its job. */
+  void release(int row) {
+    folded.remove(row);
+    readings.release(rows.firstReading[row], rows.readings[row]);
+  }
+}
