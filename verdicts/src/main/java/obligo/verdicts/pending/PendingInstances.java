@@ -65,6 +65,7 @@ public final class PendingInstances {
   private long next;
   private int restFrom;
   private long nextCompaction;
+  private long stepsSinceCompaction;
   private int started;
   private long openInstances;
   private long openEntries;
@@ -508,6 +509,7 @@ public final class PendingInstances {
     restFrom = newRestFrom;
     started = newStarted;
     newEpochs.forEach(this::file);
+    stepsSinceCompaction += newEpochs.size();
   }
 
   /**
@@ -608,8 +610,12 @@ public final class PendingInstances {
 
   /** Returns whether it was time to. */
   private boolean compactOldEpochs() {
-    boolean isDue = next >= nextCompaction;
+    // A sparse ledger passes many epochs with each one that it declares.
+    boolean isDue =
+        ++stepsSinceCompaction >= pendingByKey.size() / EPOCHS_BETWEEN_COMPACTIONS
+            && next >= nextCompaction;
     if (isDue) {
+      stepsSinceCompaction = 0;
       // Each compaction visits every pending epoch, so with very many it must come less often.
       nextCompaction =
           next
