@@ -42,6 +42,17 @@ public final class Backtest {
         }
       };
 
+  /**
+   * A round of all monitors costs as much as dozens of events. So the new core is given the epochs
+   * of a long, sparse trace together, until they have so many events and batches.
+   */
+  private static final int EVENTS_A_ROUND = 1024;
+
+  /**
+   * A round takes at most this part of what came before it, so a short trace goes epoch by epoch.
+   */
+  private static final int LEAST_ROUNDS = 256;
+
   private record Head(int node, Batch batch) {}
 
   private final List<? extends Iterator<Batch>> ledgers;
@@ -51,6 +62,8 @@ public final class Backtest {
       new PriorityQueue<>(
           Comparator.comparingLong((Head head) -> head.batch().epoch())
               .thenComparingInt(Head::node));
+  private int eventsARound;
+  private long fed;
 
   /** {@code ledgers} has each node's batches, in the order of the topology. */
   public Backtest(
@@ -92,6 +105,7 @@ public final class Backtest {
       VerdictSink sink) {
     var backtest = new Backtest(rules, offset, ledgers, sink);
     backtest.cluster.use(core);
+    backtest.eventsARound = core == Core.NEW ? EVENTS_A_ROUND : 0;
     backtest.runUntil(() -> false);
   }
 
@@ -126,13 +140,21 @@ public final class Backtest {
     cluster.start();
     IntStream.range(0, ledgers.size()).forEach(this::takeNext);
     while (!heads.isEmpty() && !stop.getAsBoolean()) {
-      long epoch = heads.element().batch().epoch();
-      while (!heads.isEmpty() && heads.element().batch().epoch() <= epoch) {
-        Head head = heads.remove();
-        save(head.node(), head.batch());
-        takeNext(head.node());
-      }
+      long enough = fed + Math.min(eventsARound, fed / LEAST_ROUNDS);
+      do {
+        feedAnEpoch();
+      } while (fed < enough && !heads.isEmpty());
       cluster.runFor(Tuning.DEFAULT.epochMs());
+    }
+  }
+
+  private void feedAnEpoch() {
+    long epoch = heads.element().batch().epoch();
+    while (!heads.isEmpty() && heads.element().batch().epoch() <= epoch) {
+      Head head = heads.remove();
+      save(head.node(), head.batch());
+      fed += 1L + head.batch().events().size();
+      takeNext(head.node());
     }
   }
 
