@@ -56,6 +56,7 @@ class GoldenFramesTest {
     matches.add(0, Facts.ANY_NODE, 22, 3);
     matches.add(1, 3, 5, 0, values);
     var coverage = new Coverage(30, List.of(new Coverage.Late(2, -1)));
+    var tags = List.of(new Lasting.Tag(new InstanceId(17, 2, 1), 0), new Lasting.Tag(new InstanceId(19, 0, 300), 4));
     return List.of(
         new Frame.Ask(0, -1, batch),
         new Frame.Ask(1, 20, batch),
@@ -67,7 +68,13 @@ class GoldenFramesTest {
         new Frame.Cancel(1),
         new Notice.Lease(5, 9, 2),
         new Notice.Ended(-1, true),
-        new Notice.LowWatermark(FOREVER));
+        new Notice.LowWatermark(FOREVER),
+        new Lasting.Resume(new Lasting.Cursor(77, new InstanceId(17, 2, 1), -1)),
+        new Lasting.Resumed(false, 78),
+        new Lasting.Keep(batch, tags),
+        new Lasting.News(79, new Answers(matches, List.of(), Coverage.of(40)), tags),
+        new Lasting.Saved(40),
+        new Lasting.Release(batch, tags));
   }
 
   private static byte[] write(List<Frame> frames) {
