@@ -359,7 +359,7 @@ public final class VirtualCluster {
             conditions.catchUpLimits());
     if (!layout.isHub(self.participant())) {
       return new obligo.engine.NodeMonitor(
-          context, journalOf(replica), stores.openFor(replica), wire);
+          context, journalOf(replica), stores.openFor(replica, !localJournals), wire);
     }
     var hub = new obligo.engine.HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
     partitionOf(self.participant()).introduce(hub::startCold);

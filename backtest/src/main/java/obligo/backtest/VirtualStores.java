@@ -25,11 +25,12 @@ public final class VirtualStores {
     byNode.put(node, store);
   }
 
-  Durability openFor(VirtualMonitor replica) {
+  Durability openFor(VirtualMonitor replica, boolean isReplicated) {
     int node = replica.address().participant();
     return new Durability(
         conditions.storeOf(
             node, of(node), commit -> replica.afterTurn(() -> save(replica, commit))),
+        isReplicated,
         conditions.durableAgeEpochs());
   }
 

@@ -124,7 +124,7 @@ public final class NodeMonitor implements Monitor {
             journal,
             plans,
             new Tables(durability.store()),
-            durability.ageEpochs(),
+            durability,
             (frame, node) -> sessions.send(node, frame));
     return new DurablePath(shared, producer, settler, context.nonce(), context.epochMs());
   }

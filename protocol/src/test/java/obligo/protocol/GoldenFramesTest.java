@@ -56,7 +56,10 @@ class GoldenFramesTest {
     matches.add(0, Facts.ANY_NODE, 22, 3);
     matches.add(1, 3, 5, 0, values);
     var coverage = new Coverage(30, List.of(new Coverage.Late(2, -1)));
-    var tags = List.of(new Lasting.Tag(new InstanceId(17, 2, 1), 0), new Lasting.Tag(new InstanceId(19, 0, 300), 4));
+    var tags =
+        List.of(
+            new Lasting.Tag(new InstanceId(17, 2, 1), 0),
+            new Lasting.Tag(new InstanceId(19, 0, 300), 4));
     return List.of(
         new Frame.Ask(0, -1, batch),
         new Frame.Ask(1, 20, batch),

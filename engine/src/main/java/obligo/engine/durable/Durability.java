@@ -5,8 +5,11 @@ import obligo.engine.store.StateStore;
 /**
  * Where a node keeps its lasting instances, and from what age on. The age chooses the rules that
  * last, so all monitors of one store must be given the same.
+ *
+ * @param isReplicated false if one disk holds the only copy. All journals then keep what it would
+ *     take to make the store again
  */
-public record Durability(StateStore store, long ageEpochs) {
+public record Durability(StateStore store, boolean isReplicated, long ageEpochs) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
   public static final long USUAL_AGE_EPOCHS = 300;
 }

@@ -9,7 +9,6 @@ import obligo.protocol.Lasting;
 /**
  * What the owner and the settler of one node's durable path share.
  *
- * @param ageEpochs see {@link Durability}
  * @param sender sends a frame to a node, which may be this one
  */
 public record DurableContext(
@@ -17,5 +16,5 @@ public record DurableContext(
     SavedEpochs journal,
     Plans plans,
     Tables tables,
-    long ageEpochs,
+    Durability durability,
     ObjIntConsumer<Lasting> sender) {}

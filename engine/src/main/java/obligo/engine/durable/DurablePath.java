@@ -7,6 +7,7 @@ import java.util.Deque;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.store.Tables;
+import obligo.model.Epochs;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;
@@ -73,8 +74,9 @@ public final class DurablePath implements Handover {
     this.producer = producer;
     tables = context.tables();
     pending = producer.pending();
-    commitEveryMs = Math.min(context.ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS) * epochMs;
-    rules = new LastingRules(context.plans(), context.ageEpochs());
+    commitEveryMs =
+        Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS) * epochMs;
+    rules = new LastingRules(context.plans(), context.durability().ageEpochs());
     var instances = new InstanceTable(tables, context.plans());
     nodes = new AskedNodes(context, instances);
     owner = new DurableOwner(context, pending, instances, nodes, unpacked::add);
@@ -124,7 +126,7 @@ public final class DurablePath implements Handover {
     pack();
     boolean isLeft = settler.step(ROWS_A_STEP);
     if (tables.hasRoom() && !producer.congested()) {
-      long oldEnough = pending.firstUndeclared() - context.ageEpochs();
+      long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
       int work = owner.step(ROWS_A_STEP);
       work += mayCopy ? copier.copyUpTo(oldEnough, ROWS_A_STEP) : 0;
       work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
@@ -140,7 +142,10 @@ public final class DurablePath implements Handover {
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */
   public long lowWatermark() {
-    return lowWatermark;
+    long oldest = pending.firstPendingFrom(0);
+    return context.durability().isReplicated() || oldest == Epochs.FOREVER
+        ? lowWatermark
+        : Math.min(lowWatermark, context.plans().firstReadFrom(oldest));
   }
 
   public long workDone() {

@@ -71,6 +71,7 @@ class DurablePathTest {
   private final Random random = new Random(0);
   private int slownessMs = 20;
   private boolean keepsJournals;
+  private boolean hasLocalJournals;
   private long bytesBetweenNodes;
   private long term;
 
@@ -136,6 +137,25 @@ class DurablePathTest {
               restart(cluster, node);
             }
             default -> {}
+          }
+        });
+
+    closeAndCheck(cluster);
+  }
+
+  @Test
+  void anOwnerWhoseOnlyDiskIsLostFindsThePastStillAtItsPeers() {
+    hasLocalJournals = true;
+    VirtualCluster cluster = start(LONG_RULES, 0);
+
+    feed(
+        cluster,
+        epoch -> {
+          if (epoch == EPOCHS / 2) {
+            cluster.loseDisk(0);
+            saved.getFirst().forEach(batch -> cluster.save(0, batch));
+            // Peers that ran on would answer from their indexes in memory.
+            IntStream.range(0, NODES).forEach(node -> restart(cluster, node));
           }
         });
 
@@ -251,6 +271,9 @@ class DurablePathTest {
                             new Logged(verdict, time.nowMs())))
                     .isNull());
     cluster.use(Core.NEW);
+    if (hasLocalJournals) {
+      cluster.useLocalJournals();
+    }
     cluster.start();
     cluster.runFor(1_000);
     return cluster;
