@@ -45,9 +45,18 @@ A process that refuses a post itself tells the leader, which would otherwise tak
 The first run of the short fault test timed out. It waited for `settled`, which is never true while epochs go on ending: an idle cluster showed it in none of 120 looks. The test now waits for the logged epoch.
 Looking into that found a real bug: a source's node gave a stale position.
 
+A check by a reader of the documents then found three ways to a false `broken`, on real processes.
+
+| fault | false verdicts | fix |
+| --- | --- | --- |
+| an empty post waited at a paused process, and was taken for a new one | 12 | a process that has just stood still refuses empty posts |
+| a node whose partition was away passed over a type that had been declared meanwhile | 34 | a record is passed over only on the control log's recent word |
+| with `"any"`, posts hung at a paused follower, and the leader sealed on | 67 | a silent replica holds the clock back by `retry` |
+
 ## What is still open
 
 - With `"any"`, a writer that cannot reach the leader, even through another process, is taken for idle.
 - A node's clock that is far ahead seals the future. Nodes do not compare their clocks yet.
 - After a restore of every process, only `lost_until` keeps the lost time from being sealed as empty.
-- A type that is declared after the seal of an epoch, but whose rules read that epoch, counts as absent there.
+- A type that is declared after the seal of an epoch counts as absent there, for a rule that looks back on it.
+- An empty post that the network delays is taken for a new one.

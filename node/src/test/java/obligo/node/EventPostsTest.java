@@ -119,6 +119,21 @@ class EventPostsTest {
   }
 
   @Test
+  void noRecordIsPassedOverWhileTheControlLogCannotSayThatItsTypeIsUndeclared() throws IOException {
+    cluster.whileTheLogIsStopped(
+        _ ->
+            Await.until(
+                "it refuses",
+                () ->
+                    post("b", "b/events", "{'type': 'noise'}")
+                        .body()
+                        .contains("no record can be passed over")));
+    cluster.awaitFirstSeats();
+    Await.until(
+        "it passes over", () -> post("b", "b/events", "{'type': 'noise'}").statusCode() == 200);
+  }
+
+  @Test
   void aNodeWithASourceTakesNoBatches() {
     HttpResponse<String> answer = cluster.post("b", "{'node': 'b', 'epoch': 0}");
     assertThat(answer.statusCode()).isEqualTo(400);

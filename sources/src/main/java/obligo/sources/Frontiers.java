@@ -94,7 +94,7 @@ final class Frontiers {
           "these writers are silent or behind: %s. One with nothing to say must post an empty body"
               .formatted(String.join(", ", silent)));
     }
-    return backlogs.isEmpty() ? Optional.empty() : Optional.of("a writer is catching up");
+    return backlogs.isEmpty() ? Optional.empty() : Optional.of("a writer may be catching up");
   }
 
   private long withoutBacklog(long timeMs) {

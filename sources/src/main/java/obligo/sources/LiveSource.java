@@ -28,6 +28,7 @@ public final class LiveSource {
   /** The name of every writer of a source that lists none. */
   public static final String ANY_WRITER = "";
 
+  private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
   private static final long LATE_IS_NEWS_FOR_MS = 300_000;
 
   /**
@@ -183,6 +184,13 @@ public final class LiveSource {
   public void refused(String why, long nowMs) {
     advanceTo(nowMs);
     hold.refused(why);
+  }
+
+  /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
+  public void noteSilentReplica(long nowMs) {
+    if (!source.isByArrival()) {
+      frontiers.hasBacklog(nowMs - SILENCE_IS_NOTICED_WITHIN_MS, nowMs);
+    }
   }
 
   /** A post has been answered, or a seal saved. Writers that waited long for that were not idle. */

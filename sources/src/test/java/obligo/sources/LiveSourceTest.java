@@ -174,6 +174,18 @@ class LiveSourceTest {
   }
 
   @Test
+  void whileAReplicaIsSilentAWriterHasTimeToSendAgainAndSealsGoOn() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    while (node.nowMs < 60_000) {
+      node.noteSilentReplica();
+      node.runUntil(node.nowMs + 50);
+    }
+    assertThat(node.sealedUntilMs()).isBetween(46_000L, 48_000L);
+    assertThat(node.status().stalled()).isFalse();
+  }
+
+  @Test
   void anIdIsARepeatOnlyWithTheSameEvent() {
     var node = new TestNode("'time': 'arrival', 'id': '/uid'");
     String lines =

@@ -70,6 +70,10 @@ final class TestNode {
     return placed;
   }
 
+  void noteSilentReplica() {
+    live.noteSilentReplica(clock());
+  }
+
   void refuse() {
     live.refused("no", clock());
   }

@@ -31,6 +31,9 @@ public interface SourceJournal {
   /** Gives up the lead, so that a source starts again from what is saved. */
   void end(String reason);
 
+  /** Whether another replica has not answered for as long as an election timeout. */
+  boolean hasASilentReplica();
+
   /** How far the saved batches reach. */
   Frontier frontier();
 

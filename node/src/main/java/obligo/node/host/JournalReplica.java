@@ -70,6 +70,7 @@ public final class JournalReplica extends Replica {
   private final CentralEstimate central;
   private volatile @Nullable Long originMs;
   private volatile long sendingUntilMs;
+  private volatile @Nullable Schema declared;
   private volatile @Nullable SavedEpochs epochs;
   private Position counted = Position.START;
   private long events;
@@ -116,6 +117,17 @@ public final class JournalReplica extends Replica {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The control log has declared these events, which its monitor may not have heard. */
+  public void noteDeclared(Schema schema) {
+    declared = schema;
+  }
+
+  Schema newestSchema() {
+    Schema heard = rulebook().versions().getLast().ruleSet().schema();
+    Schema told = declared;
+    return told != null && told.types().size() > heard.types().size() ? told : heard;
   }
 
   /** Present if the node keeps its own epochs. */

@@ -132,6 +132,9 @@ final class SourceTerm {
       source.finishedSaving(sealedMs, nowMs);
     }
     Optional<String> notReady = monitor.whyNotReady();
+    if (journal.hasASilentReplica()) {
+      source.noteSilentReplica(nowMs);
+    }
     if (monitor.hasLostEpochs()) {
       source.noteLoss(nowMs);
     }

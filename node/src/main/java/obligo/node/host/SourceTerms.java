@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import obligo.formats.AddedTypes;
 import obligo.model.Batch;
-import obligo.model.Schema;
 import obligo.monitor.ProcessHeap;
 import obligo.node.deployment.Settings;
 import obligo.sources.SavedPosts;
@@ -27,14 +26,10 @@ record SourceTerms(
         source,
         replica.cluster.offset().firstEpoch(),
         replica.cluster.vocabulary().schema(),
-        this::newestSchema,
+        replica::newestSchema,
         replica.newQuota(settings),
         posts,
         heap::roomOfASource);
-  }
-
-  private Schema newestSchema() {
-    return replica.rulebook().versions().getLast().ruleSet().schema();
   }
 
   private final class NodeReader implements SourceTerm.Reader {
@@ -62,7 +57,7 @@ record SourceTerms(
     }
 
     private List<Batch> numbered(List<Batch> stored) {
-      return stored.stream().map(new AddedTypes(SourceTerms.this::newestSchema)::numbered).toList();
+      return stored.stream().map(new AddedTypes(replica::newestSchema)::numbered).toList();
     }
   }
 }

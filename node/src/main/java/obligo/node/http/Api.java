@@ -43,6 +43,7 @@ public final class Api {
             host,
             directory,
             ingest,
+            schemas,
             new SourceLeaders(host, directory, peers, forwarding),
             metrics);
     Status status = new Status(host, directory, peers);

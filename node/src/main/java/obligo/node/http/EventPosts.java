@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
@@ -44,24 +45,35 @@ final class EventPosts {
 
   private final Host host;
   private final Ingest ingest;
+  private final Schemas schemas;
   private final SourceLeaders leaders;
   private final Metrics metrics;
   private final long secret;
   private final Map<Integer, Format> formats = new ConcurrentHashMap<>();
 
   EventPosts(
-      Host host, Directory directory, Ingest ingest, SourceLeaders leaders, Metrics metrics) {
+      Host host,
+      Directory directory,
+      Ingest ingest,
+      Schemas schemas,
+      SourceLeaders leaders,
+      Metrics metrics) {
     this.host = host;
     this.ingest = ingest;
+    this.schemas = schemas;
     this.leaders = leaders;
     this.metrics = metrics;
     this.secret = HexFormat.fromHexDigitsToLong(directory.deployment().digestSecret());
+    if (!host.cluster().sources().isEmpty()) {
+      var _ = PauseDetector.shared();
+    }
   }
 
   void post(Request request, String name) throws IOException {
+    long beganMs = System.currentTimeMillis();
     int node = nodeWithSource(request.grant(), name);
     try {
-      saveHere(request, node);
+      saveHere(request, node, beganMs);
     } catch (BadInput bad) {
       metrics.refused(400);
       throw bad;
@@ -70,14 +82,17 @@ final class EventPosts {
         metrics.refused(problem.status());
         throw problem;
       }
-      forward(request, node, problem.location().orElseThrow());
+      forward(request, node, problem.location().orElseThrow(), beganMs);
     }
   }
 
-  private void forward(Request request, int node, URI redirect) throws IOException {
+  private void forward(Request request, int node, URI redirect, long beganMs) throws IOException {
     try {
-      var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-      leaders.forward(request, node, redirect);
+      byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      boolean saysAlive =
+          request.parameters().containsKey("writer")
+              && IntStream.range(0, body.length).noneMatch(at -> body[at] == '{');
+      leaders.forward(request, node, redirect, saysAlive ? () -> requireFresh(beganMs) : () -> {});
     } catch (IOException | RuntimeException refusal) {
       leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
       throw refusal;
@@ -116,7 +131,7 @@ final class EventPosts {
     return node;
   }
 
-  private void saveHere(Request request, int node) throws IOException {
+  private void saveHere(Request request, int node, long beganMs) throws IOException {
     long startNanos = System.nanoTime();
     HttpSource source = ingest.requireLead(request, node).source().orElseThrow();
     HttpSource.Answer answer;
@@ -127,6 +142,9 @@ final class EventPosts {
         List<SourceRecord> records = read(request, source.source(), node);
         boolean needsWriter = !declaresGap || !records.isEmpty();
         String writer = needsWriter ? writer(source.source(), query) : LiveSource.ANY_WRITER;
+        if (records.isEmpty() && !writer.equals(LiveSource.ANY_WRITER)) {
+          requireFresh(beganMs);
+        }
         answer = arrival.save(writer, records, declaresGap);
       } catch (IOException | RuntimeException refusal) {
         source.refused(reasonOf(refusal));
@@ -172,20 +190,41 @@ final class EventPosts {
       throw Problem.badRequest("compressed bodies are not taken");
     }
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-    return format(source, node)
-        .read(body, node, System.currentTimeMillis(), request.memory()::reserve);
+    RequestMemory memory = request.memory();
+    long undecoded = memory.reserved();
+    Vocabulary known = schemas.heardOf().vocabulary();
+    while (true) {
+      List<SourceRecord> records =
+          format(source, node, known).read(body, node, System.currentTimeMillis(), memory::reserve);
+      if (records.stream().allMatch(record -> record.event() != null)) {
+        return records;
+      }
+      Vocabulary confirmed = schemas.lately(request.token()).vocabulary();
+      host.journal(node).orElseThrow().noteDeclared(confirmed.schema());
+      if (confirmed.schema().types().size() == known.schema().types().size()) {
+        return records;
+      }
+      known = confirmed;
+      memory.shrinkTo(undecoded);
+    }
+  }
+
+  /** An empty post speaks of the moment when it was sent, and does not say when that was. */
+  private static void requireFresh(long beganMs) {
+    if (PauseDetector.shared().mayBeStale(beganMs, System.currentTimeMillis())) {
+      throw Problem.unavailable(
+          "this empty post may have waited long for a process that stood still");
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.
-  private RecordJson format(Source source, int node) {
+  private RecordJson format(Source source, int node, Vocabulary known) {
     RuleSet rules = host.newestRules();
     Format format = formats.get(node);
-    if (format == null || format.schema != rules.schema() || format.states != rules.states()) {
+    if (format == null || format.schema != known.schema() || format.states != rules.states()) {
       Vocabulary first = host.cluster().vocabulary();
-      var maker =
-          new RecordMaker(
-              source, first.widened(rules.schema()), rules.states(), first.schema(), secret);
-      format = new Format(rules.schema(), rules.states(), new RecordJson(maker));
+      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret);
+      format = new Format(known.schema(), rules.states(), new RecordJson(maker));
       formats.put(node, format);
     }
     return format.json;

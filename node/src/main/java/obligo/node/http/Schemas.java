@@ -3,6 +3,8 @@ package obligo.node.http;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
@@ -33,10 +35,15 @@ final class Schemas {
     }
   }
 
+  private static final long REFRESH_AFTER_MS = 1000;
+  private static final long LATELY_MS = 4000;
+
   private final Host host;
   private final Leaders leaders;
   private final AnswerLimit showing = AnswerLimit.of("the schema");
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private volatile Readers known;
+  private volatile long askedMs;
   private volatile long incarnation;
 
   Schemas(Host host, Leaders leaders) {
@@ -74,6 +81,33 @@ final class Schemas {
     }
   }
 
+  /**
+   * The declarations as the control log has given them in the last seconds, or a 503. Only by those
+   * may a record be passed over: a process that is cut off would never hear of its type.
+   */
+  Readers lately(String token) {
+    long ageMs = Math.abs(System.currentTimeMillis() - askedMs);
+    if (ageMs >= LATELY_MS && !refresh(token)) {
+      throw Problem.unavailable(
+          "the control log does not say which events are declared now, so no record can be passed over");
+    }
+    if (ageMs >= REFRESH_AFTER_MS && ageMs < LATELY_MS && isRefreshing.compareAndSet(false, true)) {
+      var _ =
+          CompletableFuture.supplyAsync(() -> refresh(token), Thread::startVirtualThread)
+              .whenComplete((_, _) -> isRefreshing.set(false));
+    }
+    return heardOf();
+  }
+
+  private boolean refresh(String token) {
+    long nowMs = System.currentTimeMillis();
+    boolean isAnswered = askTheControlLog(true, token).isPresent();
+    if (isAnswered) {
+      askedMs = nowMs;
+    }
+    return isAnswered;
+  }
+
   /** Whether this process may have saved an event that none of its monitors has heard of. */
   boolean isAheadOfTheMonitors() {
     return known.schema().types().size() > host.newestRules().schema().types().size();
@@ -88,16 +122,20 @@ final class Schemas {
     incarnation = now;
   }
 
-  private Readers heardOf() {
+  Readers heardOf() {
     return learn(host.newestRules().schema());
   }
 
-  private Readers confirmed(Request request) {
+  private Optional<Readers> askTheControlLog(boolean mayPassOn, String token) {
     return host.controlLog()
         .flatMap(ControlReplica::confirmedRules)
         .map(rules -> rules.versions().getLast().ruleSet().schema())
-        .or(() -> request.relayed() ? Optional.empty() : askTheLeader(request.token()))
-        .map(this::learn)
+        .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
+        .map(this::learn);
+  }
+
+  private Readers confirmed(Request request) {
+    return askTheControlLog(!request.relayed(), request.token())
         .orElseThrow(
             () ->
                 Problem.unavailable(

@@ -36,8 +36,9 @@ final class SourceLeaders {
   }
 
   /** Gives the writer the leader's answer. Few log shippers follow a redirect with their token. */
-  void forward(Request request, int node, URI redirect) throws IOException {
+  void forward(Request request, int node, URI redirect, Runnable lastCheck) throws IOException {
     if (host.journal(node).isPresent()) {
+      lastCheck.run();
       forwarding.forward(request, redirect);
       return;
     }
@@ -50,9 +51,10 @@ final class SourceLeaders {
                 () ->
                     Problem.unavailable(
                         "no leader of " + host.cluster().nameOf(node) + " answers"));
+    lastLeaders.put(node, leader);
+    lastCheck.run();
     try {
       forwarding.forward(request, directory.url(leader).resolve(request.target()));
-      lastLeaders.put(node, leader);
     } catch (Problem problem) {
       lastLeaders.remove(node);
       throw problem;

@@ -32,6 +32,11 @@ record SourceWriter(
   }
 
   @Override
+  public boolean hasASilentReplica() {
+    return replica.hasASilentFollower();
+  }
+
+  @Override
   public Frontier frontier() {
     return machine.frontier();
   }

@@ -304,6 +304,10 @@ public final class Member implements AutoCloseable {
     return !rooms.isEmpty() && !rooms.contains(Room.AMPLE);
   }
 
+  boolean hasASilentFollower() {
+    return senders.values().stream().anyMatch(sender -> !sender.isSteadyFor(0));
+  }
+
   void needsSnapshotFrom(int seat) {
     snapshotSource.set(seat);
   }

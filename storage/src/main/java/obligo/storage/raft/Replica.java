@@ -85,6 +85,10 @@ public final class Replica implements AutoCloseable {
     return keeper.isRoomy() && keeper.member().filter(Member::followersLackRoom).isEmpty();
   }
 
+  public boolean hasASilentFollower() {
+    return keeper.member().filter(Member::hasASilentFollower).isPresent();
+  }
+
   public ReplicaStatus status() {
     return keeper.member().map(Member::status).orElse(DOWN);
   }
