@@ -32,12 +32,18 @@ public interface PortPlan {
     return machine -> slot(given.merge(machine.host(), 1, Integer::sum) - 1);
   }
 
-  /** Ports that are free on this machine now, from a random start, and not given out lately. */
+  /**
+   * Ports that are free on this machine now, from a random start, and that no program has claimed.
+   */
   static PortPlan free() {
     return _ -> {
       for (int tried = 0; tried < RANGE; tried++) {
-        Ports ports = slot(Math.floorMod(NEXT_FREE.getAndIncrement(), RANGE));
-        if (isFree(ports.http()) && isFree(ports.monitoring()) && isFree(ports.copy())) {
+        int slot = Math.floorMod(NEXT_FREE.getAndIncrement(), RANGE);
+        Ports ports = slot(slot);
+        if (PortClaims.claim(4 * RANGE + slot)
+            && isFree(ports.http())
+            && isFree(ports.monitoring())
+            && isFree(ports.copy())) {
           return ports;
         }
       }
