@@ -16,4 +16,7 @@ would let a change of the planner move a start, and with it the meaning of store
 **A changed rule cannot wait by itself.** Its old form ends with the version, so the events until its start would be judged by neither. To keep both forms in force, one name would need two
 rules in one version. Instead the whole version waits, as before, and over 600 epochs is refused with the advice to use another name.
 
+**A wrong guess.** At first every new rule waited by itself. One that looked back a single epoch then had no instance at the `start` that the change had answered with, and `NewEventsTest` failed. Programs
+rely on that epoch, so a wait of up to 600 epochs delays the whole version, as it did.
+
 **Not fixed.** A ledger that leaps while all others are silent still puts off changes (U8). Giving back returns only epochs that are granted and unused, and those of the leap are logged.

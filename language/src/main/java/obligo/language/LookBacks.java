@@ -21,14 +21,18 @@ import obligo.model.Epochs;
  * @param ofRules by number, those that may have to wait by themselves
  */
 public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> ofRules) {
+  /** A minute, at the usual pace. */
+  public static final long LONG_WAIT_EPOCHS = 600;
+
   /** Nothing waits. A change of format level 1 has this, since its version started late instead. */
   public static final LookBacks NONE =
       new LookBacks(Epochs.FOREVER, 0, Collections.emptySortedMap());
 
   /**
-   * A new rule waits by itself. The whole version waits for a changed one that reads further back,
-   * or events would go unjudged between its two forms; and for one of {@code on start}, whose
-   * instance is at the version's first epoch.
+   * A new rule that must wait long does so by itself. The whole version waits for any other: for a
+   * short wait, so that usually all rules start together; for a changed rule, or events would go
+   * unjudged between its two forms; and for one of {@code on start}, whose instance is at the
+   * version's first epoch.
    *
    * @param ofBase the look-back of each of the base's rules, by number
    * @param ofNext the same for the next rule set
@@ -52,7 +56,9 @@ public record LookBacks(long before, long ofVersion, SortedMap<Integer, Long> of
       if (rule.trigger() instanceof Trigger.OnStart) {
         boolean carriesOn = old != null && rule.meansTheSameAs(oldRules.get(old));
         ofVersion = carriesOn ? ofVersion : Math.max(ofVersion, ofNext[number]);
-      } else if (old != null && ofNext[number] > ofBase[old]) {
+      } else if (old == null
+          ? ofNext[number] - surelyKept <= LONG_WAIT_EPOCHS
+          : ofNext[number] > ofBase[old]) {
         ofVersion = Math.max(ofVersion, ofNext[number]);
       } else {
         ofRules.put(number, ofNext[number]);

@@ -1,11 +1,12 @@
 package obligo.node.report;
 
 import java.util.Objects;
+import obligo.language.LookBacks;
 
 /** How long a change of rules waits for the version before it, which may look far back. */
 public final class LateStart {
-  /** A minute, at the usual pace. */
-  public static final long LONG_WAIT_EPOCHS = 600;
+
+  public static final long LONG_WAIT_EPOCHS = LookBacks.LONG_WAIT_EPOCHS;
 
   private LateStart() {}
 

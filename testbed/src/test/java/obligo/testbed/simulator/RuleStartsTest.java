@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.model.VerdictSink;
 import obligo.monitor.Tuning;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +66,16 @@ class RuleStartsTest {
     assertMetFrom(cluster, "first", 1, notice + 900);
     assertMetFrom(cluster, "every", 0, notice + 899);
     assertMetFrom(cluster, "steady", VerdictSink.NONE, notice + 700);
+  }
+
+  @Test
+  void oneThatWaitsOnlyALittleStartsWithItsVersion() {
+    var cluster = trimmed(false);
+    long start = cluster.change(PAID.formatted(2) + FIRST_TIME.formatted(600));
+    cluster.trade(700);
+    cluster.rest();
+
+    assertMetFrom(cluster, "first", 1, start);
   }
 
   private static void assertMetFrom(RestorableCluster cluster, String rule, int node, long start) {
