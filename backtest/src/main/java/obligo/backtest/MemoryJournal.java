@@ -2,7 +2,9 @@ package obligo.backtest;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -27,6 +29,12 @@ public final class MemoryJournal {
   /** As many as a real journal keeps decoded. */
   private static final int RECENT_BATCHES = 4;
 
+  /** A follower is at most so many checkpoints behind. */
+  private static final int OLDER_CHECKPOINTS = 8;
+
+  /** A checkpoint, and the journal's oldest epoch when the next one came. */
+  private record Replaced(Optional<byte[]> checkpoint, long first) {}
+
   private final List<Batch> batches = new ArrayList<>();
   private Frontier frontier;
   private long first;
@@ -35,6 +43,9 @@ public final class MemoryJournal {
   private Optional<byte[]> checkpoint = Optional.empty();
   private long checkpointSerial;
   private long epochsRead;
+
+  /** The checkpoints that newer ones have replaced, the newest first. */
+  private final Deque<Replaced> replaced = new ArrayDeque<>();
 
   MemoryJournal(long firstEpoch) {
     first = firstEpoch;
@@ -99,8 +110,25 @@ public final class MemoryJournal {
   /** A journal saves in order, so one that was handed in earlier never replaces a later one. */
   void keepCheckpoint(long serial, byte[] saved) {
     if (serial > checkpointSerial) {
+      replaced.addFirst(new Replaced(checkpoint, first));
+      if (replaced.size() > OLDER_CHECKPOINTS) {
+        replaced.removeLast();
+      }
       checkpointSerial = serial;
       checkpoint = Optional.of(saved);
+    }
+  }
+
+  /**
+   * Becomes the journal of a follower that has every batch, but lacks up to so many of the newest
+   * checkpoints, and so has not released what they let go.
+   */
+  public void fallBack(int checkpoints) {
+    for (int left = checkpoints;
+        left > 0 && !replaced.isEmpty() && replaced.getFirst().first() >= new Retained().first();
+        left--) {
+      first = replaced.getFirst().first();
+      checkpoint = replaced.removeFirst().checkpoint();
     }
   }
 
@@ -111,6 +139,7 @@ public final class MemoryJournal {
     copy.first = first;
     copy.retention = retention;
     copy.checkpoint = checkpoint;
+    copy.replaced.addAll(replaced);
     return copy;
   }
 

@@ -122,7 +122,7 @@ public final class VirtualCluster {
     return plan;
   }
 
-  EpochOffset offset() {
+  public EpochOffset offset() {
     return offset;
   }
 
@@ -208,6 +208,17 @@ public final class VirtualCluster {
     leader(node).ifPresent(VirtualMonitor::stop);
     journals.set(node, new MemoryJournal(offset.firstEpoch()));
     stores.replace(node, new MemoryStateStore());
+  }
+
+  /** Copies a node's journal and store. Returns what stops the node and puts that copy back. */
+  public Runnable copyDisk(int node) {
+    MemoryJournal journal = journal(node).copy();
+    MemoryStateStore store = stores.of(node).copy();
+    return () -> {
+      leader(node).ifPresent(VirtualMonitor::stop);
+      journals.set(node, journal);
+      stores.replace(node, store);
+    };
   }
 
   /**

@@ -27,6 +27,8 @@ public final class VirtualMonitor {
   /** Timers further off than this are cut short, which a monitor cannot tell from a packet. */
   private static final long LONGEST_SLEEP_MS = 3_600_000;
 
+  private record Interruption(double shareDone, Runnable whenStopped) {}
+
   private final Address address;
   private final long term;
   private final VirtualTime time;
@@ -56,6 +58,7 @@ public final class VirtualMonitor {
   private long bytesInTurn;
   private long droppedPackets;
   private @Nullable RuntimeException thrown;
+  private @Nullable Interruption interruption;
 
   VirtualMonitor(
       Address address,
@@ -113,6 +116,14 @@ public final class VirtualMonitor {
   public void slowDown(int factor, long durationMs) {
     slowness = factor;
     time.after(durationMs, () -> slowness = 1);
+  }
+
+  /**
+   * Stops it in the middle of its next turn that does several things to the world. Only the first
+   * of them happen: about this share, and neither none nor all.
+   */
+  public void stopInMidTurn(double shareDone, Runnable whenStopped) {
+    interruption = new Interruption(shareDone, whenStopped);
   }
 
   public void stop() {
@@ -220,6 +231,14 @@ public final class VirtualMonitor {
 
   private void endTurn(long dueMs) {
     inTurn = false;
+    if (interruption != null && leading && effects.size() > 1) {
+      int done = 1 + (int) (interruption.shareDone() * (effects.size() - 1));
+      effects.subList(0, done).forEach(Runnable::run);
+      effects.clear();
+      stop();
+      interruption.whenStopped().run();
+      return;
+    }
     effects.forEach(Runnable::run);
     effects.clear();
     long timeMs = wokenInTurn ? time.nowMs() : Math.max(dueMs, time.nowMs());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import obligo.backtest.Core;
 import obligo.cli.Subcommand;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +26,12 @@ public final class ConformCommand implements Subcommand {
   @Option(names = "--core", description = "old or new. With new, the oracle is left out.")
   Core core = Core.OLD;
 
+  @Option(
+      names = "--faults",
+      paramLabel = "SEED",
+      description = "Run each folder in the simulator, with faults drawn from this and its name.")
+  @Nullable Long faults;
+
   @Override
   public Integer call() {
     long failed = folders.parallelStream().filter(folder -> !conforms(folder)).count();
@@ -41,7 +48,7 @@ public final class ConformCommand implements Subcommand {
       if (core == Core.OLD) {
         differences.addAll(conformance.checkOracle());
       }
-      differences.addAll(conformance.checkBacktest(core));
+      differences.addAll(faults == null ? conformance.checkBacktest(core) : conformance.checkUnderFaults(core, faults + folder.toFile().getName().hashCode()));
     } catch (IOException | RuntimeException e) {
       differences.add(e.toString());
     }

@@ -25,6 +25,8 @@ import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
+import obligo.model.Position;
+import obligo.testbed.simulator.ListedRun;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
@@ -53,15 +55,7 @@ final class Conformance {
 
   /** Where the oracle differs from what is expected. */
   List<String> checkOracle() throws IOException {
-    List<List<Batch>> batches = new ArrayList<>();
-    try (var files =
-        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
-      for (Iterator<Batch> ledger : files.ledgers()) {
-        batches.add(new ArrayList<>());
-        ledger.forEachRemaining(batches.getLast()::add);
-      }
-    }
-    var oracle = new Oracle(rules, new Trace(batches), Knowledge.BY_EPOCH);
+    var oracle = new Oracle(rules, new Trace(batches()), Knowledge.BY_EPOCH);
     List<Line> found = new ArrayList<>();
     for (Instance instance : oracle.instances()) {
       Oracle.Ruling ruling = oracle.rule(instance);
@@ -75,6 +69,33 @@ final class Conformance {
     var printed = new ByteArrayOutputStream();
     BacktestCommand.print(core, folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
     return differences("backtest", parse(printed.toString(StandardCharsets.UTF_8)));
+  }
+
+  /** What goes wrong in a simulated cluster that has the faults of a seed. */
+  List<String> checkUnderFaults(Core core, long seed) throws IOException {
+    List<List<Batch>> batches = batches();
+    for (List<Batch> own : batches) {
+      if (own.isEmpty() || !own.getLast().close()) {
+        own.add(Batch.closing(own.isEmpty() ? Position.START : own.getLast().next()));
+      }
+    }
+    Map<Instance, Verdict> verdicts = new LinkedHashMap<>();
+    expected.forEach(line -> verdicts.put(line.instance(), line.verdict()));
+    return ListedRun.underFaults(core, seed, rules, batches, verdicts).stream()
+        .map(violation -> "seed " + seed + " broke " + violation)
+        .toList();
+  }
+
+  private List<List<Batch>> batches() throws IOException {
+    List<List<Batch>> batches = new ArrayList<>();
+    try (var files =
+        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
+      for (Iterator<Batch> ledger : files.ledgers()) {
+        batches.add(new ArrayList<>());
+        ledger.forEachRemaining(batches.getLast()::add);
+      }
+    }
+    return batches;
   }
 
   private List<String> differences(String who, List<Line> found) {

@@ -59,6 +59,33 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
         topology, List.copyOf(rules), new RandomTrace(dice, values, declared, extremes).batches());
   }
 
+  /** One of all the kinds of case, by the seed. */
+  public static RandomCase ofAnyKind(long seed) {
+    return switch (Math.floorMod(seed, 7)) {
+      case 0 -> enduring(seed);
+      case 1 -> keyed(seed);
+      case 2 -> atGroups(seed);
+      case 3 -> lengthy(seed);
+      case 4 -> nearest(seed);
+      default -> of(seed);
+    };
+  }
+
+  /**
+   * A long case whose rules share keys but not windows, and mostly want only the nearest match. At
+   * a hub that need not be the first to come.
+   */
+  private static RandomCase nearest(long seed) {
+    RandomCase usual = lengthy(seed);
+    Dice dice = new Dice(seed + 4);
+    String group = dice.oneOf("all", "back");
+    List<String> rules =
+        IntStream.range(0, dice.oneOf(2, 8, 16))
+            .mapToObj(number -> "rule n" + number + " " + RuleFamilies.nearest(dice, group))
+            .toList();
+    return new RandomCase(usual.topology, rules, usual.batches);
+  }
+
   /** A case with few rules, most of which must remember their past through the whole trace. */
   public static RandomCase enduring(long seed) {
     RandomCase usual = of(seed);

@@ -57,6 +57,20 @@ final class RuleFamilies {
         .formatted(dice.between(1, 20), dice.between(20, 200));
   }
 
+  /** A rule that one match decides, or now and then a count with a long window. */
+  static String nearest(Dice dice, String group) {
+    if (dice.below(8) == 0) {
+      return "on t: open at all expect count[-5,%d](open(size == t.size) at t.peer) <= 1"
+          .formatted(dice.oneOf(5, 80));
+    }
+    return "on t: open at all expect %s[0,%d] %s(key == t.key) at %s"
+        .formatted(
+            dice.oneOf("once", "eventually"),
+            dice.between(0, dice.oneOf(9, 9, 9, 90)),
+            dice.oneOf("done", "fail"),
+            dice.oneOf(group, group, "t.peer"));
+  }
+
   private static String filter(Dice dice) {
     int size = dice.below(10);
     return dice.oneOf(

@@ -14,6 +14,27 @@ record Fault(long atMs, long forMs, Kind kind) {
   /** The leader dies. At the end a new one starts, in any seat. */
   record Crash(int participant) implements Kind {}
 
+  /** The leader dies in the middle of a step, with only some of its packets and records sent. */
+  record TornStep(int participant) implements Kind {}
+
+  /** A node dies, and its successor lacks up to so many of the newest checkpoints. */
+  record OldCheckpoint(int node, int checkpoints) implements Kind {}
+
+  /**
+   * A node's local journal and store are copied. At the end it restarts from that copy, and its
+   * ledger sends everything again.
+   */
+  record OldDisk(int node) implements Kind {}
+
+  /** As {@link DiskLoss}, but the ledger cannot send its epochs again, and ends them as a gap. */
+  record LossForGood(int node) implements Kind {}
+
+  /** From now on a ledger sends every batch so late. It never catches up. */
+  record Lag(int node, int byMs) implements Kind {}
+
+  /** Every packet to or from a participant takes so much longer. */
+  record FarAway(int participant, int byMs) implements Kind {}
+
   /** Every leader dies at once. */
   record Blackout() implements Kind {}
 

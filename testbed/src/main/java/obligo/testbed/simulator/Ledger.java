@@ -7,6 +7,8 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Sites;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
+import obligo.model.Position;
 import obligo.testbed.oracle.Knowledge;
 
 /** Sends one node its batches as their epochs end, and remembers when each was saved. */
@@ -33,6 +35,8 @@ final class Ledger {
   private long stalledUntilMs;
   private long rushingUntilMs;
   private long alarm;
+  private int lagMs;
+  private boolean owesAGap;
   private boolean holdsClose;
 
   Ledger(
@@ -52,7 +56,18 @@ final class Ledger {
 
   void sendFromTheStart() {
     next = 0;
+    owesAGap = false;
     sendAt(time.nowMs());
+  }
+
+  /** For a journal that is empty again: ends as one gap every epoch that it has begun to send. */
+  void giveUpWhatWasSent() {
+    sendFromTheStart();
+    owesAGap = !firstSavedAtMs.isEmpty();
+  }
+
+  void lag(int byMs) {
+    lagMs = byMs;
   }
 
   void stall(long untilMs) {
@@ -136,18 +151,42 @@ final class Ledger {
 
   private void send() {
     long nowMs = time.nowMs();
-    long arrivesMs = dueMs(next) + phaseMs + Sites.SAVE_MS;
+    long arrivesMs = dueMs(next) + phaseMs + lagMs + Sites.SAVE_MS;
     if (nowMs < arrivesMs && nowMs >= rushingUntilMs) {
       sendAt(arrivesMs);
     } else if (nowMs < stalledUntilMs || !accepting()) {
       sendAt(nowMs + RETRY_MS);
     } else {
-      cluster.save(node, batches.get(next++));
-      if (next > firstSavedAtMs.size()) {
+      cluster.save(node, moved(owesAGap ? gap() : batches.get(next++), cluster.offset()));
+      while (next > firstSavedAtMs.size()) {
         firstSavedAtMs.add(nowMs);
       }
       sendAt(nowMs + BETWEEN_BATCHES_MS);
     }
+  }
+
+  /** Skips what was saved before, with the rest of its last epoch, and stands in for all that. */
+  private Batch gap() {
+    owesAGap = false;
+    next = firstSavedAtMs.size();
+    while (next < batches.size() && batches.get(next).offset() > 0) {
+      next++;
+    }
+    return next == batches.size()
+        ? Batch.closing(Position.START)
+        : new Batch(0, 0, List.of(), Batch.End.GAP, batches.get(next).epoch() - 1, false, false);
+  }
+
+  /** A batch of a trace that begins at 0, for a cluster that may begin later. */
+  static Batch moved(Batch batch, EpochOffset offset) {
+    return new Batch(
+        offset.external(batch.epoch()),
+        batch.offset(),
+        batch.events(),
+        batch.end(),
+        offset.external(batch.through()),
+        batch.restate(),
+        batch.close());
   }
 
   /** It goes on when there is no room, as batches that were on their way do. Monitors must cope. */

@@ -51,7 +51,15 @@ public enum Mode {
   GROUPS,
 
   /** As faulty, with the skew and the further checks of {@link #GROUPS}. */
-  SKEWED;
+  SKEWED,
+  /** As skewed, on every kind of random case, with {@link HarshFaults} too. */
+  HARSH,
+  /** As changing, with {@link HarshFaults} too. */
+  HARSH_CHANGING,
+  /** As faulty, with {@link HarshFaults}, in a cluster whose first epoch has an unknown past. */
+  LATE_START,
+  /** As faulty, with {@link HarshFaults}, and journals are lost that no ledger can send again. */
+  LOSSES;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -75,7 +83,11 @@ public enum Mode {
 
   /** Whether its runs have a {@link Skew}, and an {@link IdleCheck}. */
   boolean isSkewed() {
-    return this == GROUPS || this == SKEWED;
+    return this == GROUPS || this == SKEWED || this == HARSH;
+  }
+
+  boolean isHarsh() {
+    return this == HARSH || this == HARSH_CHANGING || this == LATE_START || this == LOSSES;
   }
 
   boolean isSilent() {
@@ -92,6 +104,6 @@ public enum Mode {
   }
 
   boolean changesRules() {
-    return this == CHANGING || this == CHANGING_HEALTHY || this == DECLARING;
+    return this == CHANGING || this == CHANGING_HEALTHY || this == DECLARING || this == HARSH_CHANGING;
   }
 }

@@ -6,6 +6,8 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
+import org.jspecify.annotations.Nullable;
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.formats.ByteReader;
 import obligo.monitor.Budget;
@@ -30,8 +32,10 @@ final class Network implements Conditions {
   private final Dice dice;
   private final List<Fault.Partition> partitions = new ArrayList<>();
   private final List<Fault.Garble> garbles = new ArrayList<>();
+  private final List<Fault.FarAway> farAway = new ArrayList<>();
   private final List<Violation> lateMatches = new ArrayList<>();
   private long durableAgeEpochs;
+  private @Nullable CatchUpLimits catchUpLimits;
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -55,6 +59,14 @@ final class Network implements Conditions {
 
   void heal(Fault.Garble garble) {
     garbles.remove(garble);
+  }
+
+  void delay(Fault.FarAway far) {
+    farAway.add(far);
+  }
+
+  void heal(Fault.FarAway far) {
+    farAway.remove(far);
   }
 
   /** One for each match that a monitor has refused. */
@@ -146,7 +158,11 @@ final class Network implements Conditions {
 
   private long delayMs(int from, int to) {
     Skew skew = weather.skew();
-    return skew.isNone() ? sites.delayMs(from, to) : skew.linksMs().get(from).get(to);
+    long delayMs = skew.isNone() ? sites.delayMs(from, to) : skew.linksMs().get(from).get(to);
+    for (Fault.FarAway far : farAway) {
+      delayMs += far.participant() == from || far.participant() == to ? far.byMs() : 0;
+    }
+    return delayMs;
   }
 
   private boolean isCut(int from, int to) {
@@ -181,6 +197,17 @@ final class Network implements Conditions {
       durableAgeEpochs = dice.oneOf(1L, 2L, 3L, Durability.USUAL_AGE_EPOCHS);
     }
     return durableAgeEpochs;
+  }
+
+  /** Random traces are small, so they would never reach the usual limits. */
+  @Override
+  public CatchUpLimits catchUpLimits() {
+    if (catchUpLimits == null) {
+      // Small steps cost time, so runs that are timed, which are all calm, do without them.
+      boolean isTiny = !weather.equals(Weather.CALM) && dice.chance(0.5);
+      catchUpLimits = isTiny ? CatchUpLimits.TINY : CatchUpLimits.USUAL;
+    }
+    return catchUpLimits;
   }
 
   @Override

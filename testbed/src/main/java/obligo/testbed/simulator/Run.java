@@ -13,6 +13,7 @@ import obligo.backtest.VirtualTime;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Trace;
@@ -49,6 +50,11 @@ final class Run {
   private Patience patience = Patience.USUAL;
 
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
+    this(rules, batches, trouble, EpochOffset.NONE);
+  }
+
+  /** Only the cluster begins later: the batches and the audited log count epochs from 0. */
+  Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble, EpochOffset offset) {
     Trouble.Setup setup = trouble.setup();
     this.trouble = trouble;
     this.traceEpochs =
@@ -64,12 +70,13 @@ final class Run {
         new VirtualCluster(
             new VirtualCluster.Plan(
                 rules, setup.layout(), setup.tuning(), trouble.seed(), /* parallel= */ false),
+            offset,
             time,
             network,
             (rule, node, epoch, index, verdict, evidence) ->
                 log.add(
                     new Audit.Logged(
-                        new Instance(rule, node, epoch, index), verdict, evidence, time.nowMs())));
+                        new Instance(rule, node, offset.internal(epoch), index), verdict, evidence, time.nowMs())));
     if (!setup.replicated()) {
       cluster.useLocalJournals();
     }
@@ -135,7 +142,7 @@ final class Run {
 
   private Result resultOf(List<Violation> violations) {
     long forgotten =
-        IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.journal(node).first()).sum();
+        IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.offset().internal(cluster.journal(node).first())).sum();
     long changes =
         cluster.rulebook(0).versions().stream()
             .skip(1)

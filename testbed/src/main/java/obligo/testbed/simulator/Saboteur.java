@@ -46,6 +46,38 @@ final class Saboteur {
     long overAtMs = fault.overAtMs();
     switch (fault.kind()) {
       case Fault.Crash(int participant) -> crash(participant, overAtMs);
+      case Fault.TornStep(int participant) ->
+          cluster
+              .leader(participant)
+              .ifPresent(
+                  leader ->
+                      leader.stopInMidTurn(
+                          dice.below(100) / 100.0,
+                          () -> crash(participant, time.nowMs() + fault.forMs())));
+      case Fault.OldCheckpoint(int node, int checkpoints) -> {
+        crash(node, overAtMs);
+        cluster.journal(node).fallBack(checkpoints);
+      }
+      case Fault.OldDisk(int node) -> {
+        Runnable putBack = cluster.copyDisk(node);
+        time.at(
+            overAtMs,
+            () -> {
+              putBack.run();
+              crash(node, overAtMs);
+              ledgers.get(node).sendFromTheStart();
+            });
+      }
+      case Fault.LossForGood(int node) -> {
+        crash(node, overAtMs);
+        cluster.loseDisk(node);
+        ledgers.get(node).giveUpWhatWasSent();
+      }
+      case Fault.Lag(int node, int byMs) -> ledgers.get(node).lag(byMs);
+      case Fault.FarAway far -> {
+        network.delay(far);
+        time.at(overAtMs, () -> network.heal(far));
+      }
       case Fault.Blackout() -> {
         for (int participant = 0; participant < layout.participants(); participant++) {
           crash(participant, overAtMs - dice.between(0, (int) fault.forMs() / 2));

@@ -18,10 +18,11 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     RandomCase workload =
         switch (mode) {
           case SIEGE -> RandomCase.enduring(seed);
-          case CHANGING, CHANGING_HEALTHY -> RandomCase.lengthy(seed);
+          case CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
           case GROUPS -> RandomCase.atGroups(seed);
+          case HARSH, LATE_START, LOSSES -> RandomCase.ofAnyKind(seed);
           default -> RandomCase.of(seed);
         };
     int epochs = new Trace(workload.batches()).length();
@@ -33,6 +34,9 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     }
     if (mode.isSkewed() && dice.chance(0.2)) {
       trouble = trouble.garblingAfter(Ledger.endMs(workload.epochOfSomeOpen(dice)), dice);
+    }
+    if (mode.isHarsh()) {
+      trouble = HarshFaults.addTo(trouble, epochs, mode == Mode.LOSSES);
     }
     RandomCase rules = workload;
     for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {

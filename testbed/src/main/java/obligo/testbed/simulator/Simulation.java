@@ -56,6 +56,11 @@ final class Simulation {
   }
 
   static Run.Result run(Scenario scenario, Patience patience) {
+    if (scenario.mode() == Mode.LATE_START) {
+      return ListedRun.startingLate(scenario);
+    } else if (scenario.mode() == Mode.LOSSES) {
+      return ListedRun.withLosses(scenario);
+    }
     RuleSet rules = scenario.workload().compile();
     var run =
         new Run(rules, scenario.workload().batches(), scenario.trouble())

@@ -37,7 +37,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 0, 1, 3))
                   .toList();
-          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED, SKEWED ->
+          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED, SKEWED, HARSH, HARSH_CHANGING, LATE_START, LOSSES ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -65,7 +65,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     return new Setup(
         layout,
         new Sites(List.copyOf(sites)),
-        dice.chance(0.6),
+        dice.chance(0.6) && mode != Mode.LOSSES,
         tuning,
         mode == Mode.STARVED ? scarce(dice) : mode.isSkewed() ? stepwise(dice) : Budget.DEFAULT);
   }

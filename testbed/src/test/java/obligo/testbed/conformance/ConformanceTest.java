@@ -39,6 +39,13 @@ class ConformanceTest {
     assertThat(new Conformance(folder).checkBacktest(Core.NEW)).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("allFolders")
+  void theNewCoreGivesThemUnderFaultsToo(Path folder) throws IOException {
+    long seed = folder.toFile().getName().hashCode();
+    assertThat(new Conformance(folder).checkUnderFaults(Core.NEW, seed)).isEmpty();
+  }
+
   private static Conformance folder(int number) throws IOException {
     var conformance = new Conformance(Path.of("src/test/resources/conformance/verimon-" + number));
     assertThat(conformance.instances()).isPositive();
