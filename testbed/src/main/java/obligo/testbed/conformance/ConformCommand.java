@@ -48,7 +48,10 @@ public final class ConformCommand implements Subcommand {
       if (core == Core.OLD) {
         differences.addAll(conformance.checkOracle());
       }
-      differences.addAll(faults == null ? conformance.checkBacktest(core) : conformance.checkUnderFaults(core, faults + folder.toFile().getName().hashCode()));
+      differences.addAll(
+          faults == null
+              ? conformance.checkBacktest(core)
+              : conformance.checkUnderFaults(core, faults + folder.toFile().getName().hashCode()));
     } catch (IOException | RuntimeException e) {
       differences.add(e.toString());
     }

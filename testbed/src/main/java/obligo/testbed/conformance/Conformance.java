@@ -26,12 +26,12 @@ import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Position;
-import obligo.testbed.simulator.ListedRun;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;
 import obligo.testbed.oracle.Trace;
+import obligo.testbed.simulator.ListedRun;
 
 /** A workload folder with an {@code expected.jsonl}, which may also give {@code decidable}. */
 final class Conformance {

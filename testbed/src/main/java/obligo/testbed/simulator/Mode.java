@@ -104,6 +104,9 @@ public enum Mode {
   }
 
   boolean changesRules() {
-    return this == CHANGING || this == CHANGING_HEALTHY || this == DECLARING || this == HARSH_CHANGING;
+    return this == CHANGING
+        || this == CHANGING_HEALTHY
+        || this == DECLARING
+        || this == HARSH_CHANGING;
   }
 }

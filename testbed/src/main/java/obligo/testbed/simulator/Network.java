@@ -6,7 +6,6 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
-import org.jspecify.annotations.Nullable;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.formats.ByteReader;
@@ -14,6 +13,7 @@ import obligo.monitor.Budget;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.testbed.oracle.Dice;
 import obligo.transport.Address;
+import org.jspecify.annotations.Nullable;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {

@@ -76,7 +76,10 @@ final class Run {
             (rule, node, epoch, index, verdict, evidence) ->
                 log.add(
                     new Audit.Logged(
-                        new Instance(rule, node, offset.internal(epoch), index), verdict, evidence, time.nowMs())));
+                        new Instance(rule, node, offset.internal(epoch), index),
+                        verdict,
+                        evidence,
+                        time.nowMs())));
     if (!setup.replicated()) {
       cluster.useLocalJournals();
     }
@@ -142,7 +145,9 @@ final class Run {
 
   private Result resultOf(List<Violation> violations) {
     long forgotten =
-        IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.offset().internal(cluster.journal(node).first())).sum();
+        IntStream.range(0, ledgers.size())
+            .mapToLong(node -> cluster.offset().internal(cluster.journal(node).first()))
+            .sum();
     long changes =
         cluster.rulebook(0).versions().stream()
             .skip(1)

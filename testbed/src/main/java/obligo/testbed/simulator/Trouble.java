@@ -37,7 +37,17 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 0, 1, 3))
                   .toList();
-          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED, SKEWED, HARSH, HARSH_CHANGING, LATE_START, LOSSES ->
+          case FAULTY,
+              LOADED,
+              CHANGING,
+              DECLARING,
+              RENDEZVOUS,
+              STARVED,
+              SKEWED,
+              HARSH,
+              HARSH_CHANGING,
+              LATE_START,
+              LOSSES ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();

@@ -13,7 +13,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 class NewCoreSimulatorTest {
   @ParameterizedTest
   @EnumSource(
-      names = {"HEALTHY", "SILENT", "FAULTY", "SIEGE", "CHANGING", "DECLARING", "GROUPS", "SKEWED"})
+      names = {
+        "HEALTHY",
+        "SILENT",
+        "FAULTY",
+        "SIEGE",
+        "CHANGING",
+        "DECLARING",
+        "GROUPS",
+        "SKEWED",
+        "HARSH",
+        "HARSH_CHANGING",
+        "LATE_START",
+        "LOSSES"
+      })
   void theNewCoreKeepsEveryPromise(Mode mode) {
     List<Campaign.Failure> failures = new ArrayList<>();
     var campaign = new Campaign(Core.NEW, Optional.of(mode), failures::add);
