@@ -1,0 +1,2 @@
+/** Times the new core's settler by itself. */
+package obligo.testbed.settler;
