@@ -239,6 +239,11 @@ final class Rendezvous {
     }
 
     @Override
+    public long touch(int row) {
+      return batch == null ? 0 : batch.findings().touch(row);
+    }
+
+    @Override
     public void meet(int row, Run run) {
       RoutedBatch waiting = requireNonNull(batch);
       store.meet(waiting, row, run);

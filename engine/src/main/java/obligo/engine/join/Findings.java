@@ -54,6 +54,11 @@ public final class Findings {
     return !satisfied[row] && rows.to(row) >= epoch;
   }
 
+  /** See {@link Watches.Watcher#touch}. */
+  public long touch(int row) {
+    return rows.question(row) + rows.to(row) + (satisfied[row] ? 1 : 0);
+  }
+
   /** Whether nothing after this epoch matters to the batch. */
   public boolean isCompleteAt(long epoch) {
     return epoch >= lastEpoch || unsatisfied == 0;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.planner.Index;
 import obligo.planner.Query;
 import obligo.protocol.Gap;
@@ -180,6 +181,15 @@ public final class Run {
     return row < size && high(row) == high && low(row) == low;
   }
 
+  /** Reads into the cache what {@link #find} will need for some keys. */
+  public void prefetch(long[] highs, int count) {
+    long sum = 0;
+    for (int i = 0; i < count && size > 0; i++) {
+      sum += high(Math.min(size - 1, directory[bucket(highs[i])]));
+    }
+    Prefetch.keep(sum);
+  }
+
   /** The first row with this key in this epoch or a later one, or -1. */
   public int find(long high, long low, long epoch) {
     int bucket = bucket(high);
@@ -263,8 +273,13 @@ public final class Run {
       words[size * WIDTH + 1] = low;
       words[size * WIDTH + 2] = epoch;
       words[size * WIDTH + 3] = ((long) node << Integer.SIZE) | position;
+      // An event that several indexes file has consecutive rows, and takes its room once.
+      boolean isRepeat =
+          size > 0
+              && events[size - 1] != null
+              && words[size * WIDTH - 1] == words[size * WIDTH + 3];
       events[size++] = event;
-      eventBytes += event == null ? 0 : bytesOf(event);
+      eventBytes += event == null || isRepeat ? 0 : bytesOf(event);
     }
 
     public int size() {

@@ -1,11 +1,13 @@
 package obligo.engine.join;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import obligo.model.Prefetch;
 
 /**
  * The obligations that wait for events, in a hash table by the digest of their keys. Each is a
- * <b>watch</b>. None is ever looked for in order to remove it: one that has expired is unlinked
- * when an event meets it, and dropped when the table is next full.
+ * <b>watch</b>. None is ever looked for in order to remove it: those that have expired are dropped
+ * together, when the table is full or events have met many of them.
  *
  * <pre>
  * watch   | digest, high 64 | row of its batch 32 | next in its bucket 32 |     and its watcher
@@ -17,6 +19,9 @@ public final class Watches {
     /** Once this is false for a row, it stays so. */
     boolean wants(int row);
 
+    /** Reads the row into the cache. The result means nothing. */
+    long touch(int row);
+
     /** The run has events that are very likely to have the row's key. */
     void meet(int row, Run run);
   }
@@ -24,9 +29,13 @@ public final class Watches {
   private static final int SMALLEST = 16;
   private static final int NONE = -1;
 
+  private final long[] sought = new long[Prefetch.BUNCH];
+  private final int[] cursors = new int[Prefetch.BUNCH];
+  private final IntArrayList hits = new IntArrayList();
   private long[] words = new long[0];
   private Watcher[] watchers = new Watcher[0];
   private int[] buckets = {NONE};
+  private int expiredMet;
   private int size;
 
   public void add(long high, Watcher watcher, int row) {
@@ -39,44 +48,73 @@ public final class Watches {
   /** Has each watch meet the run once, if the run has its key. Returns how many did. */
   public int probe(Run run) {
     int met = 0;
-    for (int row = 0; row < run.size() && size > 0; row++) {
-      if (row == 0 || run.high(row) != run.high(row - 1)) {
-        met += probe(run.high(row), run);
+    for (int start = 0; start < run.size() && size > 0; start += Prefetch.BUNCH) {
+      findHits(run, start, Math.min(run.size(), start + Prefetch.BUNCH));
+      long sum = 0;
+      for (int i = 0; i < hits.size(); i++) {
+        sum += watchers[hits.getInt(i)].touch(row(hits.getInt(i)));
       }
+      Prefetch.keep(sum);
+      for (int i = 0; i < hits.size(); i++) {
+        met += meet(hits.getInt(i), run);
+      }
+    }
+    if (expiredMet > size) {
+      rebuild();
     }
     return met;
   }
 
   /** Has every watch meet the run, and returns how many there are. */
   public int meetAll(Run run) {
+    rebuild();
     for (int watch = 0; watch < size; watch++) {
-      if (watchers[watch].wants(row(watch))) {
-        watchers[watch].meet(row(watch), run);
-      }
+      var _ = meet(watch, run);
     }
     return size;
   }
 
-  private int probe(long high, Run run) {
-    int met = 0;
-    int previous = NONE;
-    for (int watch = buckets[bucket(high)]; watch != NONE; watch = next(watch)) {
-      if (words[2 * watch] != high) {
-        previous = watch;
-      } else if (watchers[watch].wants(row(watch))) {
-        watchers[watch].meet(row(watch), run);
-        met++;
-        previous = watch;
-      } else if (previous == NONE) {
-        buckets[bucket(high)] = next(watch);
-      } else {
-        words[2 * previous + 1] = pack(row(previous), next(watch));
-      }
+  /** Walks the chains of some rows side by side, so that their cache misses overlap. */
+  private void findHits(Run run, int start, int end) {
+    hits.clear();
+    int walking = 0;
+    for (int row = start; row < end; row++) {
+      sought[walking] = run.high(row);
+      cursors[walking] = buckets[bucket(run.high(row))];
+      walking +=
+          cursors[walking] != NONE && (row == 0 || run.high(row) != run.high(row - 1)) ? 1 : 0;
     }
-    return met;
+    while (walking > 0) {
+      long sum = 0;
+      for (int i = 0; i < walking; i++) {
+        sum += words[2 * cursors[i]];
+      }
+      Prefetch.keep(sum);
+      int going = 0;
+      for (int i = 0; i < walking; i++) {
+        int watch = cursors[i];
+        if (words[2 * watch] == sought[i]) {
+          hits.add(watch);
+        }
+        sought[going] = sought[i];
+        cursors[going] = next(watch);
+        going += next(watch) != NONE ? 1 : 0;
+      }
+      walking = going;
+    }
+  }
+
+  private int meet(int watch, Run run) {
+    if (!watchers[watch].wants(row(watch))) {
+      expiredMet++;
+      return 0;
+    }
+    watchers[watch].meet(row(watch), run);
+    return 1;
   }
 
   private void rebuild() {
+    expiredMet = 0;
     int kept = 0;
     for (int watch = 0; watch < size; watch++) {
       if (watchers[watch].wants(row(watch))) {

@@ -179,6 +179,11 @@ final class Join {
     }
 
     @Override
+    public long touch(int row) {
+      return batch == null ? 0 : batch.findings().touch(row);
+    }
+
+    @Override
     public void meet(int row, Run run) {
       ((KeyedBatch) requireNonNull(batch)).match(row, run);
       wake();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import obligo.engine.join.Run;
+import obligo.model.Prefetch;
 import obligo.planner.Query;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
@@ -83,9 +84,19 @@ final class KeyedBatch extends OpenBatch {
 
   @Override
   int findEvents(Run run) {
-    for (int row = 0; row < rows.size(); row++) {
-      if (wantsEvents(row, through() + 1)) {
-        match(row, run);
+    long[] highs = new long[Math.min(rows.size(), Prefetch.BUNCH)];
+    int[] bunch = new int[highs.length];
+    for (int row = 0; row < rows.size(); ) {
+      int count = 0;
+      for (; row < rows.size() && count < bunch.length; row++) {
+        if (wantsEvents(row, through() + 1)) {
+          highs[count] = filedHigh(row);
+          bunch[count++] = row;
+        }
+      }
+      run.prefetch(highs, count);
+      for (int i = 0; i < count; i++) {
+        match(bunch[i], run);
       }
     }
     return rows.size();

@@ -51,7 +51,8 @@ public final class SettlerBenchmark {
     this.size = size;
     var random = new SplittableRandom(1);
     while (epochs.size() < EPOCHS) {
-      Stream<Event> events = Stream.generate(() -> new Event(0, random.longs(2).toArray(), Event.NO_TEXTS));
+      Stream<Event> events =
+          Stream.generate(() -> new Event(0, random.longs(2).toArray(), Event.NO_TEXTS));
       epochs.add(Batch.sealed(epochs.size(), events.limit(size).toList()));
     }
     var digest = new KeyDigest(SECRET);
@@ -62,7 +63,8 @@ public final class SettlerBenchmark {
         Event match = epochs.get(epoch + random.nextInt(WINDOW + 1)).events().get(row);
         Arrays.stream(match.words()).forEach(digest::word);
         digest.finish();
-        var _ = batch.add(question, digest.high(), digest.low(), Values.NONE, epoch, epoch + WINDOW);
+        var _ =
+            batch.add(question, digest.high(), digest.low(), Values.NONE, epoch, epoch + WINDOW);
       }
       batches.add(batch);
     }
@@ -76,7 +78,8 @@ public final class SettlerBenchmark {
     benchmark.nanos.forEach(
         (name, laps) -> {
           laps.sort(null);
-          System.out.printf("%-40s %6.1f ns (best %.1f)%n", name, laps.get(LAPS / 2), laps.getFirst());
+          System.out.printf(
+              "%-40s %6.1f ns (best %.1f)%n", name, laps.get(LAPS / 2), laps.getFirst());
         });
   }
 
@@ -85,7 +88,10 @@ public final class SettlerBenchmark {
     var unindexed = new Node(0);
     time("event filed", (long) size * EPOCHS, () -> epochs.forEach(_ -> unindexed.takeEpoch()));
     var indexed = new Node(ROOMY);
-    time("event filed and indexed", (long) size * EPOCHS, () -> epochs.forEach(_ -> indexed.takeEpoch()));
+    time(
+        "event filed and indexed",
+        (long) size * EPOCHS,
+        () -> epochs.forEach(_ -> indexed.takeEpoch()));
     var live = new Node(ROOMY);
     time("the same with an obligation that waits", asked, live::keepUp);
     time("late obligation, by the index", asked, indexed::catchUp);
@@ -98,7 +104,9 @@ public final class SettlerBenchmark {
   private void time(String name, long count, Runnable work) {
     long start = System.nanoTime();
     work.run();
-    nanos.computeIfAbsent(name, _ -> new ArrayList<>()).add((System.nanoTime() - start) / (double) count);
+    nanos
+        .computeIfAbsent(name, _ -> new ArrayList<>())
+        .add((System.nanoTime() - start) / (double) count);
   }
 
   /** A settler, with its journal and its asker. */
@@ -112,39 +120,79 @@ public final class SettlerBenchmark {
       settler.addPlan(PLAN);
     }
 
-    void takeEpoch() { next++; work(); }
+    void takeEpoch() {
+      next++;
+      work();
+    }
 
     void keepUp() {
       while (next < EPOCHS) {
-        if (next < batches.size()) { settler.accept(batches.get(next), -1, this); }
+        if (next < batches.size()) {
+          settler.accept(batches.get(next), -1, this);
+        }
         takeEpoch();
       }
     }
 
-    void catchUp() { batches.forEach(batch -> settler.accept(batch, -1, this)); work(); }
+    void catchUp() {
+      batches.forEach(batch -> settler.accept(batch, -1, this));
+      work();
+    }
 
-    private void work() { boolean busy = true; while (busy) { busy = settler.step(20_000); } }
+    private void work() {
+      boolean busy = true;
+      while (busy) {
+        busy = settler.step(20_000);
+      }
+    }
 
-    @Override public long first() { return 0; }
+    @Override
+    public long first() {
+      return 0;
+    }
 
-    @Override public long next() { return next; }
+    @Override
+    public long next() {
+      return next;
+    }
 
-    @Override public boolean closed() { return false; }
+    @Override
+    public boolean closed() {
+      return false;
+    }
 
-    @Override public Batch read(long epoch) { return epochs.get((int) epoch); }
+    @Override
+    public Batch read(long epoch) {
+      return epochs.get((int) epoch);
+    }
 
-    @Override public Optional<byte[]> checkpoint() { return Optional.empty(); }
+    @Override
+    public Optional<byte[]> checkpoint() {
+      return Optional.empty();
+    }
 
-    @Override public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {}
+    @Override
+    public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {}
 
-    @Override public void releaseBefore(long epoch) {}
+    @Override
+    public void releaseBefore(long epoch) {}
 
-    @Override public void send(Answers answers) { matches += answers.matches().size(); }
+    @Override
+    public void send(Answers answers) {
+      matches += answers.matches().size();
+    }
 
-    @Override public boolean hasCredit() { return true; }
+    @Override
+    public boolean hasCredit() {
+      return true;
+    }
 
-    @Override public boolean isCancelled() { return false; }
+    @Override
+    public boolean isCancelled() {
+      return false;
+    }
 
-    @Override public void onCancel(Runnable action) {}
+    @Override
+    public void onCancel(Runnable action) {}
   }
 }
