@@ -42,7 +42,7 @@ final class PendingRoom {
   Window windowFor(PendingInstances own, Collection<OwnerState> all) {
     long reserve = bytes / RESERVED_PART / owners;
     if (common(all, reserve) < bytes / SHORT_PART) {
-      all.forEach(each -> each.pending().compactIfOver(bytes / COMPACTED_PART / owners));
+      all.forEach(each -> each.pending().packIfOver(bytes / COMPACTED_PART / owners));
     }
     long free = common(all, reserve);
     // Some is left even then, since they hear that it is short only with their next windows.

@@ -419,6 +419,14 @@ public final class PendingInstances {
     }
   }
 
+  /** The same for a replica of the log, which can {@link #pack} them too. */
+  public void packIfOver(long bytes) {
+    if (weight.expanded() > bytes) {
+      compactIfOver(bytes);
+      pendingEpochs.values().forEach(this::pack);
+    }
+  }
+
   public boolean isHub() {
     return layout.isHub(owner);
   }
