@@ -30,3 +30,8 @@ bound what is read as well. A cut at the last report fails too, and so does gran
 - That the control log and the partitions could vouch for each other. They share processes, so they are copied and lost together. Hence the mark in every process's folder.
 - That seed 10,254 of `HostileInputTest`, which went from 81 s to 218 against a limit of 180, showed a slower recovery. With 30 draws of which packets are lost, it took
   55 to 274 s before the change (median 142, 7 over the limit) and 33 to 263 s after (median 152, 8 over). The test now limits the median of nine draws.
+- That the cut of an accepted loss could live in the control log alone. If that was lost later, readers were no longer told. The partition keeps it too.
+
+**The fault check,** on four cores that were 100% busy. `amend --rivals` (seed 642427), `restore-log-rules` (214420) and `restore-partition` (328695) gave no wrong, second or missing verdict, and all three
+failed for lateness. The first was up to 8.8 s late in its cold start, beside a build. The others took 6.5 s and over 13 s, against a limit of 5, to catch up on the minute or more for which the log had halted.
+That is open. An earlier run of seed 214420 also failed because the scenario still took its change of rules to be undone.

@@ -41,8 +41,8 @@ sealed interface ControlRecord {
    */
   record Reopened(long stamp, long present) implements ControlRecord {}
 
-  /** A partition keeps a grant that it had from the records that were lost. */
-  record Inherited(int partition, long limit, ChainMark grant) implements ControlRecord {}
+  /** A partition keeps the grant, and any cut, that it had from the records that were lost. */
+  record Inherited(int partition, long limit, ChainMark grant, long cut) implements ControlRecord {}
 
   default void write(ByteWriter out) {
     switch (this) {
@@ -68,9 +68,10 @@ sealed interface ControlRecord {
         out.writeVarint(stamp);
         out.writeVarint(present);
       }
-      case Inherited(int partition, long limit, ChainMark grant) -> {
+      case Inherited(int partition, long limit, ChainMark grant, long cut) -> {
         write(out, 8, partition, limit);
         grant.write(out);
+        out.writeVarint(cut);
       }
       case Halted(String reason) -> {
         out.writeByte(5);
@@ -95,7 +96,12 @@ sealed interface ControlRecord {
       case 5 -> new Halted(in.readText());
       case 6 -> new LossAccepted(in.readInt(), in.readAtMost(Epochs.FOREVER), in.readVarint());
       case 7 -> new Reopened(in.readVarint(), in.readAtMost(Epochs.FOREVER));
-      case 8 -> new Inherited(in.readInt(), in.readAtMost(Epochs.FOREVER), ChainMark.read(in));
+      case 8 ->
+          new Inherited(
+              in.readInt(),
+              in.readAtMost(Epochs.FOREVER),
+              ChainMark.read(in),
+              in.readAtMost(Epochs.FOREVER));
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

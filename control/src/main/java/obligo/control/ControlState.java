@@ -225,8 +225,13 @@ public final class ControlState {
         var loss = new AcceptedLoss(grantAfter(ChainMark.NONE, cut), stamp);
         accounts.set(partition, new PartitionAccount(loss.grant(), 0, Optional.of(loss)));
       }
-      case Inherited(int partition, long limit, ChainMark grant) ->
-          setGrant(partition, new EpochGrant(grant, lastGrant(partition).mark(), 1, 0, limit));
+      case Inherited(int partition, long limit, ChainMark mark, long cut) -> {
+        var grant = new EpochGrant(mark, lastGrant(partition).mark(), 1, 0, limit);
+        // With a stamp of 0 the loss is new to nobody, and only readers are told of it.
+        var loss = Optional.of(new AcceptedLoss(grant.withLimit(cut), 0)).filter(_ -> cut > 0);
+        accounts.set(
+            partition, new PartitionAccount(grant, accountOf(partition).confirmed(), loss));
+      }
       case Reopened again -> {
         reopened = again;
         haltReason = null;

@@ -29,7 +29,7 @@ public record LossAcceptance(long stamp, OptionalLong present, Consumer<Optional
     int partition = report.partition();
     PartitionStanding standing = report.standing();
     return !hasHalted && state.accountOf(partition).isBehind(standing)
-        ? new Inherited(partition, standing.limit(), standing.grant())
+        ? new Inherited(partition, standing.limit(), standing.grant(), standing.cut())
         : cutAt(Math.max(reopened.present(), standing.limit()), partition, reopened.stamp(), state);
   }
 

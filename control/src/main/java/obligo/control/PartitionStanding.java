@@ -14,6 +14,7 @@ import obligo.model.Epochs;
  * @param gaveBack whether it has lowered that limit for a change of rules
  * @param furthest the first epoch that none of its owners has logged
  * @param hasHalted whether it has found that it has lost commands
+ * @param cut that of its last {@link AcceptedLoss}, or 0. The control log may lose it
  */
 public record PartitionStanding(
     long commands,
@@ -22,7 +23,8 @@ public record PartitionStanding(
     long limit,
     boolean gaveBack,
     long furthest,
-    boolean hasHalted) {
+    boolean hasHalted,
+    long cut) {
   public static PartitionStanding read(ByteReader in) {
     return new PartitionStanding(
         in.readAtMost(Long.MAX_VALUE),
@@ -31,7 +33,8 @@ public record PartitionStanding(
         in.readAtMost(Epochs.FOREVER),
         in.readBool(),
         in.readAtMost(Epochs.FOREVER),
-        in.readBool());
+        in.readBool(),
+        in.readAtMost(Epochs.FOREVER));
   }
 
   public void write(ByteWriter out) {
@@ -42,5 +45,6 @@ public record PartitionStanding(
     out.writeBool(gaveBack);
     out.writeVarint(furthest);
     out.writeBool(hasHalted);
+    out.writeVarint(cut);
   }
 }

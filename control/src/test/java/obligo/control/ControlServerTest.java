@@ -59,7 +59,7 @@ class ControlServerTest {
   @Test
   void aPartitionThatGaveBackInVainGetsAllBackThoughItWantsLess() {
     var standing =
-        new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20, false);
+        new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20, false, 0);
     server.receive(new PartitionReport(0, standing, 500, false, null), nowMs, _ -> {});
     pass(0);
 
@@ -121,7 +121,7 @@ class ControlServerTest {
   }
 
   private void report(int partition, ChainMark grant, long limit, boolean gaveBack) {
-    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0, false);
+    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0, false, 0);
     server.receive(new PartitionReport(partition, standing, 600, false, null), nowMs, _ -> {});
     pass(0);
   }

@@ -43,7 +43,7 @@ class GoldenControlLogTest {
                 new Halted("why"),
                 new Reopened(1_000, 950),
                 new Founded(1_000, 2, Samples.ROSTER),
-                new Inherited(0, 800, new ChainMark(20, 21)),
+                new Inherited(0, 800, new ChainMark(20, 21), 22),
                 new LossAccepted(1, 950, 1_000)));
     byte[] snapshot = founded.apply(next).snapshot();
 
@@ -58,7 +58,7 @@ class GoldenControlLogTest {
   @Test
   void soAreReportsAndAnswers() {
     var mark = new ChainMark(1, 2);
-    var standing = new PartitionStanding(3, 4, mark, 5, true, 6, true);
+    var standing = new PartitionStanding(3, 4, mark, 5, true, 6, true, 17);
     var grant = new EpochGrant(new ChainMark(7, 8), mark, 9, 10, 11);
     var out = new ByteWriter();
     out.writeBytes(

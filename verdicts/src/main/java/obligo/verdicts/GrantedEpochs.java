@@ -36,6 +36,7 @@ final class GrantedEpochs {
   private long commands;
   private ChainMark grant = ChainMark.NONE;
   private long limit;
+  private long cut;
   private boolean gaveBack;
   private String haltReason = "";
 
@@ -78,7 +79,8 @@ final class GrantedEpochs {
   Message.Standing standing(long furthest) {
     int version = versions.rulebook().version();
     return new Message.Standing(
-        new PartitionStanding(commands, version, grant, limit, gaveBack, furthest, hasHalted()),
+        new PartitionStanding(
+            commands, version, grant, limit, gaveBack, furthest, hasHalted(), cut),
         haltReason);
   }
 
@@ -135,7 +137,8 @@ final class GrantedEpochs {
     }
     commands = loss.stamp();
     grant = loss.grant().mark();
-    limit = loss.cut();
+    cut = loss.cut();
+    limit = cut;
     gaveBack = false;
     haltReason = "";
     return true;
@@ -160,6 +163,7 @@ final class GrantedEpochs {
     out.writeVarint(limit);
     out.writeBool(gaveBack);
     out.writeText(haltReason);
+    out.writeVarint(cut);
   }
 
   /** Reads a snapshot into one that is new. */
@@ -174,6 +178,7 @@ final class GrantedEpochs {
     limit = in.readAtMost(Epochs.FOREVER);
     gaveBack = in.readBool();
     haltReason = in.readText();
+    cut = in.readAtMost(Epochs.FOREVER);
   }
 
   private void halt(String finding) {

@@ -3,8 +3,8 @@ package obligo.cli.deploy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -47,21 +47,24 @@ public final class AcceptLossCommand implements Subcommand {
               + " again. Verdicts that are logged stand. A partition of the log that has"
               + " halted never gives the verdicts that it lacks, of open instances either. To go on, repeat this with --yes");
     }
-    Set<String> losses = new ConcurrentSkipListSet<>();
+    Map<Integer, Long> losses = new ConcurrentSkipListMap<>();
     long untold =
         cluster.deployment().processes().parallelStream()
             .filter(process -> !tell(process, cluster, losses))
             .count();
-    losses.forEach(System.out::println);
+    new MissingVerdicts(losses).lines().forEach(System.out::println);
     return untold == 0 ? 0 : 1;
   }
 
-  private static boolean tell(ProcessSpec process, Connection cluster, Set<String> losses) {
+  private static boolean tell(ProcessSpec process, Connection cluster, Map<Integer, Long> losses) {
     try {
       String answer =
           new Operator(cluster.only(process).withPatience(PATIENCE))
               .post("/v1/accepted-loss", "{}");
-      losses.addAll(ReportJson.read(answer, MissingVerdicts.class).lines());
+      // A process may still know only an earlier cut.
+      ReportJson.read(answer, MissingVerdicts.class)
+          .missingBefore()
+          .forEach((partition, cut) -> losses.merge(partition, cut, Math::max));
       return true;
     } catch (Unavailable e) {
       System.err.printf(

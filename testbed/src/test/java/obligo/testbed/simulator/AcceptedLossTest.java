@@ -10,6 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.control.ControlState;
+import obligo.formats.ByteReader;
+import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.testbed.simulator.RestorableCluster.Copy;
@@ -101,6 +104,23 @@ class AcceptedLossTest {
     assertGoesOnFrom(start, 0, BROKEN);
     assertGoesOnFrom(start, 1, BROKEN);
     assertThat(cluster.verdicts("kept", 1, 0, 10)).containsExactly(MET);
+  }
+
+  @Test
+  void norDoesItForgetThatAPartitionLacksVerdicts() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy copy = cluster.copy(1);
+    cluster.trade(100);
+    loseAndAccept(copy);
+    cluster.trade(700);
+
+    cluster.virtual.control().restore(control);
+    loseAndAccept();
+
+    Rulebook first = Rulebook.of(cluster.virtual.plan().ruleSet());
+    var state = ControlState.load(first, new ByteReader(cluster.virtual.control().copy()));
+    assertThat(state.cuts()).containsExactly(0L, 700L);
   }
 
   private void loseAndAccept(Copy... copies) {
