@@ -270,6 +270,7 @@ public final class EventOwner {
     if (resumed == null) {
       return 0;
     }
+    jobs.noteReturn();
     EpochInstances instances = pending.epochInstances(resumed.epoch);
     List<Event> events = read(resumed.epoch).events();
     for (int i = 0; instances != null && i < resumed.entriesAndRules.size(); i += 2) {

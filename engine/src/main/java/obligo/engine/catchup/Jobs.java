@@ -16,6 +16,11 @@ import obligo.model.Epochs;
 
 /** Puts instances into jobs, and gives the jobs that have news their turns. */
 final class Jobs {
+  /**
+   * Peers that have just come back have a backlog. To park what they owe would ask it all again.
+   */
+  private static final int GRACES_AFTER_A_RETURN = 16;
+
   private static final int MOST_INSTANCES_A_JOB = 1 << 14;
 
   private final OwnerContext owner;
@@ -28,6 +33,7 @@ final class Jobs {
   /** The jobs that are within their grace, oldest first. */
   private final Queue<Job> young = new ArrayDeque<>();
 
+  private long patientUntilMs = Long.MIN_VALUE;
   private long nowMs;
 
   Jobs(OwnerContext owner) {
@@ -51,9 +57,10 @@ final class Jobs {
   /** Parks what waits for absent nodes, and gathers what is left of old jobs into new ones. */
   void review(long overdueBefore, ParkedInstances parked) {
     filling.clear();
+    long patienceMs = nowMs < patientUntilMs ? longGraceMs() : owner.limits().graceMs();
     List<OpenInstance> leftOver = new ArrayList<>();
     for (Job job : all) {
-      if (!isYoung(job)) {
+      if (nowMs >= job.startedMs() + patienceMs) {
         job.park(overdueBefore, parked);
       }
       if (nowMs >= job.startedMs() + owner.limits().handBackAfterMs()
@@ -64,6 +71,15 @@ final class Jobs {
     all.removeIf(job -> job.open() == 0);
     leftOver.forEach(this::add);
     parked.probe();
+  }
+
+  /** Notes that a peer has answered for which instances were parked. */
+  void noteReturn() {
+    patientUntilMs = nowMs + longGraceMs();
+  }
+
+  private long longGraceMs() {
+    return (long) GRACES_AFTER_A_RETURN * owner.limits().graceMs();
   }
 
   private boolean isYoung(Job job) {
