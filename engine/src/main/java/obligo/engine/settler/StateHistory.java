@@ -137,15 +137,17 @@ final class StateHistory {
   /**
    * What a feed tells of some epochs, for the keys that it has chosen.
    *
-   * @param isStart whether the reader knows nothing yet, and so needs the values at {@code from}
+   * @param isNew whether the reader knows nothing yet, and so needs the values at {@code from}
    */
-  List<Change> changes(long from, long to, boolean isStart, LongPredicate chosen) {
+  List<Change> changes(long from, long to, boolean isNew, LongPredicate chosen) {
     List<Change> changes = new ArrayList<>();
     if (from < first) {
       changes.add(new Change(from, 0, 0, Feed.RESET + Matches.UNKNOWN));
       changes.addAll(to < first ? List.of() : changes(first, to, true, chosen));
       return changes;
     }
+    // A reader that comes from the forgotten epochs has been told that every key is unknown.
+    boolean isStart = isNew || from == first;
     int reset = resets.lastThrough(from);
     for (int at = isStart ? reset : resets.lastThrough(from - 1) + 1;
         resets.epoch(at) <= to;
