@@ -103,7 +103,11 @@ final class JobLookups {
     Residual residual = Residual.of(formulaOf(row), rows.epoch[row], facts);
     long[] keepFrom = residual.keepFrom(facts);
     residual.trim(facts);
-    if (2 * facts.size() >= before) {
+    // Some facts come back with every asking, such as the gap before the cluster's first epoch.
+    boolean movesOn =
+        rows.rule[row].lookups().stream()
+            .anyMatch(each -> keepFrom[each.slot()] > firstRead(row, each));
+    if (!movesOn || 2 * facts.size() >= before) {
       return false;
     }
     folded.put(row, new Folded(residual.formula(), LongList.of(keepFrom)));
