@@ -14,6 +14,7 @@ import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Topology;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
@@ -67,12 +68,34 @@ public final class ClusterOptions {
       description = "Change a limit on what a ledger may send, such as max_epoch_events=1000000.")
   Map<String, Long> limits = new LinkedHashMap<>();
 
+  /**
+   * What new gains, why it is off and when to use it: {@link Settings#core}, and
+   * journal/new-core-on-real-processes.md.
+   */
+  @Option(
+      names = "--core",
+      paramLabel = "old|new",
+      description =
+          "The new core knows the whole language. A cluster keeps its core for life. Default: old.")
+  @Nullable Core core;
+
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
+
+  /** Reads a user's folder, and refuses rules that the cluster's core could not monitor. */
+  public WorkloadFolder load(Path folder, Settings base) {
+    WorkloadFolder workload = WorkloadFolder.loadAnyForms(folder);
+    coreOr(base).requireFitFor(workload.ruleSet());
+    return workload;
+  }
+
+  private Core coreOr(Settings base) {
+    return core == null ? base.core() : core;
+  }
 
   public LocalCluster start(WorkloadFolder workload, Path data)
       throws IOException, InterruptedException {
     var folder = new DataFolder(data);
-    Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
+    Settings base = folder.settingsOrDefault();
     Settings settings = settings(base, workload.ruleSet());
     if (folder.holdsCluster()) {
       Timetable born = base.timetable();
@@ -89,6 +112,7 @@ public final class ClusterOptions {
     }
 
     return base.withLimits(changed.check())
+        .withCore(coreOr(base))
         .withTimetable(base.timetable().with(firstEpoch.offset(rules)))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
  * the rules that no event triggers.
  */
-public final class HubMonitor implements Monitor {
+public final class HubMonitor implements Hub {
   /** Answers come from every node at about the same time, and one pass serves them all. */
   private static final int PROGRESS_EVERY_MS = 15;
 
@@ -83,7 +83,7 @@ public final class HubMonitor implements Monitor {
         new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
   }
 
-  /** See {@link VerdictLogServer#startCold}. */
+  @Override
   public void startCold(Runnable whenChecked) {
     logServer.startCold(whenChecked);
   }

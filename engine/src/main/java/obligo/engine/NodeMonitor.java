@@ -2,6 +2,7 @@ package obligo.engine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.engine.catchup.EventOwner;
 import obligo.engine.durable.Durability;
@@ -25,6 +26,7 @@ import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
 import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /** A node's monitor: the owner of what its events trigger, and the settler of what they prove. */
@@ -52,6 +54,7 @@ public final class NodeMonitor implements Monitor {
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
   private long nowMs;
+  private Consumer<Standing> watcher = _ -> {};
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Durability durability, Wire wire) {
     int self = context.self().participant();
@@ -95,6 +98,9 @@ public final class NodeMonitor implements Monitor {
     // The log fences only in reply to records, which an idle node does not write.
     producer.noteAddressedAs(transport.addressedAs());
     plans.follow(producer.rulebook());
+    if (producer.leased()) {
+      watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook()));
+    }
     if (owner == null && producer.leased()) {
       transport.open(producer.fencingToken(), nowMs);
       durable = newDurablePath();
@@ -184,6 +190,16 @@ public final class NodeMonitor implements Monitor {
     return owner == null
         ? Producers.RECOVERING
         : Producers.status(producer, owner.waits(), /* knowsAllInstances= */ true, nowMs);
+  }
+
+  /** The watcher is told at each step, once this monitor has its lease. */
+  public void reportTo(Consumer<Standing> newWatcher) {
+    watcher = newWatcher;
+  }
+
+  /** What is open, once it has its lease. */
+  public Optional<PendingInstances> pending() {
+    return owner == null ? Optional.empty() : Optional.of(producer.pending());
   }
 
   @Override

@@ -28,13 +28,15 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
   /** The replicas and monitors of a process share one compilation, and the memory that it takes. */
   private static final List<Known> KNOWN = new ArrayList<>();
 
-  /** A change under which all open instances finish. */
+  /** A change that the default core can make, and under which all open instances finish. */
   public static Amendment of(RuleSet base, List<RuleFile> sources, Topology topology) {
-    return of(base, sources, topology, List.of());
+    Amendment change = of(base, sources, topology, List.of());
+    BasicForms.require(change.next);
+    return change;
   }
 
   /**
-   * Compiles all of the new rules, and finds what they have in common with the old.
+   * Compiles all of the new rules, of any forms, and finds what they have in common with the old.
    *
    * @param abandoned see {@link Rulebook.Version#abandoned}
    * @throws BadInput if they are wrong, or a running cluster cannot go over to them
@@ -44,7 +46,6 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
     var compilation = new Compilation(Declarations.after(base, topology));
     RuleSet next = compilation.compile(sources);
     sources.forEach(ThousandsSeparators::refuse);
-    BasicForms.require(next);
     Difference difference = Difference.between(base, next).abandoning(abandoned);
     var original = new TextPatch.Original(Revision.textOf(base));
     String groups = TopologyJson.toText(topology);

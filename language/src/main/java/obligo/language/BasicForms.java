@@ -18,8 +18,8 @@ public final class BasicForms {
       Optional<String> form = otherFormIn(rule);
       if (form.isPresent()) {
         throw new BadInput(
-            ("the rule '%s' uses %s, which the default core does not monitor. check, test and"
-                    + " backtest take it with --core new; see \"What runs where\" in docs/rules.md")
+            ("the rule '%s' uses %s, which the default core does not monitor. check, test,"
+                    + " backtest, replay and a new cluster's up take it with --core new; see \"What runs where\" in docs/rules.md")
                 .formatted(rule.name(), form.get()));
       }
     }

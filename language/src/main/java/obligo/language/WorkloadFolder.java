@@ -33,9 +33,7 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
 
   /** The rules that a cluster began with. They cannot be edited, so no likely slip is refused. */
   public static WorkloadFolder loadStored(Path path) {
-    WorkloadFolder folder = compile(path);
-    BasicForms.require(folder.ruleSet);
-    return folder;
+    return compile(path);
   }
 
   private static WorkloadFolder compile(Path path) {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import obligo.control.ControlLink;
-import obligo.engine.Monitor;
+import obligo.engine.Hub;
 import obligo.engine.MonitorStatus;
 import obligo.formats.Format;
 import obligo.model.Layout;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
  * the rules that no event triggers.
  */
-public final class HubMonitor implements Monitor {
+public final class HubMonitor implements Hub {
   /** Answers come from every partition at about the same time, and one pass serves them all. */
   private static final int PROGRESS_EVERY_MS = 15;
 
@@ -136,6 +136,7 @@ public final class HubMonitor implements Monitor {
   }
 
   /** See {@link VerdictLogServer#startCold}. */
+  @Override
   public void startCold(Runnable whenChecked) {
     logServer.startCold(whenChecked);
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import obligo.monitor.Tuning;
 import obligo.monitor.explain.InstanceHistory;
 import obligo.monitor.explain.Travel;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -76,7 +77,8 @@ class ExplainTest {
                 1000,
                 8,
                 5,
-                2));
+                2),
+            Core.OLD);
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
     send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");

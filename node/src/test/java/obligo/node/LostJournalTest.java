@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.formats.Json;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,10 +27,10 @@ class LostJournalTest {
    * With no epoch kept, the three disks are empty. Each restart adds a Raft term to what is lost.
    */
   @ParameterizedTest
-  @CsvSource({"0, 0", "2, 0", "0, 4"})
-  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(int kept, int restarts)
-      throws IOException {
-    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+  @CsvSource({"0, 0, OLD", "2, 0, OLD", "0, 4, OLD", "2, 0, NEW", "0, 4, NEW"})
+  void aJournalThatIsBehindTheLogAnswersNothingUntilItsLossIsAccepted(
+      int kept, int restarts, Core core) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core)).startAll()) {
       save(cluster, "{'node':'a','epoch':0,'through':1}");
       if (kept > 0) {
         changeTheJournal(

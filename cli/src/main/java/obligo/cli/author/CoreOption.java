@@ -9,14 +9,14 @@ import picocli.CommandLine.Option;
 /** The choice of monitors, for the commands that need no cluster. */
 final class CoreOption {
   /**
-   * The new core runs the whole language. It is off because clusters do not run it yet, and rules
-   * that pass here by default must be ones that they take. Turn it on to try the forms that only it
-   * knows: see journal/logic-bound-events.md.
+   * The new core runs the whole language. It is off because clusters do not run it by default, and
+   * rules that pass here by default must be ones that they take. Turn it on to try the forms that
+   * only it knows: see journal/logic-bound-events.md.
    */
   @Option(
       names = "--core",
       paramLabel = "old|new",
-      description = "The new core knows the whole language. Default: old, which clusters run.")
+      description = "The new core knows the whole language. Default: old, as in a cluster.")
   Core core = Core.OLD;
 
   /** Reads a folder, and refuses it if the chosen core cannot monitor its rules. */

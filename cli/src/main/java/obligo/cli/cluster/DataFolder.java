@@ -121,6 +121,11 @@ public record DataFolder(Path path) {
     return deployment;
   }
 
+  /** Those of the cluster that it holds, or else those of a new one. */
+  public Settings settingsOrDefault() {
+    return holdsCluster() ? deployment().settings() : Settings.DEFAULT;
+  }
+
   public void writeToken(String token) throws IOException {
     DurableFiles.replaceSecret(tokenFile(), token);
   }
@@ -220,6 +225,12 @@ public record DataFolder(Path path) {
     if (deployment.settings().journal() != settings.journal()) {
       String mode = deployment.settings().journal().name().toLowerCase(Locale.ROOT);
       throw new BadInput(path + " holds " + mode + " journals; keep that, or use another --data");
+    }
+    if (deployment.settings().core() != settings.core()) {
+      String core = deployment.settings().core().name().toLowerCase(Locale.ROOT);
+      throw new BadInput(
+          "%s holds a cluster of the %s core, which the other cannot take over; keep that, or use another --data"
+              .formatted(path, core));
     }
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != settings.timetable().firstEpoch()) {

@@ -54,7 +54,7 @@ public final class ReplayCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    WorkloadFolder workload = WorkloadFolder.load(folder);
+    WorkloadFolder workload = options.load(folder, Settings.DEFAULT);
     Sources.requireNone(workload, "replay");
     if (reportFile != null) {
       Report.requireWritable(reportFile);

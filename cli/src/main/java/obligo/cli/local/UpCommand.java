@@ -63,10 +63,10 @@ public final class UpCommand implements Subcommand {
 
   /** A cluster resumes with its own rules, so a mistake in the folder need not keep it down. */
   private WorkloadFolder workload() {
+    var existing = new DataFolder(data);
     try {
-      return WorkloadFolder.load(folder);
+      return options.load(folder, existing.settingsOrDefault());
     } catch (BadInput mistake) {
-      var existing = new DataFolder(data);
       if (!existing.holdsCluster()) {
         throw mistake;
       }

@@ -103,7 +103,7 @@ public final class RulesCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      RuleSet rules = WorkloadFolder.load(folder).ruleSet();
+      RuleSet rules = WorkloadFolder.loadAnyForms(folder).ruleSet();
       var operator = new Operator(cluster.endpoints());
       int from = base != null ? base : versions(operator).version();
       RuleChange planned = post(operator, from, rules, true);

@@ -60,10 +60,13 @@ public final class Miniature {
             .toList();
   }
 
-  /** Keeps an even sample of the rules, if there are too many. It has no sources. */
+  /**
+   * Keeps the rules of the basic forms, or an even sample if they are too many. It has no sources.
+   */
   public static RuleSet of(RuleSet whole, int nodes, int mostRules) {
     var miniature = new Miniature(whole.topology(), nodes);
-    List<Rule> rules = whole.rules();
+    List<Rule> rules =
+        whole.rules().stream().filter(rule -> BasicForms.otherFormIn(rule).isEmpty()).toList();
     int stride = Math.ceilDiv(rules.size(), mostRules);
     return new RuleSet(
         new Topology(IntStream.range(0, nodes).mapToObj(part -> "n" + part).toList(), Map.of()),

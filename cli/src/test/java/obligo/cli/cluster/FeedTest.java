@@ -18,6 +18,7 @@ import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.monitor.Tuning;
 import obligo.node.Server;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Placement;
@@ -43,7 +44,8 @@ class FeedTest {
           true,
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
-          new Tuning(100, 100, true, Tuning.ADAPTIVE, CHEAPER, CHEAPER, 1000, 8, 5, 0));
+          new Tuning(100, 100, true, Tuning.ADAPTIVE, CHEAPER, CHEAPER, 1000, 8, 5, 0),
+          Core.OLD);
 
   private final List<Server> servers = new ArrayList<>();
   private Connection connection;

@@ -37,6 +37,11 @@ public final class PlanCache {
     return pastEpochs;
   }
 
+  /** Compiles a version before a monitor needs it. */
+  public void prepare(Rulebook.Version version) {
+    var _ = of(version);
+  }
+
   synchronized Plan of(Rulebook.Version version) {
     return byVersionId.computeIfAbsent(version.id(), _ -> compile(version.ruleSet()));
   }

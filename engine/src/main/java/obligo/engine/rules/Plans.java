@@ -2,10 +2,14 @@ package obligo.engine.rules;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import obligo.control.Proposal;
 import obligo.language.Abandonments;
+import obligo.language.Amendment;
+import obligo.language.LookBacks;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
@@ -33,6 +37,20 @@ public final class Plans {
     follow(rulebook);
   }
 
+  /** A change with its look-backs. Throws {@link obligo.model.BadInput} if it has no plan. */
+  public static Proposal propose(Rulebook.Version base, Amendment change) {
+    long[] before = lookBacksOf(PlanCache.compile(base.ruleSet()));
+    long[] after = lookBacksOf(PlanCache.compile(change.next()));
+    var both = LookBacks.between(base, before, change.next(), after);
+    return new Proposal(base.number(), change.bytesWith(both), both, Epochs.FOREVER);
+  }
+
+  private static long[] lookBacksOf(Plan plan) {
+    return plan.rules().stream()
+        .mapToLong(rule -> allLookups(rule).mapToLong(each -> -each.first()).reduce(0, Math::max))
+        .toArray();
+  }
+
   /** Learns of the versions that the log has added. */
   public void follow(Rulebook longer) {
     if (longer.version() > rulebook.version()) {
@@ -42,11 +60,7 @@ public final class Plans {
     while (plans.size() < rulebook.version()) {
       Plan plan = cache.of(rulebook.version(plans.size() + 1));
       plans.add(plan);
-      lookBacks.add(
-          plan.rules().stream()
-              .flatMap(Plans::allLookups)
-              .mapToLong(each -> -each.first())
-              .reduce(0, Math::max));
+      lookBacks.add(Arrays.stream(lookBacksOf(plan)).max().orElse(0));
       listener.accept(plan);
     }
   }

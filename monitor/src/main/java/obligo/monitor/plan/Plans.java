@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import obligo.control.Proposal;
 import obligo.language.Abandonments;
 import obligo.language.Amendment;
+import obligo.language.BasicForms;
 import obligo.language.LookBacks;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -65,6 +66,7 @@ public final class Plans {
 
   /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
   public static Proposal propose(Rulebook.Version base, Amendment change) {
+    BasicForms.require(change.next());
     var lookBacks =
         LookBacks.between(
             base, lookBacksOf(base.ruleSet()), change.next(), lookBacksOf(change.next()));

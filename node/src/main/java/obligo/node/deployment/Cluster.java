@@ -23,6 +23,7 @@ import obligo.sources.Sources;
  *
  * @param rulebook holds the first version only; later ones are in the log
  * @param planCache so that a replica which takes the lead finds the rules compiled
+ * @param enginePlans the same for the new core
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
  */
@@ -30,7 +31,9 @@ public record Cluster(
     Layout layout,
     Seats seats,
     Rulebook rulebook,
+    Core core,
     PlanCache planCache,
+    obligo.engine.rules.PlanCache enginePlans,
     Vocabulary vocabulary,
     EpochOffset offset,
     EpochTimes times,
@@ -45,22 +48,34 @@ public record Cluster(
   /** With these rules, in place of those that the deployment names. */
   public static Cluster of(Deployment deployment, WorkloadFolder folder) {
     RuleSet rules = folder.ruleSet();
+    Core core = deployment.settings().core();
+    core.requireFitFor(rules);
     deployment.requireNodesOf(folder);
     Sources sources = Sources.of(folder);
     deployment.settings().requireFitFor(sources);
+    long secret = HexFormat.fromHexDigitsToLong(deployment.digestSecret());
+    long pastEpochs = deployment.settings().timetable().offset().pastEpochs();
     return new Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
-        new PlanCache(
-            HexFormat.fromHexDigitsToLong(deployment.digestSecret()),
-            deployment.settings().timetable().offset().pastEpochs()),
+        core,
+        new PlanCache(secret, pastEpochs),
+        new obligo.engine.rules.PlanCache(secret, pastEpochs),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes())
             .withTimetable(deployment.settings().timetable().timesOfDay(rules.epochMillis())),
         deployment.settings().timetable().offset(),
         new EpochTimes(deployment.settings().timetable().originMs(), rules.epochMillis()),
         sources,
         digest(deployment, folder, sources));
+  }
+
+  /** Compiles a version for this cluster's core, before a monitor needs it. */
+  public void prepare(Rulebook.Version version) {
+    switch (core) {
+      case OLD -> planCache.prepare(version);
+      case NEW -> enginePlans.prepare(version);
+    }
   }
 
   /** What processes must agree on to talk: the digest, and who holds the control log. */
@@ -91,6 +106,9 @@ public record Cluster(
     if (deployment.settings().undeclaredTypes()) {
       // Were it turned on later, a process could take an added event for payload as it starts.
       sha.update("undeclared types\n".getBytes(UTF_8));
+    }
+    if (deployment.settings().core() == Core.NEW) {
+      sha.update("new core\n".getBytes(UTF_8));
     }
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != 0) {

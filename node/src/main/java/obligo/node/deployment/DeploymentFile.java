@@ -62,6 +62,9 @@ public final class DeploymentFile {
       // During an upgrade, processes that do not know this member watch the file too.
       root.withObject("/settings/timetable").remove("has_past");
     }
+    if (deployment.settings().core() == Core.OLD) {
+      root.withObject("/settings").remove("core"); // For the same reason.
+    }
     DurableFiles.replace(
         file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
   }

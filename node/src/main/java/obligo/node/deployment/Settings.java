@@ -31,6 +31,10 @@ import obligo.transport.Address;
  *     certificate. That gain was not measured, and has no journal entry. It is off because anybody
  *     on the way could read a token. Turn it on only if something else encrypts the traffic
  * @param datagrams whether monitors' packets may go by UDP, which costs fewer bytes
+ * @param core {@code NEW} monitors the whole language. It is off because it sends more bytes, has
+ *     no {@code explain} or {@code find}, does not ration its heap, and cannot take over a cluster
+ *     of the old core. Turn it on, when a cluster is born, to try rules that only it knows
+ *     (journal/new-core-on-real-processes.md)
  */
 public record Settings(
     JournalMode journal,
@@ -42,7 +46,8 @@ public record Settings(
     boolean datagrams,
     Timetable timetable,
     IngestLimits limits,
-    Tuning tuning) {
+    Tuning tuning,
+    Core core) {
 
   /** As a retention: the replicas of the log on a machine share half of its disk. */
   public static final long HALF_THE_DISK = -1;
@@ -58,7 +63,8 @@ public record Settings(
           true,
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
-          Tuning.DEFAULT);
+          Tuning.DEFAULT,
+          Core.OLD);
 
   /** What "saved" means. */
   public enum JournalMode {
@@ -115,6 +121,10 @@ public record Settings(
     return changed(copy -> copy.tuning = other);
   }
 
+  public Settings withCore(Core other) {
+    return changed(copy -> copy.core = other);
+  }
+
   private Settings changed(Consumer<Builder> change) {
     var copy = new Builder();
     change.accept(copy);
@@ -131,6 +141,7 @@ public record Settings(
     Timetable timetable = timetable();
     IngestLimits limits = limits();
     Tuning tuning = tuning();
+    Core core = core();
 
     Settings build() {
       return new Settings(
@@ -143,7 +154,8 @@ public record Settings(
           datagrams,
           timetable,
           limits,
-          tuning);
+          tuning,
+          core);
     }
   }
 }

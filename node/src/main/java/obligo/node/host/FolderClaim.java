@@ -95,7 +95,7 @@ final class FolderClaim {
     if (!found.owner().equals(owner)) {
       throw new BadInput(
           folder
-              + " was written by another process, or with other rules, nodes, seats or undeclared_types. Start"
+              + " was written by another process, on the other core, or with other rules, nodes, seats or undeclared_types. Start"
               + " with the ones that the cluster began with, or with an empty folder");
     }
   }

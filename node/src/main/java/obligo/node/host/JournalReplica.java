@@ -9,9 +9,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
+import obligo.engine.Standing;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -20,11 +20,11 @@ import obligo.model.Position;
 import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
-import obligo.monitor.IngestGate;
-import obligo.monitor.NodeMonitor;
 import obligo.monitor.ProcessHeap;
+import obligo.monitor.explain.Travel;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
@@ -53,17 +53,13 @@ public final class JournalReplica extends Replica {
   /** A ledger that ended an epoch no longer ago than this counts as sending. */
   private static final long SENDING_MS = 2000;
 
-  private static final String HOW_TO_ABANDON =
-      "give up the instances of the rule that keeps them open, which become undecided: shorten it or"
-          + " take it out, and run './obligo rules apply FOLDER --abandon RULE'";
-
   /** A monitor's status, with what was saved just before it was taken. */
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
   private final Optional<HttpSource> source;
   private final JournalLoss loss = new JournalLoss();
-  private final IngestGate gate = new IngestGate(this::warnOfOverflow);
+  private final NodeCore core;
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
   private final int epochMs;
@@ -93,12 +89,12 @@ public final class JournalReplica extends Replica {
             cluster.offset(),
             () -> newQuota(settings),
             monitors);
+    core = cluster.core() == Core.NEW ? new NewNodeCore(this, wire) : new OldNodeCore(this, wire);
     monitors.start(
         (term, inbox, budget) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
-          return new NodeMonitor(
-              context(term, cluster.rulebook(), budget), cluster.offset().internal(saved), wire);
+          return core.start(term, inbox, budget, cluster.offset().internal(saved));
         });
     source =
         cluster
@@ -137,18 +133,17 @@ public final class JournalReplica extends Replica {
 
   /** Why the monitor has too much to do already to be given these batches, if that is so. */
   Optional<String> whyOverloaded(List<Batch> more) {
-    if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
-      NodeMonitor.Pressure pressure = monitor.pressure();
-      Optional<IngestGate.Shortage> shortage =
-          gate.refusal(pressure, more, journal.savedHere().next(), System.nanoTime() / 1_000_000);
-      if (shortage.isPresent()) {
-        return busy(explain(shortage.get(), pressure));
-      }
-      // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-      if (isFarAhead(journal.savedHere().next(), cluster.offset(), pressure.nextEpoch())
-          && monitors.workingFor().toSeconds() >= 1) {
-        return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
-      }
+    Position saved = journal.savedHere().next();
+    Optional<String> shortage = core.whyNoRoom(more, saved);
+    if (shortage.isPresent()) {
+      return busy(shortage.get());
+    }
+    // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
+    if (core.standing()
+            .filter(it -> isFarAhead(saved, cluster.offset(), it.nextEpoch()))
+            .isPresent()
+        && monitors.workingFor().toSeconds() >= 1) {
+      return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
     }
     return Optional.empty();
   }
@@ -201,9 +196,7 @@ public final class JournalReplica extends Replica {
     } else if (refusals.isOverloaded() && fullestRule.isEmpty()) {
       var _ =
           monitors
-              .ask(
-                  it -> ((NodeMonitor) it).pending().flatMap(OpenInstanceSample::commonestRule),
-                  PATIENCE)
+              .ask(_ -> core.pending().flatMap(OpenInstanceSample::commonestRule), PATIENCE)
               .thenAccept(answer -> answer.ifPresent(rule -> fullestRule = rule));
     }
   }
@@ -229,8 +222,8 @@ public final class JournalReplica extends Replica {
   }
 
   /** Waits for the monitor to answer on its own thread. Empty if none runs, or it is too busy. */
-  public <T> Optional<T> ask(Function<NodeMonitor, T> question) {
-    return monitors.ask(monitor -> question.apply((NodeMonitor) monitor), PATIENCE).join();
+  public Optional<Travel> travel(String rule, long epoch, int index) {
+    return monitors.ask(_ -> core.travel(rule, epoch, index), PATIENCE).join();
   }
 
   public CompletableFuture<Outcome> position() {
@@ -259,12 +252,8 @@ public final class JournalReplica extends Replica {
 
   /** The epochs that the verdict log has and the journal lacks, once the monitor has heard. */
   Optional<JournalLoss.Epochs> lostEpochs() {
-    if (!(monitors.monitor().orElse(null) instanceof NodeMonitor monitor)) {
-      return Optional.empty();
-    }
     // The journal is read second, since it only grows for as long as this replica leads.
-    return Optional.of(monitor.pressure())
-        .filter(NodeMonitor.Pressure::knowsTheRules)
+    return core.standing()
         // A log that goes on from a cut has skipped the epochs before it, saved or not.
         .filter(known -> known.nextEpoch() > cut())
         .map(known -> cluster.offset().external(known.nextEpoch()) - 1)
@@ -305,35 +294,6 @@ public final class JournalReplica extends Replica {
                                   cluster.layout(), address.participant(), known, version)))
               .get();
         });
-  }
-
-  private String explain(IngestGate.Shortage shortage, NodeMonitor.Pressure pressure) {
-    return switch (shortage) {
-      case INSTANCES ->
-          ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
-                  + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass;"
-                  + " restart its processes with a larger -Xmx; or %s")
-              .formatted(
-                  pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON);
-      case STATE_KEYS ->
-          ("it has no room for more keys of its states: they take %d MiB, and the limit is %d MiB, 10"
-                  + " to 20%% of the heap. Turn keys off; send an empty epoch with \"restate\"; or"
-                  + " restart its processes with a larger -Xmx")
-              .formatted(pressure.keyBytes() >> 20, pressure.budget().keyBytes() >> 20);
-      case OBLIGATIONS ->
-          ("there is no room for more of its obligations at %s, or at a node that they reach"
-                  + " through it. Seal empty epochs there and here so that deadlines pass; restart"
-                  + " the processes there with a larger -Xmx; or %s")
-              .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow()), HOW_TO_ABANDON);
-    };
-  }
-
-  private void warnOfOverflow() {
-    LOG.warn(
-        "{} has no room to start more instances, but open ones wait for its epochs. It saves them, and its"
-            + " verdicts will be late. Give the processes a larger -Xmx, or {}",
-        name(),
-        HOW_TO_ABANDON);
   }
 
   private Optional<String> busy(String why) {
@@ -380,15 +340,12 @@ public final class JournalReplica extends Replica {
 
   /** Until its monitor has heard from the log, it cannot tell what an added event is. */
   public boolean knowsTheRules() {
-    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
-        && monitor.pressure().knowsTheRules();
+    return core.standing().isPresent();
   }
 
   @Override
   Rulebook rulebook() {
-    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
-        ? monitor.pressure().rulebook()
-        : cluster.rulebook();
+    return core.standing().map(Standing::rulebook).orElse(cluster.rulebook());
   }
 
   @Override

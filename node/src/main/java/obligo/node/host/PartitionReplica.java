@@ -4,11 +4,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import obligo.control.ControlLink;
+import obligo.engine.Hub;
+import obligo.engine.Monitor;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
+import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
 import obligo.monitor.HubMonitor;
-import obligo.monitor.MonitorContext;
 import obligo.monitor.ProcessHeap;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
@@ -68,13 +71,23 @@ public final class PartitionReplica extends Replica {
                         inbox.execute(() -> onReply.accept(reply));
                         tally.stamp();
                       });
-          MonitorContext context = context(term, log.rulebook(), budget);
-          var hub = new HubMonitor(context, onOwnThread, control.linkFor(inbox), wire);
-          if (!checked.isDone()) {
-            hub.startCold(checked::finish);
-          }
-          return hub;
+          return newHub(term, budget, onOwnThread, control.linkFor(inbox), wire);
         });
+  }
+
+  private Monitor newHub(
+      long term, Budget budget, Partition partition, ControlLink link, Wire wire) {
+    Hub hub =
+        switch (cluster.core()) {
+          case OLD -> new HubMonitor(context(term, log.rulebook(), budget), partition, link, wire);
+          case NEW ->
+              new obligo.engine.HubMonitor(
+                  engineContext(term, log.rulebook()), partition, link, wire);
+        };
+    if (!checked.isDone()) {
+      hub.startCold(checked::finish);
+    }
+    return hub;
   }
 
   public int number() {
@@ -145,7 +158,7 @@ public final class PartitionReplica extends Replica {
     checked.watch(status().phase(), log.end());
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
-      Spare.THREAD.execute(() -> cluster.planCache().prepare(newest));
+      Spare.THREAD.execute(() -> cluster.prepare(newest));
     }
     if (monitors.monitor().isPresent()) {
       tally.catchUp();

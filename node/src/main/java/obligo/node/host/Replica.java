@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import obligo.engine.MonitorStatus;
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.language.Rulebook;
 import obligo.model.Position;
 import obligo.monitor.Budget;
@@ -162,14 +163,6 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   MonitorContext context(long term, Rulebook rulebook, Budget budget) {
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
-    var fresh =
-        new ClockThrottle(
-            address.participant(),
-            cluster.layout().nodes(),
-            tuning.epochMs(),
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-            this::reachOf);
-    throttle = fresh;
     return new MonitorContext(
         cluster.layout(),
         address,
@@ -182,8 +175,34 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         budget,
         task -> Spare.compileSoon(rulesCompiled(), task),
         RouterThreads::runAll,
-        fresh,
+        newThrottle(),
         obligations);
+  }
+
+  obligo.engine.MonitorContext engineContext(long term, Rulebook rulebook) {
+    return new obligo.engine.MonitorContext(
+        cluster.layout(),
+        address,
+        rank(term),
+        RANDOM.nextLong(),
+        rulebook,
+        cluster.enginePlans(),
+        newThrottle(),
+        tuning.epochMs(),
+        tuning.checkpointEpochs(),
+        CatchUpLimits.USUAL);
+  }
+
+  private ClockThrottle newThrottle() {
+    var fresh =
+        new ClockThrottle(
+            address.participant(),
+            cluster.layout().nodes(),
+            tuning.epochMs(),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            this::reachOf);
+    throttle = fresh;
+    return fresh;
   }
 
   private CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {

@@ -65,6 +65,7 @@ final class Finder {
   }
 
   void find(Request request) throws IOException {
+    Records.requireOldCore(cluster);
     Errand errand = new Errand(new Query(request, "key", "node", "from", "to", "limit"), request);
     finding.json(request, () -> ReportJson.write(errand.run()));
   }

@@ -20,13 +20,13 @@ import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
-import obligo.monitor.NodeMonitor;
 import obligo.monitor.explain.JournalAnswer.Span;
 import obligo.monitor.explain.JournalQuery;
 import obligo.monitor.explain.Lookup;
 import obligo.monitor.explain.Search;
 import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Core;
 import obligo.node.host.Host;
 import obligo.node.host.HttpSource;
 import obligo.node.host.JournalReplica;
@@ -89,6 +89,7 @@ final class Records {
   }
 
   void matches(Request request) throws IOException {
+    requireOldCore(cluster);
     Inquiry.Matches asked = parse(request, Inquiry.Matches.class);
     requireFew(asked.lookups());
     Span epochs = new Span(asked.from(), asked.to());
@@ -104,6 +105,7 @@ final class Records {
   }
 
   void late(Request request) throws IOException {
+    requireOldCore(cluster);
     Inquiry.Late asked = parse(request, Inquiry.Late.class);
     requireFew(asked.lookups());
     fromJournal(
@@ -133,6 +135,7 @@ final class Records {
   }
 
   void subformulas(Request request) throws IOException {
+    requireOldCore(cluster);
     Inquiry.Subformulas asked = parse(request, Inquiry.Subformulas.class);
     int node = numberOf(cluster, asked.node());
     Optional<JournalReplica> leader = host.journal(node).filter(it -> it.saved().isPresent());
@@ -141,14 +144,17 @@ final class Records {
       return;
     }
     long epoch = cluster.offset().internal(asked.epoch());
-    Function<NodeMonitor, Travel> question =
-        owner -> Travel.of(owner, asked.rule(), epoch, asked.index(), cluster::nameOf);
     Optional<Travel> travel =
-        read(mayGoOn -> mayGoOn.getAsBoolean() ? leader.get().ask(question) : Optional.empty());
+        read(
+            mayGoOn ->
+                mayGoOn.getAsBoolean()
+                    ? leader.get().travel(asked.rule(), epoch, asked.index())
+                    : Optional.empty());
     request.json(ReportJson.write(travel.orElse(Travel.UNKNOWN)));
   }
 
   void instances(Request request) throws IOException {
+    requireOldCore(cluster);
     Inquiry.Instances asked = parse(request, Inquiry.Instances.class);
     int node = numberOf(cluster, asked.node());
     Optional<LogPartition> log = logOf(node);
@@ -216,6 +222,14 @@ final class Records {
   /** As {@link InquiryQueue#read}. */
   <T> T read(Function<BooleanSupplier, T> task) {
     return queue.read(task);
+  }
+
+  /** Instances are found and explained by the old core's plans, which another does not follow. */
+  static void requireOldCore(Cluster cluster) {
+    if (cluster.core() != Core.OLD) {
+      throw Problem.badRequest(
+          "this cluster runs the new core, which cannot explain or find instances yet; each verdict has its reason and evidence");
+    }
   }
 
   static int numberOf(Cluster cluster, String node) {

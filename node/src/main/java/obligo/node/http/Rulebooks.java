@@ -14,7 +14,6 @@ import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
-import obligo.monitor.plan.Plans;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
 import obligo.node.report.LateStart;
@@ -153,7 +152,8 @@ final class Rulebooks {
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
-    Proposal proposal = Plans.propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+    Proposal proposal =
+        host.cluster().core().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {

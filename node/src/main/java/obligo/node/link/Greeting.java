@@ -45,7 +45,9 @@ final class Greeting {
       throw new UnreadableData("what " + peer + " sends", e);
     }
     if (!Arrays.equals(digest, clusterDigest)) {
-      throw new BadInput(peer + " was started with other rules, nodes or seats than this process");
+      throw new BadInput(
+          peer
+              + " was started with other rules, nodes or seats than this process, or on the other core");
     }
   }
 }

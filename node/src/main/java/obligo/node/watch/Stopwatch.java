@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import obligo.language.BasicForms;
 import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.node.report.Activity.Percentiles;
@@ -47,10 +48,14 @@ public final class Stopwatch {
     return rules.stream()
         .flatMapToLong(
             rule ->
-                Arrays.stream(Verdict.values())
-                    .mapToLong(
-                        verdict -> Decidability.after(rule.formula(), verdict).orElse(UNKNOWN)))
+                Arrays.stream(Verdict.values()).mapToLong(verdict -> decidableAfter(rule, verdict)))
         .toArray();
+  }
+
+  private static long decidableAfter(Rule rule, Verdict verdict) {
+    return BasicForms.otherFormIn(rule).isPresent()
+        ? UNKNOWN
+        : Decidability.after(rule.formula(), verdict).orElse(UNKNOWN);
   }
 
   /** The log has reached this end. A stamp that finds no room makes its verdicts look later. */

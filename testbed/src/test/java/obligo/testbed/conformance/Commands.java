@@ -37,6 +37,13 @@ final class Commands implements AutoCloseable {
     return Files.readAllLines(scratch.resolve("out-" + (started.size() - 1)));
   }
 
+  /** Returns the complaint of a command that must end as for bad input. */
+  String refusal(Object... arguments) throws IOException, InterruptedException {
+    int before = started.isEmpty() ? 0 : errors().length();
+    assertThat(spawn(obligo(arguments)).waitFor()).as(errors()).isEqualTo(2);
+    return errors().substring(before);
+  }
+
   Process spawn(List<String> command) throws IOException {
     // Whatever is private must be so by the program's own doing.
     List<String> careless = new ArrayList<>(List.of("sh", "-c", "umask 0 && exec \"$@\"", "sh"));

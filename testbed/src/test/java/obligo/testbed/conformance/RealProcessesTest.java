@@ -80,6 +80,25 @@ class RealProcessesTest {
     assertThat(instances(commands.run("verdicts", "--data", data.path()))).isEqualTo(expected());
   }
 
+  @Test
+  void aClusterOfTheNewCoreMonitorsItsFormsAndRefusesWhatItCannotDo() throws Exception {
+    Path folder = Path.of("src/test/resources/more-language/absent-key");
+    Path data = scratch.resolve("cluster");
+    assertThat(commands.refusal("up", folder, "--data", data)).contains("--core new");
+
+    Process up = commands.up(folder, data, "--core", "new");
+    commands.run("feed", folder, "--data", data, "--close");
+    Connection.to(new DataFolder(data)).awaitSettled(() -> {});
+    assertThat(instances(commands.run("verdicts", "--data", data)))
+        .isEqualTo(instances(Files.readAllLines(folder.resolve("expected.jsonl"))));
+    assertThat(commands.refusal("find", "7", "--data", data)).contains("runs the new core");
+    up.destroy();
+    assertThat(up.waitFor()).isZero();
+
+    assertThat(commands.refusal("up", folder, "--data", data, "--core", "old"))
+        .contains("holds a cluster of the new core");
+  }
+
   private static List<Path> openToOthers(Path folder) throws IOException {
     try (var files = Files.walk(folder)) {
       List<Path> open = new ArrayList<>();

@@ -1,0 +1,12 @@
+package obligo.engine;
+
+import obligo.language.Rulebook;
+
+/**
+ * Where a node's monitor stands, once it has heard from the verdict log.
+ *
+ * @param nextEpoch the first whose instances it has yet to start. A journal that does not reach it
+ *     has lost epochs
+ * @param rulebook the versions that it has heard of, which may declare more events
+ */
+public record Standing(long nextEpoch, Rulebook rulebook) {}

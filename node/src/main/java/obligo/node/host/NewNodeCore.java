@@ -1,0 +1,64 @@
+package obligo.node.host;
+
+import java.util.List;
+import java.util.Optional;
+import obligo.engine.Monitor;
+import obligo.engine.NodeMonitor;
+import obligo.engine.Standing;
+import obligo.engine.durable.Durability;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.model.SavedEpochs;
+import obligo.monitor.Budget;
+import obligo.monitor.explain.Travel;
+import obligo.transport.Wire;
+import obligo.verdicts.pending.PendingInstances;
+
+/** A node's monitors of {@link obligo.engine}. */
+final class NewNodeCore implements NodeCore {
+  private final Replica replica;
+  private final Wire wire;
+  private volatile Optional<Standing> standing = Optional.empty();
+
+  NewNodeCore(Replica replica, Wire wire) {
+    this.replica = replica;
+    this.wire = wire;
+  }
+
+  @Override
+  public Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal) {
+    // Followers have no copy of a store, so a successor would miss whatever had gone there.
+    Durability none = Durability.none(inbox::execute);
+    var made =
+        new NodeMonitor(
+            replica.engineContext(term, replica.cluster.rulebook()), journal, none, wire);
+    standing = Optional.empty();
+    made.reportTo(now -> standing = Optional.of(now));
+    return made;
+  }
+
+  @Override
+  public Optional<Standing> standing() {
+    return running().flatMap(_ -> standing);
+  }
+
+  /** What this core has no room for waits in the journal. */
+  @Override
+  public Optional<String> whyNoRoom(List<Batch> more, Position saved) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<PendingInstances> pending() {
+    return running().flatMap(NodeMonitor::pending);
+  }
+
+  @Override
+  public Travel travel(String rule, long epoch, int index) {
+    return Travel.UNKNOWN;
+  }
+
+  private Optional<NodeMonitor> running() {
+    return replica.monitors.monitor().map(NodeMonitor.class::cast);
+  }
+}

@@ -1,0 +1,33 @@
+package obligo.node.host;
+
+import java.util.List;
+import java.util.Optional;
+import obligo.engine.Monitor;
+import obligo.engine.Standing;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.model.SavedEpochs;
+import obligo.monitor.Budget;
+import obligo.monitor.explain.Travel;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * Makes a journal replica's monitors, and tells it what {@link Monitor} does not about the one that
+ * runs. Any thread may ask, unless a method says otherwise.
+ */
+interface NodeCore {
+  /** See {@link MonitorThread.Factory}. */
+  Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal);
+
+  /** Empty until the monitor has heard from the verdict log. */
+  Optional<Standing> standing();
+
+  /** Why the monitor has no room for these batches after that position, if that is so. */
+  Optional<String> whyNoRoom(List<Batch> more, Position saved);
+
+  /** What is open, once it has recovered. For the monitor's own thread. */
+  Optional<PendingInstances> pending();
+
+  /** Where an instance's subformulas were sent. For the monitor's own thread. */
+  Travel travel(String rule, long epoch, int index);
+}
