@@ -53,9 +53,16 @@ A check by a reader of the documents then found three ways to a false `broken`, 
 | a node whose partition was away passed over a type that had been declared meanwhile | 34 | a record is passed over only on the control log's recent word |
 | with `"any"`, posts hung at a paused follower, and the leader sealed on | 67 | a silent replica holds the clock back by `retry` |
 
+## Speed
+
+The first run of `PostsBenchmark`, with a profiler attached for part of it, took 63,000 events a second at 16 microseconds of the leader's CPU each. Of its samples, 27% were in the JDK's parser of times,
+22% in the two passes over the JSON, 17% on the source's one thread, and 8% in the monitor. So a time's whole second is now parsed once. [The figures since](../docs/sources.md#speed) are better,
+but the runs were not alternated and the machine's other load varied, so they do not measure that change by itself. Parsing runs on the requests' threads, so more cores should help; that has not been tried.
+
 ## What is still open
 
 - With `"any"`, a writer that cannot reach the leader, even through another process, is taken for idle.
+- `check` does not point to windows that need order across clocks.
 - A node's clock that is far ahead seals the future. Nodes do not compare their clocks yet.
 - After a restore of every process, only `lost_until` keeps the lost time from being sealed as empty.
 - A type that is declared after the seal of an epoch counts as absent there, for a rule that looks back on it.
