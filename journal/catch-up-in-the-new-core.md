@@ -54,3 +54,5 @@ Of the monitors' time, the owner took 41%, reading messages 25%, the settler 23%
 We put the rest down to batches of a few rows, one for each pair of nodes and epoch, and to about three obligations an event where the prototypes merge them into one. The live path must change both.
 
 At `ffa73a20` the same run (seed 7, 200 epochs) took 24 µs an event, and sent 28.9 bytes an event against the old core's 12.0. Its messages were 12% of central forwarding against 5.5%, which misses the promised tenth. The 99th percentile of its delay was 359 ms against 374.
+
+`backtest` took 40 s on four cores, in one run, for 35 sparse days with 1.5 million events and one rule of 30 days. It had got a third of the way in 60 s while it was fed one epoch at a time.

@@ -60,13 +60,13 @@ public final class SimulateCommand implements Subcommand {
   @Nullable Mode mode;
 
   /**
-   * The new core knows the whole language. It is off because clusters do not run it yet. Turn it on
+   * The new core knows the whole language. It is off because it sends more bytes so far. Turn it on
    * to test or measure it: see journal/new-core-layout.md.
    */
   @Option(
       names = "--core",
       paramLabel = "old|new",
-      description = "Whose monitors run. Default: old, as in clusters.")
+      description = "Whose monitors run. Default: old.")
   Core core = Core.OLD;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
