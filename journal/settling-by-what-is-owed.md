@@ -49,7 +49,10 @@ that has none gained nothing, and was taken out. Not tried: merging four runs at
 
 - A checkpoint that was taken before the settler knew its rules let the journal go from under states that had not been replayed. They became unknown. `Settler.checkpoint` now refuses.
 - A close that was joined to the gap before it hid from the hub how far its node had come.
+- A state's feed that began before the kept history could stay unknown, and give a wrong `undecided`. The simulator found that, and `CoverageInvariantTest` had not.
 - A scan read on to the end of its step, after its last window.
+
+Fourteen guards of settlers and hubs were taken out in turn, and tests failed for thirteen. The other, the replay of states before a checkpoint, now has a test of its own.
 
 ## What is not bounded
 

@@ -59,6 +59,27 @@ class GoldenNodeCheckpointTest {
     assertThat(batch.hasEnded()).isTrue();
   }
 
+  @Test
+  void aCheckpointFirstReplaysTheEpochsThatItLetsGo() {
+    var journal =
+        new TraceJournal(
+            List.of(Batch.sealed(0, List.of(event(0, 1))), Batch.sealed(1, List.of())));
+    journal.saveNext();
+    journal.saveNext();
+    Plan plan = plan(RULES);
+    var cluster = new TestCluster(plan, List.of(journal), 0, 0);
+    TestCluster.Node node = cluster.nodes.getFirst();
+    node.checkpointAndTrim(1);
+    node.restart();
+    node.learnRules();
+
+    var batch = new CheckedBatch(new int[] {0}, List.of(journal), false);
+    batch.add(plan.queries().getFirst(), Need.NODES, 1, Values.NONE, 1, 1);
+    node.settler.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
+    assertThat(node.settler.step(100)).isFalse();
+    assertThat(batch.hasEnded()).isTrue();
+  }
+
   private static Plan plan(String rules) {
     return Plan.of(Rules.compile(rules, new Topology(List.of("a"), Map.of())));
   }
