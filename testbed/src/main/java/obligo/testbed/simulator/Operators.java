@@ -3,6 +3,7 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
@@ -13,6 +14,7 @@ import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.monitor.plan.Plans;
 import obligo.testbed.oracle.RandomCase;
+import obligo.testbed.simulator.Operators.Change;
 import org.jspecify.annotations.Nullable;
 
 /** People who each change the rules, unaware of one another, and who check what they were told. */
@@ -29,10 +31,16 @@ final class Operators {
   private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Operator> operators = new ArrayList<>();
+  private Core core = Core.OLD;
 
   Operators(VirtualTime time, VirtualCluster cluster) {
     this.time = time;
     this.cluster = cluster;
+  }
+
+  /** Each core works out for itself how far back a rule reads. */
+  void use(Core chosen) {
+    core = chosen;
   }
 
   void plan(Change change) {
@@ -98,8 +106,11 @@ final class Operators {
       }
       if (proposal == null || outcome instanceof Proposal.Stale) {
         Rulebook.Version base = decided().versions().getLast();
+        var amendment = Amendment.of(base.ruleSet(), rules.sources(), rules.topology());
         proposal =
-            Plans.propose(base, Amendment.of(base.ruleSet(), rules.sources(), rules.topology()));
+            core == Core.NEW
+                ? obligo.engine.rules.Plans.propose(base, amendment)
+                : Plans.propose(base, amendment);
       }
       outcome = null;
       cluster.amend(

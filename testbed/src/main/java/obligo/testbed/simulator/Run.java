@@ -103,6 +103,7 @@ final class Run {
 
   Run on(Core core) {
     cluster.use(core);
+    operators.use(core);
     return this;
   }
 

@@ -1,40 +1,40 @@
 package obligo.testbed.simulator;
 
-import java.util.Collections;
-import obligo.language.RuleFile;
-import obligo.monitor.plan.Plans;
-import obligo.language.Amendment;
-import obligo.monitor.Tuning;
-import java.util.List;
-import obligo.transport.Address;
-import java.util.ArrayList;
-import obligo.model.Event;
-import obligo.model.Batch;
-import obligo.language.RuleSet;
-import obligo.model.Topology;
-import obligo.model.Verdict;
-import org.junit.jupiter.params.provider.CsvSource;
-import obligo.backtest.VirtualTime;
-import obligo.model.Layout;
-import obligo.backtest.Conditions;
-import org.junit.jupiter.api.Test;
-import obligo.language.Rules;
-import obligo.backtest.Core;
-import java.util.Map;
-import obligo.backtest.VirtualCluster;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/**
- * Each case fails without some guard of the new core: see journal/guards-of-the-new-core.md.
- */
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import obligo.backtest.Conditions;
+import obligo.backtest.Core;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.engine.rules.Plans;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.monitor.Tuning;
+import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each case fails without some guard of the new core: see journal/guards-of-the-new-core.md. */
 class GuardsTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int HUB_OF_THE_RULE = new Layout(List.of(0, 0), 2).ownerOfGlobalRule("r");
 
   /** The nodes are in the other partition, so one hub's log can be slow alone. */
-  private static final Layout LAYOUT = new Layout(Collections.nCopies(2, HUB_OF_THE_RULE == 2 ? 1 : 0), 2);
+  private static final Layout LAYOUT =
+      new Layout(Collections.nCopies(2, HUB_OF_THE_RULE == 2 ? 1 : 0), 2);
 
   private static final int PAY = 0;
   private static final int FREEZE = 1;
@@ -55,7 +55,24 @@ class GuardsTest {
 
   /** {@code tools/remove-guards} found these seeds. */
   @ParameterizedTest
-  @CsvSource({"HARSH, 1001", "HARSH, 1002", "HARSH, 1006", "HARSH, 1009", "HARSH, 1026", "HARSH, 2001", "HARSH, 2003", "HARSH, 2004", "HARSH, 2011", "RENDEZVOUS, 1002", "RENDEZVOUS, 1003", "RENDEZVOUS, 1011", "RENDEZVOUS, 2001", "SIEGE, 2057", "LOSSES, 1001", "GROUPS, 1001"})
+  @CsvSource({
+    "HARSH, 1001",
+    "HARSH, 1002",
+    "HARSH, 1006",
+    "HARSH, 1009",
+    "HARSH, 1026",
+    "HARSH, 2001",
+    "HARSH, 2003",
+    "HARSH, 2004",
+    "HARSH, 2011",
+    "RENDEZVOUS, 1002",
+    "RENDEZVOUS, 1003",
+    "RENDEZVOUS, 1011",
+    "RENDEZVOUS, 2001",
+    "SIEGE, 2057",
+    "LOSSES, 1001",
+    "GROUPS, 1001"
+  })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
     assertThat(Simulation.run(seed, mode, Core.NEW).violations()).isEmpty();
   }
@@ -124,7 +141,8 @@ class GuardsTest {
 
     var base = cluster.rulebook(0).versions().getLast();
     var other = new RuleFile("rules.obl", RULE + "on p: pay at a expect freeze at b");
-    cluster.amend(Plans.propose(base, Amendment.of(base.ruleSet(), List.of(other), TOPOLOGY)), _ -> {});
+    cluster.amend(
+        Plans.propose(base, Amendment.of(base.ruleSet(), List.of(other), TOPOLOGY)), _ -> {});
     idle(cluster, 200);
 
     assertThat(verdicts).containsExactly(Verdict.UNDECIDED);
@@ -154,8 +172,7 @@ class GuardsTest {
   }
 
   private VirtualCluster start(String rule) {
-    RuleSet rules =
-Rules.compile(RULE + rule, TOPOLOGY);
+    RuleSet rules = Rules.compile(RULE + rule, TOPOLOGY);
     var conditions =
         new Conditions() {
           @Override
@@ -174,7 +191,9 @@ Rules.compile(RULE + rule, TOPOLOGY);
           }
         };
     Tuning.Choice never = Tuning.Choice.NEVER;
-    var tuning = new Tuning(100, 100, true, Tuning.ADAPTIVE, never, never, 1_000, 64, /* checkpointEpochs= */ 1, 0);
+    var tuning =
+        new Tuning(
+            100, 100, true, Tuning.ADAPTIVE, never, never, 1_000, 64, /* checkpointEpochs= */ 1, 0);
     var cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(rules, LAYOUT, tuning, 1, false),
@@ -182,8 +201,8 @@ Rules.compile(RULE + rule, TOPOLOGY);
             conditions,
             (_, _, _, _, verdict, _) -> verdicts.add(verdict));
     if (hasLocalJournals) {
- cluster.useLocalJournals();
- }
+      cluster.useLocalJournals();
+    }
     cluster.use(Core.NEW);
     cluster.start();
     cluster.runFor(2_000);

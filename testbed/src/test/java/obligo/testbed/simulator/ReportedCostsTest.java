@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import obligo.backtest.Conditions;
 import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -26,11 +26,15 @@ import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
 import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The cases of bugs about work or disk that never ends, as they were reported, on both cores. Those that take half a minute need {@code -Dlong=true}. */
+/**
+ * The cases of bugs about work or disk that never ends, as they were reported, on both cores. Those
+ * that take half a minute need {@code -Dlong=true}.
+ */
 class ReportedCostsTest {
   /** H1. Rates, processors and budgets are a 120th of the usual. */
   @ParameterizedTest
@@ -103,7 +107,15 @@ class ReportedCostsTest {
     assertThat(askABusyNode(Core.OLD, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }
 
-  /** The cores count work in different units. In both cases the node is 88% busy beforehand. */
+  /** The new core counts more units of work for an event, so this node is full with no question. */
+  @Test
+  @KnownBug("H19")
+  @EnabledIfSystemProperty(named = "long", matches = "true")
+  void theNewCoreKeepsUpAtTheSamePriceOfAUnit() {
+    assertThat(askABusyNode(Core.NEW, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
+  }
+
+  /** At the price that makes the node 88% busy beforehand, as it is on the old core. */
   @Test
   void norDoesItOnTheNewCore() {
     double nanosAUnit = 0.88 * 10e9 / askABusyNode(Core.NEW, 0, 100).work();
@@ -155,7 +167,9 @@ class ReportedCostsTest {
       cluster.save(1, Batch.sealed(epoch, events(2, epoch, epoch >= 100 ? 1 : 0)));
     }
 
-    return new Outcome((double) cluster.leader(0).orElseThrow().monitor().workDone(), epochs - 1L - Math.min(newest[0], newest[1]));
+    return new Outcome(
+        (double) cluster.leader(0).orElseThrow().monitor().workDone(),
+        epochs - 1L - Math.min(newest[0], newest[1]));
   }
 
   /** P4. The look-back of 30 days is removed at epoch 100, and the nodes restart at 3,000. */
