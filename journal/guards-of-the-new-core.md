@@ -1,0 +1,61 @@
+# A harder simulator, and the new core's guards
+
+## The problem
+
+The last rewrite gave wrong verdicts that the simulator missed. The new core passed its first 2,600 seeds, which could mean either that
+it was right or that the simulator could not see its mistakes. So the simulator got new faults, and each of 28 guards was taken out to see
+whether anything noticed.
+
+## What was added, and what each found
+
+The new faults are in new modes, with their own dice, so that every known seed keeps its rules and faults. docs/simulator.md lists them.
+
+| addition | found |
+| --- | --- |
+| `harsh` | A state's feed that began before a node's kept history was told that all was unknown. If that answer ended just before the history, the true values never followed, and decidable instances became `undecided`. 2 of 200 seeds. One of them shrank to old kinds of fault: what it needed was rules about states at a group under many faults. `ForgottenStatesTest` |
+| `late_start` | With an unknown past, an instance could be folded, ask again and be folded again without end. `FoldingEndsTest` |
+| fresh `rendezvous` seeds | An owner that lost its only store asked again about epochs that it had let its peers trim, and logged `undecided`. This was predicted by reading, and then met in 2 of 120 seeds. `DurablePathTest` |
+| the reported case of H1 on the new core | After a pause of 60 s the hubs had not caught up 150 s later, since resumed instances were parked again before a slow hub could answer. `ReportedCostsTest` |
+
+Random traces are too small to reach any of the engine's bounds. Half of the runs in bad weather therefore use `CatchUpLimits.TINY`. The bounds of
+settlers, hubs, sessions and the store are still constants. Some campaigns ran on a scratch build in which those were cut to a few rows, which no test does.
+
+The reported case of H19 fails on the new core, but so does its control, in which no new question is asked. The case prices a unit of work, and the new core
+counts about twice as many for an event. Priced so that the node is 88% busy beforehand, as the report says, it passes. Both forms are kept.
+
+## The guards
+
+`tools/guards.txt` has the code of each, and `tools/remove-guards` repeats the experiment. Each got 40 s of seeds on one core. `GuardsTest` has the seeds that failed,
+and the cases written for the guards that no seed missed. A seed stops testing its guard if the engine's timing changes enough, so run the tool after a large change.
+
+| guard | what fails without it |
+| --- | --- |
+| `ask-again` | `harsh` 1001: a missing verdict |
+| `cancel-lost-session` | `harsh` 2003: a wrong verdict |
+| `void-hub-answers` | `rendezvous` 1011: wrong |
+| `resume-after-answers` | `rendezvous` 2001: missing |
+| `trim-for-all` | `harsh` 2001: wrong |
+| `hub-residuals` | `siege` 2057: wrong |
+| `keep-look-back` | `harsh` 1026: wrong |
+| `keep-parked` | `harsh` 1009: a monitor fails |
+| `await-lost-epochs` | `harsh` 2011: wrong |
+| `lost-trigger`, `copy-after-recovery` | `losses` 1001: a monitor fails |
+| `wake-on-gap` | `harsh` 1006: an instance oversleeps |
+| `late-members` | `harsh` 1002: wrong |
+| `late-members-global` | `harsh` 1001: wrong |
+| `states-first` | `groups` 1001: a monitor fails |
+| `restore-states` | `harsh` 2004: wrong |
+| `earlier-gaps` | `rendezvous` 1002: wrong |
+| `fed-from` | `rendezvous` 1003: wrong |
+| `store-after-log` | `harsh` 1002: missing |
+| `trim-after-log`, `hub-trim-after-log` | no seed; now `aVerdictThatTheLogNeverGotIsFoundAgain` |
+| `trim-after-checkpoint` | no seed; now `aStateOutlivesACheckpointThatWasNeverSaved` |
+| `follow-versions`, `wake-at-close` | no seed; now `aRemovedRuleWithNoDeadlineEndsItsInstancesAndFreesTheJournals` |
+| `store-serves-cursor` | no seed; now `aSettlerWithAnOldStoreIsAskedAgainForWhatThatLacks` |
+| `brief-successor` | no seed; now `aHubLearnsOfTheEpochsThatEndedWhileItWasAway` |
+| `keep-for-local-store` | no seed; `DurablePathTest.anOwnerWhoseOnlyDiskIsLostFindsThePastStillAtItsPeers` |
+| `no-match-twice` | **nothing**: neither the seeds nor `DurablePathTest` |
+
+A first case for `hub-trim-after-log` passed without the guard. With one partition a slow log holds back the nodes' watermarks too, which hides the hub's.
+
+The list was made by reading the engine once, and is not every guard. It has none of the codecs' checks.
