@@ -24,3 +24,29 @@ silently, and the host would then have noticed no lost journal and no added even
 
 `replay --core new` gave the expected verdicts of all 13 conformance folders (8,392 instances), at the first try.
 
+Two clusters were then fed at the pace of the clock for 60 s. In each, four processes were killed, two were paused for 4 s and two came back with empty disks,
+half of them nodes and half hubs. A subscriber that followed throughout, and the log afterwards, had exactly the expected verdicts. Each ran once.
+
+| workload | processes | verdicts | compared with |
+| --- | --- | --- | --- |
+| `ads`, seed 77, 12 nodes, 2,000 events a second, 200 rules | 15 | 141,998 | the reference oracle |
+| payments with sums, `distinct`, `some` and `every`, 5 nodes | 8 | 22,043 | `backtest --core new`. The reference evaluator agreed on the 14,305 that it finished in 150 s |
+
+A rule with a sum and a look-back, added by `rules apply` during a feed, also had the reference's verdicts from its start on.
+
+## Time and bytes
+
+`replay` of that `ads` trace (114,243 events) with no pacing, alternately, with all 15 processes on four cores of a shared machine. All verdicts were right.
+
+| core | seconds | processor seconds | monitoring bytes an event |
+| --- | --- | --- | --- |
+| old | 37.5, 34.9, 39.1 | 139, 129, 145 | 31, 28, 33 |
+| new | 32.6, 31.4, 29.4 | 121, 116, 108 | 55, 78, 74 |
+
+The times include starting 15 cold JVMs, so they say little about the monitors. The bytes are over twice the old core's. Delay was not measured.
+
+## Left to do
+
+- A store on followers, a limit on the heap, `explain`, `find`, the metrics of obligations, and taking over a cluster of the old core.
+- A node compiles a new version of the rules on its monitor's thread.
+- `node.deployment.Core` and `backtest.Core` should be one type.
