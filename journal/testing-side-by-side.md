@@ -9,5 +9,5 @@ and on two cores both are 1, as before: tests of real clusters miss their moment
 On 32 cores, about half of them busy with other work, it took 9 min 27 s. The classes that ran were compared with the files named `*Test.java`, and were the same.
 A module that has tests and runs none fails the build, so a profile that stops matching cannot pass in silence.
 
-The second run failed with "Address already in use". Each JVM takes free ports upwards from a random start, and a process that a test has stopped leaves its ports looking free.
+In the second run a test timed out, and its failed handshakes showed another cluster on its ports. Each JVM takes free ports upwards from a random start, and a process that a test has stopped leaves its ports looking free.
 Two `./obligo up` at once had the same race. Whoever chooses a process's ports now holds a fourth as a sign (`PortClaims`).
