@@ -59,7 +59,10 @@ record Heap(long memoryMib, boolean hasHugePages) {
    * pauses, each such write takes the slow path of its barrier.
    */
   private static final List<String> FEW_BARRIERS =
-      List.of("-XX:-G1UseConcRefinement", "-XX:MaxTenuringThreshold=0");
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-G1UseConcRefinement",
+          "-XX:MaxTenuringThreshold=0");
 
   static Heap here() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -2,6 +2,8 @@ package obligo.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import obligo.node.deployment.Deployment;
@@ -26,6 +28,22 @@ class HeapTest {
     assertThat(SMALL_MACHINE.optionsFor(busy, both, true))
         .contains("-Xms1500m", TOUCHED, HUGE_PAGES);
     assertThat(SMALL_MACHINE.optionsFor(quiet, both, true)).contains("-Xms500m", TOUCHED);
+  }
+
+  @Test
+  void aJvmTakesTheOptionsOfEachKindOfProcessWithNoOthers() throws Exception {
+    for (ProcessSpec process : both) {
+      for (boolean expectsLoad : List.of(false, true)) {
+        List<String> command =
+            new ArrayList<>(new Heap(4000, false).optionsFor(process, both, expectsLoad));
+        command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("-version");
+        Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String said = java.inputReader().readAllAsString();
+
+        assertThat(java.waitFor()).as(said).isZero();
+      }
+    }
   }
 
   @Test
