@@ -1,6 +1,6 @@
 # U10: a partition that was put back with its memory judged by old rules
 
-Found by the review of `79f4c43`.
+Found by the review of `79f4c43`. [The control log](one-control-log.md) has since replaced the fix below, and the case is open again.
 
 **How it showed.** A partition was copied, the rules were changed, and the copy was put back with the memory of its machines. Its hub's rules of `on epoch`, and the nodes
 that were put back with it, were then judged by the old rules in epochs of the new. [The earlier fixes](u10-one-leader-two-histories.md) all waited for a sign of the restore, and these owners give none.
@@ -8,7 +8,7 @@ that were put back with it, were then judged by the old rules in epochs of the n
 **Cause.** Such a partition cannot tell two histories apart by anything that it has: one in which the others are silent, and one in which they have since made a change. Its clock and its random numbers come back with it.
 So it must hear from the others before it logs an epoch that a change could have claimed. Three things cannot all hold: that it is never wrong, that it goes on without them for good, and that a change can start at once.
 
-**Fix.** The first is kept. A partition logs only up to its [horizon](one-control-log.md), which every partition has promised that no further version will claim. Promises are in epochs, and not in time, so those in a copy stay true.
+**Fix.** The first is kept. A partition logs only up to its horizon, which every partition has promised that no further version will claim. Promises are in epochs, and not in time, so those in a copy stay true.
 They are renewed once a second, four to five seconds ahead. That is the margin which a change under load had anyway.
 
 | other way | why not |

@@ -39,4 +39,4 @@ That held in one run with ledgers that sent everything again, and in one with le
 An instance that is older than the other nodes' journals lives only in its own journal's checkpoint. If its ledger sends its trigger again, the monitor cannot judge it again, and stops for all its rules.
 Its message wrongly blames a restore. In one run of each, abandoning that rule freed it, and a gap in place of the trigger made the instance `undecided` at once. It should become `undecided` by itself.
 
-Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, and nothing yet accepts the loss of a partition.
+Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, until [their loss is accepted](../docs/control-log.md#accepting-a-loss).
