@@ -51,6 +51,7 @@ class DeclaredTypesTest {
           'price': 92233720368547758.07         | price=92233720368547758.07
           'price': -0.0, 'shop': null           | price=0.00
           'price': 2, 'n': 1200.0               | price=2.00, n=1200
+          'price': 2, 'n': 5e0                  | price=2.00, n=5
           'price': 2, 'n': 0, 'shop.name': 'x'  | price=2.00, n=0
           'price': 2, 'shop': {'type': 1, 'name': '', 'geo': {}} | price=2.00, shop.name=
           """)

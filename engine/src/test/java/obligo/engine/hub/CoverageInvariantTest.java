@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Rules;
@@ -52,21 +53,32 @@ class CoverageInvariantTest {
 
   @Test
   void answersHoldAllThatTheyCoverAndComeWhenDue() {
-    int seeds = Integer.getInteger("coverage.seeds", 70);
+    runCases(Lookup::isDueAtEnd);
+  }
+
+  /** So it is for a row that is shared with a reader who needs each epoch's silence. */
+  @Test
+  void theyAlsoDoIfNoCountMayWaitForTheEndOfItsWindow() {
+    runCases(_ -> false);
+  }
+
+  private static void runCases(Predicate<Lookup> dueAtEnd) {
+    int seeds = Integer.getInteger("coverage.seeds", 100);
     long withFeeds =
-        IntStream.range(0, seeds).parallel().filter(CoverageInvariantTest::run).count();
+        IntStream.range(0, seeds).parallel().filter(seed -> run(seed, dueAtEnd)).count();
     assertThat(withFeeds).as("cases that had a rendezvous").isGreaterThan(seeds / 4);
   }
 
-  private static boolean run(int seed) {
+  private static boolean run(int seed, Predicate<Lookup> dueAtEnd) {
     try {
-      return new Case(seed).run();
+      return new Case(seed, dueAtEnd).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed, e);
     }
   }
 
   private static final class Case {
+    private final Predicate<Lookup> dueAtEnd;
     private final SplittableRandom random;
     private final int epochs;
     private final boolean hasPast;
@@ -81,7 +93,8 @@ class CoverageInvariantTest {
     private long nowMs;
     private long lowWatermark;
 
-    Case(int seed) {
+    Case(int seed, Predicate<Lookup> dueAtEnd) {
+      this.dueAtEnd = dueAtEnd;
       random = new SplittableRandom(seed);
       // Only a long case makes an index or a rendezvous forget by age.
       epochs = seed % 10 == 0 ? 1300 : 80;
@@ -163,7 +176,7 @@ class CoverageInvariantTest {
             epochs < 100 && random.nextInt(100) == 0 ? Epochs.FOREVER : from + random.nextInt(12);
         Values arguments = lookup.arguments(trigger, random.nextInt(4), epoch, random.nextInt(4));
         batch.add(lookup.query(), lookup.need(), trigger.words()[0], arguments, from, to);
-        batch.obligations.setDueAtEnd(batch.obligations.size() - 1, lookup.isDueAtEnd());
+        batch.obligations.setDueAtEnd(batch.obligations.size() - 1, dueAtEnd.test(lookup));
       }
       if (nodes.length == 1) {
         open.put(batch, cluster.ask(nodes[0], batch.obligations, batch)::cancel);

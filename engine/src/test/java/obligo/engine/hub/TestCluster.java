@@ -1,5 +1,7 @@
 package obligo.engine.hub;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,6 +101,7 @@ final class TestCluster implements Peers {
     private final int number;
     private final Deque<Runnable> inFlight = new ArrayDeque<>();
     private byte @Nullable [] checkpoint;
+    private boolean hasLearntRules;
 
     Node(int number, TraceJournal journal) {
       this.number = number;
@@ -108,6 +111,7 @@ final class TestCluster implements Peers {
 
     void learnRules() {
       settler.addPlan(plan);
+      hasLearntRules = true;
     }
 
     /** Delivers up to so many answers. True if there were any. */
@@ -120,15 +124,20 @@ final class TestCluster implements Peers {
     }
 
     void checkpointAndTrim(long keepFrom) {
-      if (settler.knowsItsStates()) {
+      if (hasLearntRules) {
         checkpoint = settler.checkpoint(keepFrom);
         journal.releaseBefore(keepFrom);
+      } else {
+        assertThatIllegalStateException()
+            .isThrownBy(() -> settler.checkpoint(keepFrom))
+            .withMessageContaining("not yet declared");
       }
     }
 
     /** The successor has yet to learn the rules. */
     void restart() {
       inFlight.clear();
+      hasLearntRules = false;
       settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, indexBytes);
       open.forEach(asked -> asked.reply = asked.send());
     }
