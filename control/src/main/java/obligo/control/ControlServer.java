@@ -292,6 +292,11 @@ public final class ControlServer {
       if (returned.isPresent()) {
         long kept = Math.min(returned.get().limit(), grant.limit());
         givenBack.add(new ControlRecord.GivenBack(partition, kept));
+        // The change rests on this, so a partition that forgets it must be found out.
+        long commands = returned.get().commands();
+        if (commands > state.accountOf(partition).confirmed()) {
+          givenBack.add(new ControlRecord.Confirmed(partition, commands));
+        }
         soonest = Math.max(soonest, kept);
       } else {
         withheld = Math.max(withheld, grant.limit());

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,7 @@ final class ControlWitness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlWitness.class);
   private static final int LOOK_EVERY_MS = 1_000;
   private static final int AT_FIRST_EVERY_MS = 100;
+  private static final int REFRESH_WAIT_MS = 250;
   private static final Duration USUAL_WAIT = Duration.ofSeconds(10);
 
   private final ScheduledThreadPoolExecutor thread =
@@ -75,6 +77,25 @@ final class ControlWitness implements AutoCloseable {
   long cutOf(int partition) {
     List<Long> known = cuts;
     return known.isEmpty() ? 0 : known.get(partition);
+  }
+
+  /**
+   * Asks the control log at once, and waits a little for its answer. Gives the reason if it has
+   * halted.
+   */
+  Optional<String> refresh() throws InterruptedException {
+    var noted = new CountDownLatch(1);
+    calls.show(
+        seen,
+        sighting ->
+            thread.execute(
+                () -> {
+                  note(sighting);
+                  noted.countDown();
+                }));
+    // Verdicts are served while the control log is away, with what was last heard of it.
+    var _ = noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS);
+    return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
   }
 
   long incarnation() {

@@ -241,6 +241,16 @@ public final class Host implements AutoCloseable {
         : Optional.empty();
   }
 
+  /**
+   * Learns of a loss that was found or accepted within the last second. It may block for a moment.
+   *
+   * @return why the control log has halted, if it has
+   */
+  public Optional<String> refreshLosses() throws InterruptedException {
+    ControlWitness own = witness;
+    return own == null ? Optional.empty() : own.refresh();
+  }
+
   /** By partition that has lost verdicts: the epoch before which some may be missing. */
   public SortedMap<Integer, Long> verdictsMissingBefore() {
     SortedMap<Integer, Long> epochs = new TreeMap<>();

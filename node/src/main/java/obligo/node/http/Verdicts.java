@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import obligo.formats.Cursor;
 import obligo.formats.VerdictFrame;
@@ -75,6 +76,10 @@ final class Verdicts {
     try (reservation;
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
+      Optional<String> halt = request.relayed() ? Optional.empty() : host.refreshLosses();
+      if (halt.isPresent()) {
+        throw Problem.unavailable(halt.get());
+      }
       List<String> losses = new MissingVerdicts(host.verdictsMissingBefore()).lines();
       if (!losses.isEmpty()) {
         request.setHeader(VerdictQuery.LOSS_HEADER, String.join("; ", losses));
