@@ -35,3 +35,23 @@ bound what is read as well. A cut at the last report fails too, and so does gran
 **The fault check,** on four cores that were 100% busy. `amend --rivals` (seed 642427), `restore-log-rules` (214420) and `restore-partition` (328695) gave no wrong, second or missing verdict, and all three
 failed for lateness. The first was up to 8.8 s late in its cold start, beside a build. The others took 6.5 s and over 13 s, against a limit of 5, to catch up on the minute or more for which the log had halted.
 That is open. An earlier run of seed 214420 also failed because the scenario still took its change of rules to be undone.
+
+## On cores that nothing else used
+
+| run | result |
+| --- | --- |
+| `amend --rivals`, another seed, six cores | every promise held |
+| `restore-partition --nodes 5 --crowded`, seed 94599, four cores | every promise held. With a load of over 100 on the machine, the same seed had failed `recovers` and three checks of lateness |
+| `storm --hurried --sites 3 --nodes 12`, seed 814239, eight cores | every promise held |
+| `restore-log-rules`, seed 214420, with eight nodes and six log processes | **failed**: the log halted, but for 120 s not every process answered a read with 503 |
+
+The check had not recorded those answers. A read learnt of the halt only after it had tried every partition's replicas, so it is now refused before that. The check now records the answers,
+and requires each to say that the log has halted. With that the same seed held. Seeds 642427 and 328695 have not been run again as they first were, so their lateness is not explained.
+
+The full test run found two more windows. For up to a second after `accept-loss`, a process served verdicts without naming the loss. And a partition that was put back to just before a change
+of rules did not halt, since the change could be logged before the partition's count was. Reads now ask the control log, and a change logs the counts that it rests on.
+
+The restore scenarios are still weaker than they could be. They keep no read from between the restart and the halt, do not check what the restored log holds before they replace it, and try no rival change against it.
+
+`bench` with 40 nodes, 200,000 events a second and 5,000 rules (seed 8123, 28 cores, one run) gave 33 million verdicts with none wrong, a p99 of 271 ms and at most 372, on 7.5 cores.
+On 15 cores its 43 processes were still rehearsing when the time to start ran out. On 11 a busy node's JVM refused an option that only the start-up cache's options unlocked, which is mended.

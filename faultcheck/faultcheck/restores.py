@@ -44,11 +44,13 @@ class Restorer(Nemesis):
             cluster.start(*stopped)
 
     def _refuses_reads(self):
-        def status_at(process):
-            return Caller(self._deployment).call(process, "/v1/verdicts?only=undecided", self._deployment.tokens["reader"], timeout=30).status
+        def reply_at(process):
+            return Caller(self._deployment).call(process, "/v1/verdicts?only=undecided", self._deployment.tokens["reader"], timeout=30)
 
         with ThreadPoolExecutor(len(self._everyone)) as readers:
-            return set(readers.map(status_at, self._everyone)) == {503}
+            replies = dict(zip(self._everyone, readers.map(reply_at, self._everyone)))
+        self._driver.recorder.write("refused-reads", replies={process: [reply.status, reply.text[:400]] for process, reply in replies.items()})
+        return all(reply.status == 503 and "has halted" in reply.text for reply in replies.values())
 
     def _answered(self, request):
         """A change is sent until it is answered, so it goes on a thread of its own, and the run waits for it only so long."""

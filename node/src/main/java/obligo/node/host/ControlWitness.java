@@ -51,6 +51,7 @@ final class ControlWitness implements AutoCloseable {
   private volatile ControlPosition seen;
   private boolean lastWriteFailed;
   private volatile boolean isAnswered;
+  private volatile boolean isSilent;
   private volatile String haltReason = "";
   private volatile List<Long> cuts = List.of();
 
@@ -84,18 +85,24 @@ final class ControlWitness implements AutoCloseable {
    * halted.
    */
   Optional<String> refresh() throws InterruptedException {
-    var noted = new CountDownLatch(1);
-    calls.show(
-        seen,
-        sighting ->
-            thread.execute(
-                () -> {
-                  note(sighting);
-                  noted.countDown();
-                }));
     // Verdicts are served while the control log is away, with what was last heard of it.
-    var _ = noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS);
+    if (!isSilent) {
+      var noted = new CountDownLatch(1);
+      calls.show(
+          seen,
+          sighting ->
+              thread.execute(
+                  () -> {
+                    note(sighting);
+                    noted.countDown();
+                  }));
+      isSilent = !noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS);
+    }
     return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
+  }
+
+  boolean hasSeenHalt() {
+    return !haltReason.isEmpty();
   }
 
   long incarnation() {
@@ -131,6 +138,7 @@ final class ControlWitness implements AutoCloseable {
     }
     haltReason = sighting.haltReason();
     isAnswered = true;
+    isSilent = false;
     if (haltReason.isEmpty() && sighting.position().mark().index() > seen.mark().index()) {
       seen = sighting.position();
       save();

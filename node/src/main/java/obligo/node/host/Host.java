@@ -251,6 +251,12 @@ public final class Host implements AutoCloseable {
     return own == null ? Optional.empty() : own.refresh();
   }
 
+  /** Whether the control log had halted when this process last heard from it. */
+  public boolean hasSeenHalt() {
+    ControlWitness own = witness;
+    return own != null && own.hasSeenHalt();
+  }
+
   /** By partition that has lost verdicts: the epoch before which some may be missing. */
   public SortedMap<Integer, Long> verdictsMissingBefore() {
     SortedMap<Integer, Long> epochs = new TreeMap<>();

@@ -66,6 +66,10 @@ final class Verdicts {
             .isEmpty()) {
       throw Problem.unavailable("this process does not lead that partition");
     }
+    // A partition that the control log will never vouch for would keep the reader waiting.
+    if (host.hasSeenHalt()) {
+      refuseIfHalted(request);
+    }
     int partitionsRead = query.partition().isPresent() ? 1 : cluster.layout().partitions();
     long bytes = Subscription.heapBytes(partitionsRead) + Response.STREAM_BYTES;
     TokenQuota.Reservation reservation = request.reserveFrom(memory);
@@ -76,10 +80,7 @@ final class Verdicts {
     try (reservation;
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
-      Optional<String> halt = request.relayed() ? Optional.empty() : host.refreshLosses();
-      if (halt.isPresent()) {
-        throw Problem.unavailable(halt.get());
-      }
+      refuseIfHalted(request);
       List<String> losses = new MissingVerdicts(host.verdictsMissingBefore()).lines();
       if (!losses.isEmpty()) {
         request.setHeader(VerdictQuery.LOSS_HEADER, String.join("; ", losses));
@@ -94,6 +95,13 @@ final class Verdicts {
         new VerdictLines(cluster.vocabulary(), start, request.stream(VerdictJson.CONTENT_TYPE))
             .send(subscription);
       }
+    }
+  }
+
+  private void refuseIfHalted(Request request) throws InterruptedException {
+    Optional<String> halt = request.relayed() ? Optional.empty() : host.refreshLosses();
+    if (halt.isPresent()) {
+      throw Problem.unavailable(halt.get());
     }
   }
 
