@@ -46,7 +46,7 @@ That is open. An earlier run of seed 214420 also failed because the scenario sti
 | `restore-log-rules`, seed 214420, with eight nodes and six log processes | **failed**: the log halted, but for 120 s not every process answered a read with 503 |
 
 The check had not recorded those answers. A read learnt of the halt only after it had tried every partition's replicas, so it is now refused before that. The check now records the answers,
-and requires each to say that the log has halted. With that the same seed held. Seeds 642427 and 328695 have not been run again as they first were, so their lateness is not explained.
+and requires each to say that the log has halted. With that the same seed held. `restore-partition` then failed, since readers of a halted partition were told only that it had no leader. They now get the reason. Seeds 642427 and 328695 have not been run again as they first were, so their lateness is not explained.
 
 The full test run found two more windows. For up to a second after `accept-loss`, a process served verdicts without naming the loss. And a partition that was put back to just before a change
 of rules did not halt, since the change could be logged before the partition's count was. Reads now ask the control log, and a change logs the counts that it rests on.

@@ -23,6 +23,7 @@ import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
+import obligo.node.subscription.Halted;
 import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Tap;
 import obligo.node.subscription.UnknownToken;
@@ -139,6 +140,9 @@ final class Peers {
         if (status == 400 || status == CursorRefused.STATUS) {
           String detail = Json.parse(problem).get("detail").text();
           throw status == 400 ? new BadInput(detail) : new CursorRefused(detail);
+        }
+        if (status == 503 && Halted.isSaidBy(problem)) {
+          throw new Halted(Json.parse(problem).get("detail").text());
         }
         throw switch (status) {
           case 401 -> new UnknownToken(process);

@@ -67,7 +67,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     }
     Optional<String> unfit = replica.awaitWhyUnfit();
     if (unfit.isPresent()) {
-      throw new IOException(unfit.get());
+      throw Halted.isSaidBy(unfit.get()) ? new Halted(unfit.get()) : new IOException(unfit.get());
     }
   }
 

@@ -31,6 +31,8 @@ final class Tail implements Runnable {
   /** Why it has not been served since, if a replica has said more than that it does not lead. */
   private volatile String refusal = "";
 
+  private volatile String halt = "";
+
   /** Gives up when no replica has served it for as long as its patience. */
   Tail(Subscription subscription, VerdictQuery query, List<Tap> replicas, Duration patience) {
     this.subscription = subscription;
@@ -57,7 +59,9 @@ final class Tail implements Runnable {
   VerdictFrame.Missing missing() {
     return new VerdictFrame.Missing(
         partition,
-        "partition " + partition + " of the verdict log has no leader within reach" + refusal);
+        halt.isEmpty()
+            ? "partition " + partition + " of the verdict log has no leader within reach" + refusal
+            : halt);
   }
 
   @Override
@@ -88,7 +92,9 @@ final class Tail implements Runnable {
     } catch (NoRoom e) {
       throw e;
     } catch (IOException e) {
-      if (e instanceof UnknownToken) {
+      if (e instanceof Halted) {
+        halt = String.valueOf(e.getMessage());
+      } else if (e instanceof UnknownToken) {
         refusal = ": " + e.getMessage();
       }
       if (Duration.ofNanos(System.nanoTime() - heardNanos).compareTo(patience) >= 0) {
@@ -101,6 +107,7 @@ final class Tail implements Runnable {
   private void copy(Tap.Frames frames) throws IOException, InterruptedException {
     try (frames) {
       refusal = "";
+      halt = "";
       if (query.startIn(partition).hasBegun()) {
         opened.complete(null);
       }
