@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,13 +33,33 @@ public record Coverage(long through, List<Late> late) {
     return least;
   }
 
+  /** What it says of one place. In a mixed batch, the late nodes may be those of other rows. */
+  public Coverage at(int[] nodes) {
+    return late.isEmpty()
+        ? this
+        : new Coverage(
+            through,
+            late.stream().filter(each -> Arrays.binarySearch(nodes, each.node()) >= 0).toList());
+  }
+
+  /** The epoch through which all nodes of one place have answered. */
+  public long leastAt(int[] nodes) {
+    long least = through;
+    for (int i = 0; i < late.size(); i++) {
+      if (Arrays.binarySearch(nodes, late.get(i).node()) >= 0) {
+        least = Math.min(least, late.get(i).through());
+      }
+    }
+    return least;
+  }
+
   /** Each of a place's nodes that has not answered through an epoch, with its own. */
   public List<Late> behind(int[] nodes, long epoch) {
     Map<Integer, Late> behind = new TreeMap<>();
     for (int node : through < epoch ? nodes : new int[0]) {
       behind.put(node, new Late(node, through));
     }
-    late.stream()
+    at(nodes).late.stream()
         .filter(each -> each.through() < epoch)
         .forEach(each -> behind.put(each.node(), each));
     return List.copyOf(behind.values());

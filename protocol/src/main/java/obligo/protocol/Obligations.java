@@ -4,30 +4,47 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A batch of obligations about one place, as rows of primitive arrays. Each row asks a question
- * about a key in a window of epochs. Nobody changes a batch once it has been asked.
+ * A batch of obligations, as rows of primitive arrays. Each row asks a question about a key, at a
+ * place, in a window of epochs. In a <b>mixed</b> batch, which only a hub can be asked, each row
+ * has a place of its own. Nobody changes a batch once it has been asked.
  */
 public final class Obligations {
   private static final int WIDTH = 5;
 
-  private final int[] nodes;
+  /** By row, and only in a mixed batch. */
+  private final @Nullable List<int[]> places;
+
   private final List<Question> questions;
   private final Map<Question, Integer> questionNumbers;
   private final LongArrayList words;
   private final List<Values> arguments;
   private final BitSet dueAtEnd;
+  private int @Nullable [] nodes;
+
+  /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
+  public Obligations() {
+    this(null, new ArrayList<>());
+  }
 
   /** For the place that has these nodes, in ascending order. */
   public Obligations(int[] nodes) {
+    this(nodes, null);
+  }
+
+  private Obligations(int @Nullable [] nodes, @Nullable List<int[]> places) {
     this.nodes = nodes;
+    this.places = places;
     questions = new ArrayList<>();
     questionNumbers = new HashMap<>();
     words = new LongArrayList();
@@ -37,6 +54,7 @@ public final class Obligations {
 
   private Obligations(int node, Obligations rows) {
     nodes = new int[] {node};
+    places = null;
     questions = rows.questions;
     questionNumbers = rows.questionNumbers;
     words = rows.words;
@@ -88,7 +106,37 @@ public final class Obligations {
     return dueAtEnd.get(row) || need(row) == Need.ANY;
   }
 
+  /**
+   * Gives the newest row of a mixed batch its place: nodes in ascending order. Rows about one place
+   * should share the array, which is then looked at once.
+   */
+  public void setPlace(int row, int[] place) {
+    if (places == null || row != places.size()) {
+      throw new IllegalStateException("Only the newest row of a mixed batch takes a place");
+    }
+    places.add(place);
+    nodes = null;
+  }
+
+  public boolean isMixed() {
+    return places != null;
+  }
+
+  public int[] nodesOf(int row) {
+    return places == null ? nodes() : places.get(row);
+  }
+
+  /** The nodes that any row asks about, in ascending order. */
   public int[] nodes() {
+    if (nodes == null) {
+      var all = new BitSet();
+      for (int[] place : new HashSet<>(Objects.requireNonNull(places))) {
+        for (int node : place) {
+          all.set(node);
+        }
+      }
+      nodes = all.stream().toArray();
+    }
     return nodes;
   }
 

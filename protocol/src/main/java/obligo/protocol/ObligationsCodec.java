@@ -2,7 +2,6 @@ package obligo.protocol;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.Stream;
@@ -17,8 +16,9 @@ import obligo.planner.QueryName;
  * expected to lie as far from the batch's anchor as that shape's last did.
  *
  * <pre>
- * batch    = place, count, questions that the rows do not imply, step of the anchor, count, rows
- * row      = shape, error of the expected first epoch, key, arguments
+ * batch    = 1: mixed | 0, place; count, questions that the rows do not imply, step of the anchor,
+ *            count, rows
+ * row      = shape, error of the expected first epoch, [place], key, arguments
  * shape    = question, length of the window, is due at its end
  * question = name (16 bytes), need, is feed
  * key      = 0, 12 bytes | 1, how many rows ago it stood
@@ -28,8 +28,7 @@ final class ObligationsCodec {
   /** A length of 0 stands for a window with no end. */
   private record Shape(Question question, long epochs, boolean isDueAtEnd) {}
 
-  private final int nodes;
-  private final Dictionary<IntArrayList> places = new Dictionary<>(255);
+  private final PlacesCodec places;
   private final Dictionary<Question> questions = new Dictionary<>(4_095);
   private final Dictionary<Shape> shapes = new Dictionary<>(1_023);
   private final ValuesCodec arguments = new ValuesCodec();
@@ -40,11 +39,13 @@ final class ObligationsCodec {
   private long anchor;
 
   ObligationsCodec(int nodes) {
-    this.nodes = nodes;
+    places = new PlacesCodec(nodes);
   }
 
   void write(MessageWriter out, Obligations batch) {
-    places.write(out, IntArrayList.wrap(batch.nodes()), place -> spell(out, place));
+    if (!out.flag(batch.isMixed())) {
+      places.write(out, batch.nodes());
+    }
     int listed = rowsImplyQuestions(batch) ? 0 : batch.questions().size();
     out.number(listed);
     batch.questions().subList(0, listed).forEach(question -> write(out, question));
@@ -56,6 +57,9 @@ final class ObligationsCodec {
     rowOfKey.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
       writeWindow(out, batch, row);
+      if (batch.isMixed()) {
+        places.write(out, batch.nodesOf(row), shapes.last());
+      }
       int earlier = rowOfKey.put(batch.keyHigh(row), row);
       if (out.flag(earlier >= 0 && batch.keyLow(earlier) == batch.keyLow(row))) {
         out.number(row - 1L - earlier);
@@ -72,7 +76,7 @@ final class ObligationsCodec {
   }
 
   Obligations read(MessageReader in) {
-    var batch = new Obligations(places.read(in, () -> readPlace(in)).toIntArray());
+    var batch = in.flag() ? new Obligations() : new Obligations(places.read(in));
     for (long left = in.number(); left > 0; left--) {
       var _ = batch.number(readQuestion(in));
     }
@@ -82,12 +86,16 @@ final class ObligationsCodec {
       long from = in.within(expectedFrom() + in.signed(), 0, FOREVER - 1);
       offsets.set(shapes.last(), from - anchor);
       long to = shape.epochs() == 0 ? FOREVER : in.within(from + shape.epochs() - 1, from, FOREVER);
+      int[] place = batch.isMixed() ? places.read(in, shapes.last()) : null;
       int earlier = in.flag() ? (int) in.within(batch.size() - 1 - in.number(), 0, FOREVER) : -1;
       long high = earlier < 0 ? in.bytes.readLong() : batch.keyHigh(earlier);
       long low =
           earlier < 0 ? Integer.toUnsignedLong(KeyCoding.readLow(in.bytes)) : batch.keyLow(earlier);
       int row = batch.add(batch.number(shape.question()), high, low, arguments.read(in), from, to);
       batch.setDueAtEnd(row, shape.isDueAtEnd());
+      if (place != null) {
+        batch.setPlace(row, place);
+      }
     }
     return batch;
   }
@@ -136,25 +144,10 @@ final class ObligationsCodec {
     return seen == batch.questions().size();
   }
 
-  private static void spell(MessageWriter out, IntArrayList place) {
-    out.number(place.size());
-    for (int i = 0; i < place.size(); i++) {
-      out.number(place.getInt(i) - (i == 0 ? 0 : place.getInt(i - 1) + 1L));
-    }
-  }
-
   private static void spell(ByteWriter out, Question question) {
     question.query().write(out);
     out.writeText(question.need().name());
     out.writeBool(question.isFeed());
-  }
-
-  private IntArrayList readPlace(MessageReader in) {
-    var place = new IntArrayList();
-    for (long left = in.number(), next = 0; left > 0; left--, next = place.topInt() + 1L) {
-      place.add((int) in.within(next + in.number(), 0, nodes - 1L));
-    }
-    return place;
   }
 
   private Question readQuestion(MessageReader in) {

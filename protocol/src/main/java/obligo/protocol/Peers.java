@@ -22,6 +22,14 @@ public interface Peers {
   /** Asks a node about itself, or a hub about any nodes. It never refuses. */
   Inquiry ask(int participant, Obligations batch, Listener listener);
 
+  /**
+   * Whom to ask about one node: the node, or its hub if this monitor has so little to ask that it
+   * should share the packets of others. Either gives the same answers.
+   */
+  default int routeTo(int node) {
+    return node;
+  }
+
   /** False while too many bytes wait to leave for a participant. Put off what can wait. */
   boolean hasCredit(int participant);
 }

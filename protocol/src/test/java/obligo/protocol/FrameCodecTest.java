@@ -70,16 +70,22 @@ class FrameCodecTest {
           : new Values(new long[] {random.nextLong()}, new String[] {text});
     }
 
+    int[] place() {
+      int nodes = Math.min(variety, LAYOUT.nodes());
+      return IntStream.range(0, nodes).filter(_ -> random.nextBoolean()).toArray();
+    }
+
     Frame ask() {
-      var batch =
-          new Obligations(
-              IntStream.range(0, LAYOUT.nodes()).filter(_ -> random.nextBoolean()).toArray());
+      var batch = random.nextBoolean() ? new Obligations() : new Obligations(place());
       for (int left = random.nextInt(30); left > 0; left--) {
         var name = new QueryName(1, random.nextInt(variety));
         int question = batch.number(new Question(name, Need.COUNTS, random.nextBoolean()));
         long from = number();
         if (random.nextInt(20) > 0) {
           batch.add(question, -number(), random.nextInt(2), values(), from, end(from));
+          if (batch.isMixed()) {
+            batch.setPlace(batch.size() - 1, place());
+          }
         }
       }
       return new Frame.Ask(number(), end(-1), batch);
@@ -110,6 +116,7 @@ class FrameCodecTest {
         for (int i = 0; i < rows.size(); i++) {
           all.addAll(List.of(rows.question(i), rows.keyHigh(i), rows.keyLow(i)));
           all.addAll(List.of(rows.from(i), rows.to(i), rows.arguments(i)));
+          all.add(Arrays.toString(rows.nodesOf(i)));
         }
       }
       case Frame.Answer(long id, long number, Answers(var rows, var gaps, var coverage)) -> {
