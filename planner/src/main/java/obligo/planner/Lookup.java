@@ -47,6 +47,9 @@ public record Lookup(
 
   /** Gives the sink the key, just as {@link Index#key} does for an event that has it. */
   public void key(@Nullable Event trigger, ValueSink sink) {
+    if (query instanceof Query.States) {
+      sink.beginKeyOfState();
+    }
     for (int i = 0; i < keyParts.size(); i++) {
       keyParts.get(i).write(trigger, sink);
     }

@@ -10,6 +10,9 @@ public interface ValueSink {
 
   void text(String text);
 
+  /** Comes before the values of a state's key, which is not digested as an event's would be. */
+  default void beginKeyOfState() {}
+
   default void field(Event event, Field field) {
     switch (field.type()) {
       case INT, BOOL, NODE -> word(event.words()[field.slot()]);

@@ -8,17 +8,25 @@ final class MessageReader {
   private static final int WIDEST_NUMBER = 61;
 
   final ByteReader bytes;
-  private final ByteReader wholeBits;
-  private long spareBits;
-  private int spareCount;
+  private final RangeDecoder coder;
 
   MessageReader(byte[] message) {
-    bytes = new ByteReader(message);
-    wholeBits = new ByteReader(bytes.readBytes());
+    this(message, new ByteReader(message));
+  }
+
+  /** Reads the end of something longer, of which {@code rest} has read the start. */
+  MessageReader(byte[] message, ByteReader rest) {
+    int length = rest.readCount();
+    bytes = new ByteReader(message, rest.position(), length);
+    coder = new RangeDecoder(message, rest.position() + length);
   }
 
   boolean flag() {
-    return bits(1) != 0;
+    return coder.bits(1) != 0;
+  }
+
+  boolean flag(Odds odds) {
+    return symbol(odds) != 0;
   }
 
   long number() {
@@ -28,7 +36,14 @@ final class MessageReader {
         throw bytes.bad("a number is too long");
       }
     }
-    return (1L << width | bits(width)) - 1;
+    return (1L << width | coder.bits(width)) - 1;
+  }
+
+  /** It may be any 64 bits, so see that it is {@link #within} its range. */
+  long number(Odds odds) {
+    int symbol = (int) within(symbol(odds), 0, 2 * Long.SIZE - 1);
+    int spare = symbol / 2 - 1;
+    return spare <= 0 ? symbol : (2L + symbol % 2) << spare | coder.bits(spare);
   }
 
   long signed() {
@@ -36,27 +51,39 @@ final class MessageReader {
     return number % 2 == 0 ? -number / 2 : number / 2 + 1;
   }
 
+  long signed(Odds odds) {
+    long number = number(odds);
+    return (number >>> 1) ^ -(number & 1);
+  }
+
+  int symbol(Odds odds) {
+    int symbol = guess(odds);
+    if (symbol == Odds.ESCAPE) {
+      symbol = (int) within(number(), 0, Integer.MAX_VALUE);
+      odds.learn(symbol);
+    }
+    return symbol;
+  }
+
+  /** See {@link Odds#read}. */
+  int guess(Odds odds) {
+    return odds.read(coder);
+  }
+
   int choice(int choices) {
-    return (int) within(bits(MessageWriter.widthOf(choices)), 0, choices - 1L);
+    int value = coder.peek(choices);
+    coder.take(value, 1);
+    return value;
+  }
+
+  long bits(int count) {
+    return coder.bits(count);
   }
 
   long within(long value, long least, long most) {
     if (value < least || value > most) {
       throw bytes.bad("a number is out of range");
     }
-    return value;
-  }
-
-  private long bits(int count) {
-    if (count > Integer.SIZE) {
-      return bits(Integer.SIZE) | bits(count - Integer.SIZE) << Integer.SIZE;
-    }
-    for (; spareCount < count; spareCount += Byte.SIZE) {
-      spareBits |= (long) wholeBits.readByte() << spareCount;
-    }
-    long value = spareBits & ((1L << count) - 1);
-    spareBits >>>= count;
-    spareCount -= count;
     return value;
   }
 }

@@ -3,19 +3,19 @@ package obligo.protocol;
 import obligo.formats.ByteWriter;
 
 /**
- * Writes a message as two streams. Flags and numbers that are mostly small go bit by bit, and keys
- * and texts, which cannot be predicted, go as bytes.
+ * Writes a message as two streams. Symbols, flags and numbers go through a range coder, and take
+ * less if they are given {@link Odds}. Texts and whatever is rare go as bytes.
  *
  * <pre>
- * message = length of the bits, bits, bytes
- * number  = for n + 1: a 0 for each of its bits below the highest, a 1, and those bits
+ * message       = length of the bytes, bytes, the range coder's
+ * number        = for n + 1: a 0 for each of its bits below the highest, a 1, and those bits
+ * learnt number = a symbol for its length and its first two bits, and then the others
  * </pre>
  */
 final class MessageWriter {
   final ByteWriter bytes = new ByteWriter();
-  private final ByteWriter wholeBits = new ByteWriter();
-  private long spareBits;
-  private int spareCount;
+  private final RangeEncoder coder = new RangeEncoder();
+  private boolean hasSymbols;
 
   /** Returns the flag, for the writer to branch on as the reader will. */
   boolean flag(boolean value) {
@@ -23,50 +23,79 @@ final class MessageWriter {
     return value;
   }
 
+  boolean flag(Odds odds, boolean value) {
+    symbol(odds, value ? 1 : 0);
+    return value;
+  }
+
   /** Zero takes one bit, one and two take three, and so on. It must not be negative. */
   void number(long value) {
     int width = Long.SIZE - 1 - Long.numberOfLeadingZeros(value + 1);
-    bits(1L << width, width + 1);
+    for (int i = 0; i <= width; i++) {
+      bits(i == width ? 1 : 0, 1);
+    }
     bits(value + 1, width);
+  }
+
+  /** Any 64 bits, taken as a number that is not negative. */
+  void number(Odds odds, long value) {
+    int spare = Math.max(0, Long.SIZE - 2 - Long.numberOfLeadingZeros(value));
+    symbol(odds, 2 * spare + (int) (value >>> spare));
+    if (spare > 0) {
+      coder.bits(value, spare);
+    }
   }
 
   void signed(long value) {
     number(value > 0 ? 2 * value - 1 : -2 * value);
   }
 
+  void signed(Odds odds, long value) {
+    number(odds, (value << 1) ^ (value >> (Long.SIZE - 1)));
+  }
+
+  /** One of few values, none of them negative. */
+  void symbol(Odds odds, int symbol) {
+    if (!guess(odds, symbol)) {
+      number(symbol);
+      odds.learn(symbol);
+    }
+  }
+
+  /** See {@link Odds#write}. */
+  boolean guess(Odds odds, int symbol) {
+    hasSymbols = true;
+    return odds.write(coder, symbol);
+  }
+
   /** One of so many choices that are equally likely. */
   void choice(int value, int choices) {
-    bits(value, widthOf(choices));
+    hasSymbols = true;
+    coder.write(value, 1, choices);
   }
 
-  static int widthOf(int choices) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(choices - 1);
+  /** The low bits of a value. */
+  void bits(long value, int count) {
+    hasSymbols = true;
+    coder.bits(value, count);
   }
 
-  private void bits(long value, int count) {
-    if (count > Integer.SIZE) {
-      bits(value, Integer.SIZE);
-      bits(value >>> Integer.SIZE, count - Integer.SIZE);
-      return;
-    }
-    spareBits |= (value & ((1L << count) - 1)) << spareCount;
-    for (spareCount += count; spareCount >= Byte.SIZE; spareCount -= Byte.SIZE) {
-      wholeBits.writeByte((int) spareBits);
-      spareBits >>>= Byte.SIZE;
-    }
-  }
-
+  /** About how many bytes it holds; 0 only if nothing has been written. */
   int size() {
-    return bytes.size() + wholeBits.size() + Integer.signum(spareCount);
+    return bytes.size() + (hasSymbols ? coder.size() : 0);
   }
 
   /** Nothing may be written after this. */
   byte[] finish() {
-    bits(0, -spareCount & (Byte.SIZE - 1));
     var message = new ByteWriter(size() + Integer.BYTES);
-    message.writeVarint(wholeBits.size());
-    message.writeRaw(wholeBits);
-    message.writeRaw(bytes);
+    finish(message);
     return message.toByteArray();
+  }
+
+  /** The same, as the end of something longer. */
+  void finish(ByteWriter message) {
+    message.writeVarint(bytes.size());
+    message.writeRaw(bytes);
+    coder.finish(message);
   }
 }

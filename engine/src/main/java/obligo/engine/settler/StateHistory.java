@@ -106,6 +106,7 @@ final class StateHistory {
   }
 
   private void turn(Event event, List<Field> key, int value, KeyDigest digest) {
+    digest.beginKeyOfState();
     for (int i = 0; i < key.size(); i++) {
       digest.field(event, key.get(i));
     }

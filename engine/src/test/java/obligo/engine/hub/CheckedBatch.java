@@ -51,6 +51,9 @@ final class CheckedBatch implements Peers.Listener {
 
   void add(Query query, Need need, long key, Values arguments, long from, long to) {
     var digest = new KeyDigest(TestCluster.SECRET);
+    if (query instanceof Query.States) {
+      digest.beginKeyOfState();
+    }
     digest.word(key);
     digest.finish();
     int question = obligations.number(new Question(query.name(), need));

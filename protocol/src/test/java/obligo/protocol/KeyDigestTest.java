@@ -1,0 +1,64 @@
+package obligo.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class KeyDigestTest {
+  private final KeyDigest digest = new KeyDigest(7);
+
+  private record Digest(long high, int low) {
+    long series() {
+      return KeyDigest.series(high, low);
+    }
+  }
+
+  @Test
+  void neighboursShareASeriesAndLieAsFarApartAsTheirNumbers() {
+    Digest one = of("PA13-044163837");
+    Digest other = of("PA13-044163840");
+
+    assertThat(other.series()).isEqualTo(one.series());
+    assertThat(other.low() - one.low()).isEqualTo(3);
+    assertThat(of(901L, 6L).low() - of(900L, 5L).low()).isEqualTo((1 << 16) + 1);
+  }
+
+  @Test
+  void keysThatDifferOnlyInHowTheyAreSplitHaveDifferentDigests() {
+    String digits = "9".repeat(18);
+    List<Digest> texts =
+        Stream.of("", "0", "00", "7", "07", "17", "a7", "a", "7a", "٧", digits, "9" + digits)
+            .map(this::of)
+            .toList();
+    List<Digest> pairs =
+        List.of(of(1L, 0L), of(0L, 1L), of(0L, 1L << 16), of(1L << 16, 0L), of(0L, -1L));
+
+    assertThat(texts).doesNotHaveDuplicates();
+    assertThat(pairs).doesNotHaveDuplicates();
+    assertThat(List.of(of(0L), of(1L << 20), of(-1L), of((1L << 20) - 1))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void digestsThatAreStoredNeverChange() {
+    Digest ofEvent = of("hold-12", 5L);
+    digest.beginKeyOfState();
+    Digest ofState = of("hold-12", 5L);
+
+    assertThat(ofEvent).isEqualTo(new Digest(-4647448823260791553L, -560642632));
+    assertThat(ofState).isEqualTo(new Digest(-7495531100071141413L, -1443051464));
+  }
+
+  private Digest of(Object... values) {
+    for (Object value : values) {
+      if (value instanceof String text) {
+        digest.text(text);
+      } else {
+        digest.word((Long) value);
+      }
+    }
+    digest.finish();
+    return new Digest(digest.high(), (int) digest.low());
+  }
+}
