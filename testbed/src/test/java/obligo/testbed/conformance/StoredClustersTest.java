@@ -52,12 +52,14 @@ class StoredClustersTest {
 
   @ParameterizedTest
   @CsvSource({
-    "level-1/replicated, replicated",
-    "level-1/local, local",
-    "level-1/operands, replicated",
-    "level-1/postponed, local"
+    "level-1/replicated, replicated, old",
+    "level-1/local, local, old",
+    "level-1/operands, replicated, old",
+    "level-1/postponed, local, old",
+    "level-2/replicated, replicated, old",
+    "level-2/new-core, replicated, new"
   })
-  void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal)
+  void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {
     unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
     moveToFreePorts();
@@ -69,7 +71,7 @@ class StoredClustersTest {
             .toList();
 
     try (var commands = new Commands(sample)) {
-      Process up = commands.up(data().resolve("workload"), data(), "--journal", journal);
+      Process up = commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", core);
       Set<JsonNode> served =
           Set.copyOf(get("/v1/verdicts").map(StoredClustersTest::withoutCursor).toList());
       assertThat(logged)
