@@ -28,9 +28,9 @@ public enum Format {
 
   /**
    * A journal's commands, the batches in them, and its state in a snapshot. Version 3 adds the
-   * posts and seals of sources.
+   * posts and seals of sources, and version 4 what it remembers of a loss.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 3),
+  JOURNAL(Scope.STORED, 'J', 2, 4),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -57,7 +57,7 @@ public enum Format {
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 
   /** What the replicas of a Raft group say to each other. */
-  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 3),
+  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 4),
 
   /** What monitors say to each other. */
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 16),

@@ -28,6 +28,8 @@ import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.node.security.Identity;
 import obligo.node.security.Secrets;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A whole cluster in this JVM, with real sockets and disks: nodes a, b and c, and three logs. */
 final class LocalServers implements AutoCloseable {
@@ -74,6 +76,15 @@ final class LocalServers implements AutoCloseable {
 
   Deployment deployment() {
     return DeploymentFile.read(file);
+  }
+
+  /** Before the start: has checkpoints taken often, and journals trimmed as soon as they may be. */
+  LocalServers trimSoon() {
+    var root = (ObjectNode) JsonMapper.shared().readTree(file);
+    root.withObject("/settings").put("journal_retention_epochs", 8);
+    root.withObject("/settings/tuning").put("checkpoint_epochs", 5).put("lag_epochs", 4);
+    JsonMapper.shared().writeValue(file, root);
+    return this;
   }
 
   /** Starts everything, and waits until the lead is where it should be. */

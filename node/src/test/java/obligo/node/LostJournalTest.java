@@ -8,14 +8,18 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
+import obligo.node.host.LeaseRanks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(180)
 class LostJournalTest {
@@ -99,6 +103,137 @@ class LostJournalTest {
     }
   }
 
+  @Test
+  void anAcceptanceOutlastsARestartButDoesNotCoverTheNextLoss() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      logOneVerdict(cluster);
+      loseTheJournal(cluster, "lost");
+      awaitRefusal(cluster, "lost epochs 0 to 2");
+      acceptTheLoss(cluster);
+
+      changeTheJournal(cluster, _ -> {});
+      Await.until("it answers", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+      Await.until("it is healthy", () -> cluster.get("a", "/healthz").statusCode() == 200);
+      save(cluster, "{'node':'a','epoch':0,'through':1}");
+
+      loseTheJournal(cluster, "lost again");
+      awaitRefusal(cluster, "lost epochs 0 to 2");
+    }
+  }
+
+  @Test
+  void whileTheLogIsAwayAColdJournalTakesOnlyWhatCannotHideALoss() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      logOneVerdict(cluster);
+      List.of("log-0", "log-1", "log-2").parallelStream().forEach(cluster::stop);
+      loseTheJournal(cluster, "lost");
+
+      save(cluster, "{'node':'b','epoch':3}");
+      save(cluster, "{'node':'a','epoch':0}");
+      assertHidesNothing(cluster, List.of("a", "b", "c"));
+      cluster.stop("a");
+      save(cluster, "{'node':'a','epoch':1}");
+      assertHidesNothing(cluster, List.of("b", "c"));
+
+      List.of("a", "log-0", "log-1", "log-2").forEach(cluster::start);
+      awaitRefusal(cluster, "lost epochs 2 to 2");
+    }
+  }
+
+  private static void assertHidesNothing(LocalServers cluster, List<String> seats) {
+    for (String seat : seats) {
+      assertThat(
+              List.of(
+                  cluster.get(seat, "/v1/nodes/a/position"),
+                  cluster.post(seat, "{'node':'a','epoch':3}"),
+                  cluster.post(seat, "{'node':'a','epoch':1,'through':2,'end':'gap'}")))
+          .allSatisfy(answer -> assertThat(answer.statusCode()).isIn(307, 503));
+    }
+  }
+
+  /** Otherwise each leader after a loss would choose its rank by itself, and two could tie. */
+  @Test
+  void leadersAfterALossInheritARankAboveTheLostOnes() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      for (int each = 0; each < 3; each++) {
+        changeTheJournal(cluster, _ -> {});
+        save(cluster, "{'node':'a','epoch':0,'through':1}");
+      }
+      logOneVerdict(cluster);
+      long lostRank = journalAt(cluster, "a").rank(journalAt(cluster, "a").term());
+      loseTheJournal(cluster, "lost");
+      awaitRefusal(cluster, "lost epochs 0 to 2");
+
+      long term = journalAt(cluster, "a").term();
+      long rank = journalAt(cluster, "a").rank(term);
+      assertThat(rank).isGreaterThan(lostRank);
+      Await.until(
+          "any successor outranks it",
+          () -> Stream.of("b", "c").allMatch(it -> journalAt(cluster, it).rank(term + 1) > rank));
+    }
+  }
+
+  private static LeaseRanks journalAt(LocalServers cluster, String seat) {
+    return new LeaseRanks(cluster.server(seat).host().journal(0).orElseThrow());
+  }
+
+  /** The other journals keep only what the lost checkpoint had not summed up. */
+  @ParameterizedTest
+  @EnumSource(Core.class)
+  void anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule(Core core) throws IOException {
+    String rules =
+        """
+        event ask(id: int)
+        event order(id: int)
+        event reply(id: int)
+        rule answered on q: ask at a expect eventually[0,2] reply(id == q.id) at b
+        rule filled on o: order at a expect eventually[0,1000000] reply(id == o.id) at b
+        """;
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core), rules)) {
+      cluster.trimSoon().startAll();
+      String order = "{'node':'a','epoch':0,'events':[{'type':'order','id':1}]}";
+      save(cluster, order);
+      save(cluster, "{'node':'b','epoch':0}");
+      save(cluster, "{'node':'c','epoch':0}");
+      var next = new AtomicInteger(1);
+      Await.until(
+          "b's journal is trimmed, if this core trims it",
+          () -> {
+            int from = next.getAndAdd(5);
+            SEATS.forEach(
+                node ->
+                    save(
+                        cluster,
+                        "{'node':'%s','epoch':%d,'through':%d}".formatted(node, from, from + 4)));
+            return (core == Core.NEW && from > 200)
+                || cluster.postToLeader("{'node':'b','epoch':0}").statusCode() == 409;
+          });
+
+      loseTheJournal(cluster, "lost");
+      awaitRefusal(cluster, "lost epochs 0 to");
+      acceptTheLoss(cluster);
+      int end = next.get();
+      save(cluster, order);
+      save(cluster, "{'node':'a','epoch':1,'through':%d}".formatted(end - 1));
+      save(cluster, "{'node':'a','epoch':%d,'events':[{'type':'ask','id':1}]}".formatted(end));
+      save(cluster, "{'node':'b','epoch':%d,'events':[{'type':'reply','id':1}]}".formatted(end));
+
+      Await.until("both have verdicts", () -> verdicts(cluster).size() >= 2);
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder(
+              core == Core.OLD ? "0.0 undecided" : "0.0 met", end + ".0 met");
+      assertThat(cluster.status("b").stopped()).isEmpty();
+    }
+  }
+
+  private static void logOneVerdict(LocalServers cluster) {
+    save(cluster, "{'node':'a','epoch':0,'through':1}");
+    save(cluster, "{'node':'a','epoch':2,'events':[{'type':'ask','id':1}]}");
+    save(cluster, "{'node':'b','epoch':0,'through':1}");
+    save(cluster, "{'node':'b','epoch':2,'events':[{'type':'reply','id':1}]}");
+    Await.until("one is met", () -> verdicts(cluster).equals(List.of("2.0 met")));
+  }
+
   private static long loggedAtB(LocalServers cluster) {
     return Json.parse(cluster.get("b", "/v1/process").body()).get("replicas").elements().stream()
         .filter(replica -> replica.get("name").text().equals("b"))
@@ -110,10 +245,26 @@ class LostJournalTest {
 
   private static void acceptTheLoss(LocalServers cluster) {
     for (String seat : SEATS) {
-      var request = cluster.request(seat, "/v1/accepted-loss", cluster.token);
-      assertThat(cluster.send(request.POST(BodyPublishers.ofString("{}"))).statusCode())
-          .isEqualTo(200);
+      var request =
+          cluster
+              .request(seat, "/v1/accepted-loss", cluster.token)
+              .POST(BodyPublishers.ofString("{}"));
+      Await.until(seat + " has accepted", () -> cluster.send(request).statusCode() == 200);
     }
+  }
+
+  private static void loseTheJournal(LocalServers cluster, String aside) throws IOException {
+    changeTheJournal(cluster, journal -> Files.move(journal, journal.resolveSibling(aside)));
+  }
+
+  private static void awaitRefusal(LocalServers cluster, String words) {
+    Await.until(
+        "the ledger is told: " + words,
+        () -> {
+          HttpResponse<String> answer = cluster.get("a", "/v1/nodes/a/position");
+          assertThat(answer.statusCode()).isIn(307, 503);
+          return answer.body().contains(words);
+        });
   }
 
   private static void save(LocalServers cluster, String batch) {

@@ -42,6 +42,23 @@ public interface Journal {
   /** The position that a source saved with the end of an epoch. May wait for the disk. */
   Optional<byte[]> sourcePositionAt(long epoch) throws IOException;
 
+  /** As far as this replica has applied it. */
+  Recovery recovery();
+
+  /** Adds to its {@link #recovery}, if this replica leads. Gives whether that is committed. */
+  CompletableFuture<Boolean> save(Recovery more);
+
+  /**
+   * Whether a witness outside the group has shown, since this replica started, that the group lacks
+   * no epochs but those whose loss is accepted. The gate keeps that true from then on.
+   */
+  boolean isChecked();
+
+  void markChecked();
+
+  /** Has a follower find out whether its leader {@link #isChecked}. Does not block. */
+  void askLeaderIfChecked();
+
   ReplicaStatus status();
 
   /** If the gate holds its group up: who waits for whom, and what an operator can do. */

@@ -190,6 +190,7 @@ public final class Store implements AutoCloseable {
       if (call == Peers.Call.FRONTIER && journal != null) {
         ByteWriter out = new ByteWriter(16);
         journal.savedHere().write(out);
+        out.writeBool(journal.isChecked());
         return CompletableFuture.completedFuture(out.toByteArray());
       }
       return replica.serve(process, call, in);

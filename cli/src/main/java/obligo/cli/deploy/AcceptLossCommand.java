@@ -1,10 +1,14 @@
 package obligo.cli.deploy;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -48,12 +52,16 @@ public final class AcceptLossCommand implements Subcommand {
               + " halted never gives the verdicts that it lacks, of open instances either. To go on, repeat this with --yes");
     }
     Map<Integer, Long> losses = new ConcurrentSkipListMap<>();
-    long untold =
-        cluster.deployment().processes().parallelStream()
-            .filter(process -> !tell(process, cluster, losses))
-            .count();
+    var untold = new AtomicInteger();
+    // All at once, since a journal's process may have to wait for the control log's.
+    try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.deployment().processes().stream()
+          .map(process -> supplyAsync(() -> tell(process, cluster, losses), callers))
+          .toList()
+          .forEach(told -> untold.addAndGet(told.join() ? 0 : 1));
+    }
     new MissingVerdicts(losses).lines().forEach(System.out::println);
-    return untold == 0 ? 0 : 1;
+    return untold.get() == 0 ? 0 : 1;
   }
 
   private static boolean tell(ProcessSpec process, Connection cluster, Map<Integer, Long> losses) {

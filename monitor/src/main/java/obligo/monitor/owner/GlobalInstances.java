@@ -70,7 +70,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
 
   /** The hub must not stop, since the change that abandons the rule needs its log server. */
   @Override
-  final void lackThePast(int slot) {
+  final void lackThePast(int slot, GroupProgression progression) {
     awaitsAbandoning = true;
   }
 

@@ -110,7 +110,10 @@ final class GroupProgression {
     return true;
   }
 
-  /** Whether some node has dropped epochs that an instance reads. Only a restore leads to that. */
+  /**
+   * Whether some node has dropped epochs that an instance reads. Only a lost checkpoint leads to
+   * that.
+   */
   boolean lacksThePast(InstanceGroup group, int slot) {
     long readable = gaps.firstReadable();
     return readable > 0
@@ -126,7 +129,7 @@ final class GroupProgression {
     if (truth == CoreFormula.Truth.UNKNOWN
         && readsAny(
             group, requireNonNull(group.rules[slot]), each -> each.truth == Status.PAST_GONE)) {
-      group.lackThePast(slot);
+      group.lackThePast(slot, this);
       return;
     }
     if (truth != null) {

@@ -573,7 +573,7 @@ public final class InstanceEvaluator {
         wake(group); // Only a turn of all that are left shows which obligations nobody reads.
       }
     } else if (progression.lacksThePast(group, slot)) {
-      group.lackThePast(slot);
+      group.lackThePast(slot, progression);
     } else {
       group.progress(slot, progression);
     }

@@ -195,9 +195,9 @@ abstract class InstanceGroup {
     progression.decide(this, slot, CoreFormula.Truth.UNKNOWN, reason);
   }
 
-  /** An instance reads epochs that the journals have dropped. */
-  void lackThePast(int slot) {
-    throw CannotResume.withoutThePast();
+  /** An instance reads epochs that the journals have dropped, and its summary of them is lost. */
+  void lackThePast(int slot, GroupProgression progression) {
+    progression.decide(this, slot, CoreFormula.Truth.UNKNOWN, Reasons.PAST_LOST);
   }
 
   /** Counts the instances that wait for a node whose watermark is this, and is late before that. */

@@ -30,6 +30,8 @@ final class Reasons {
   static final String ABANDONED = Abandonments.REASON;
   static final String SLICED = "the matches of its window were too many to keep as evidence";
   static final String LOST = "the triggering event was lost with a disk";
+  static final String PAST_LOST =
+      "its progress was lost with a journal, and the epochs that it reads are no longer kept";
 
   private static final int MOST_ITEMS = 4;
 

@@ -97,7 +97,7 @@ final class Scout extends InstanceGroup {
 
   /** Its group finds that too, if it gets there. */
   @Override
-  void lackThePast(int slot) {
+  void lackThePast(int slot, GroupProgression progression) {
     forget(slot);
   }
 

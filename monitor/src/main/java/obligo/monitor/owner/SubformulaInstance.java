@@ -51,7 +51,7 @@ final class SubformulaInstance extends InstanceGroup {
 
   /** Its owner may have no more need of it, so only the owner can tell whether that matters. */
   @Override
-  void lackThePast(int slot) {
+  void lackThePast(int slot, GroupProgression progression) {
     asked.setStatus(Status.PAST_GONE);
     forget(slot);
   }

@@ -331,9 +331,9 @@ public final class Host implements AutoCloseable {
     }
   }
 
-  /** See {@link JournalLoss}. */
-  public void acceptLoss() {
-    journals().forEach(JournalReplica::acceptLoss);
+  /** See {@link JournalReplica#acceptLoss}. */
+  public Optional<String> acceptLoss() {
+    return journals().flatMap(journal -> journal.acceptLoss().stream()).toList().stream().findAny();
   }
 
   /** Chores that are done about once a second. */

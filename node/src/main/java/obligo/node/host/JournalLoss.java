@@ -1,55 +1,63 @@
 package obligo.node.host;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
+import obligo.model.Batch;
+import obligo.storage.Journal;
+import obligo.storage.Recovery;
 
 /**
  * Keeps a replicated journal from answering if it has lost epochs that it acknowledged. Three empty
  * or old disks pass each other's gate, so the witness must be outside the group. It is the verdict
  * log, which knows up to which epoch the node's instances were started.
+ *
+ * <p>After a cold start the journal is unchecked until that log has spoken. If the log is away, it
+ * soon takes batches that follow on from what it has, since those can only make a loss smaller. But
+ * it gives no position and takes no gap, by which a ledger would go on past a loss unseen.
  */
 final class JournalLoss {
-  /** Ledgers are served while the log is away, so a cold start waits only so long for its word. */
+  static final String UNCHECKED =
+      "it has just started, and is asking the verdict log how far it had come";
+
+  /** The log usually answers within this, and a loss is then found before anything is added. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   record Epochs(long first, long last) {}
 
-  private boolean hasFollowed;
+  private final Journal journal;
   private OptionalLong firstLedNanos = OptionalLong.empty();
 
-  /** It need not be cleared: the journal cannot be lost again without a restart of this process. */
-  private volatile boolean isAccepted;
+  JournalLoss(Journal journal) {
+    this.journal = journal;
+  }
 
-  void accept() {
-    isAccepted = true;
+  /** Returns whether the acceptance is committed. */
+  boolean accept(Epochs lost) {
+    return journal.save(new Recovery(0, lost.last() + 1)).join();
   }
 
   /** Why the journal may not answer, unless the loss has been accepted. */
   Optional<String> explanation(Epochs lost) {
-    return isAccepted
+    return lost.last() < journal.recovery().acceptedBefore()
         ? Optional.empty()
         : Optional.of(
             ("its journal has lost epochs %d to %d, which the verdict log shows that it had saved. Its"
-                    + " replicas were emptied, or put back from an older copy than the log. Put back every"
-                    + " process from one copy, or run './obligo accept-loss' and have the ledger send those"
-                    + " epochs again or end them as a gap")
+                    + " replicas were emptied, or put back from an older copy than the log. Put back their"
+                    + " own folders, restore a backup, or run './obligo accept-loss' and have the ledger"
+                    + " send those epochs again or end them as a gap")
                 .formatted(lost.first(), lost.last()));
   }
 
-  /** It goes by who is elected, since a new leader's phase is briefly that of a follower. */
-  synchronized void note(OptionalInt leader, int ownSeat, long nowNanos) {
-    hasFollowed |= leader.orElse(ownSeat) != ownSeat;
-    if (leader.equals(OptionalInt.of(ownSeat)) && firstLedNanos.isEmpty()) {
-      firstLedNanos = OptionalLong.of(nowNanos);
-    }
+  /** Whether a leader that is unchecked may take these batches. */
+  synchronized boolean takesUnchecked(List<Batch> batches, long nowNanos) {
+    noteLead(nowNanos);
+    return nowNanos - firstLedNanos.orElseThrow() >= PATIENCE.toNanos()
+        && batches.stream().noneMatch(batch -> batch.end() == Batch.End.GAP || batch.close());
   }
 
-  /** Whether it has only just begun to lead after a cold start. A failover never waits. */
-  synchronized boolean mayAwaitTheLog(long nowNanos) {
-    return !hasFollowed
-        && firstLedNanos.isPresent()
-        && nowNanos - firstLedNanos.getAsLong() < PATIENCE.toNanos();
+  synchronized void noteLead(long nowNanos) {
+    firstLedNanos = OptionalLong.of(firstLedNanos.orElse(nowNanos));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import obligo.engine.Monitor;
@@ -33,6 +34,7 @@ import obligo.sources.LateEvent;
 import obligo.sources.SourceStatus;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
+import obligo.storage.Recovery;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.storage.journal.Frontier;
@@ -58,7 +60,7 @@ public final class JournalReplica extends Replica {
 
   private final Journal journal;
   private final Optional<HttpSource> source;
-  private final JournalLoss loss = new JournalLoss();
+  private final JournalLoss loss;
   private final NodeCore core;
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
@@ -89,6 +91,7 @@ public final class JournalReplica extends Replica {
             cluster.offset(),
             () -> newQuota(settings),
             monitors);
+    loss = new JournalLoss(journal);
     core = cluster.core() == Core.NEW ? new NewNodeCore(this, wire) : new OldNodeCore(this, wire);
     monitors.start(
         (term, inbox, budget) -> {
@@ -151,7 +154,8 @@ public final class JournalReplica extends Replica {
   /** Saves all of the batches or none, unless the monitor is overloaded. */
   public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
     Optional<String> doubt = whyUnsound();
-    if (doubt.isPresent()) {
+    boolean isUnchecked = doubt.filter(JournalLoss.UNCHECKED::equals).isPresent();
+    if (doubt.isPresent() && !(isUnchecked && loss.takesUnchecked(more, System.nanoTime()))) {
       return unavailable(doubt.get());
     }
     Optional<String> overload = whyOverloaded(more);
@@ -167,7 +171,9 @@ public final class JournalReplica extends Replica {
               if (outcome instanceof Outcome.Saved(Position next)) {
                 count(more, next, arrivedMs);
               }
-              return outcome;
+              return isUnchecked && outcome instanceof Outcome.Refused
+                  ? new Outcome.Unavailable(name() + ": " + JournalLoss.UNCHECKED)
+                  : outcome;
             });
   }
 
@@ -187,7 +193,8 @@ public final class JournalReplica extends Replica {
 
   @Override
   void tend() {
-    loss.note(status().leaderSeat(), address.replica(), System.nanoTime());
+    var _ = whyUnsound();
+    journal.askLeaderIfChecked();
     if (!leading()) {
       refusals.clear();
     }
@@ -236,14 +243,17 @@ public final class JournalReplica extends Replica {
 
   /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
   Optional<String> whyUnsound() {
-    long nowNanos = System.nanoTime();
-    if (knowsTheRules() || isLocal()) {
-      return whatIsLost();
+    // It goes by who is elected, since it can save batches a moment before its monitor starts.
+    if (isLocal() || !status().leaderSeat().equals(OptionalInt.of(address.replica()))) {
+      return Optional.empty();
     }
-    loss.note(status().leaderSeat(), address.replica(), nowNanos);
-    return loss.mayAwaitTheLog(nowNanos)
-        ? Optional.of("it has just started, and is asking the verdict log how far it had come")
-        : Optional.empty();
+    loss.noteLead(System.nanoTime());
+    Optional<Standing> heard = core.standing().filter(_ -> leading());
+    Optional<String> lost = heard.flatMap(this::lostBy).flatMap(loss::explanation);
+    if (heard.isPresent() && lost.isEmpty()) {
+      journal.markChecked();
+    }
+    return lost.or(() -> Optional.of(JournalLoss.UNCHECKED).filter(_ -> !journal.isChecked()));
   }
 
   private Optional<String> whatIsLost() {
@@ -252,13 +262,17 @@ public final class JournalReplica extends Replica {
 
   /** The epochs that the verdict log has and the journal lacks, once the monitor has heard. */
   Optional<JournalLoss.Epochs> lostEpochs() {
-    // The journal is read second, since it only grows for as long as this replica leads.
-    return core.standing()
+    return core.standing().flatMap(this::lostBy).filter(_ -> leading());
+  }
+
+  /** The journal is read second, since it only grows for as long as this replica leads. */
+  private Optional<JournalLoss.Epochs> lostBy(Standing standing) {
+    return Optional.of(standing)
         // A log that goes on from a cut has skipped the epochs before it, saved or not.
         .filter(known -> known.nextEpoch() > cut())
         .map(known -> cluster.offset().external(known.nextEpoch()) - 1)
         .map(logged -> new JournalLoss.Epochs(savedHere().wholeEpochs(), logged))
-        .filter(lost -> lost.first() <= lost.last() && leading());
+        .filter(lost -> lost.first() <= lost.last());
   }
 
   /** A local journal is meant to be lost with its disk, and then its ledger gets a 409. */
@@ -266,9 +280,33 @@ public final class JournalReplica extends Replica {
     return cluster.seats().of(address.participant()).size() == 1;
   }
 
-  void acceptLoss() {
-    whatIsLost().ifPresent(what -> LOG.warn("An operator lets {} go on, though {}", name(), what));
-    loss.accept();
+  /** Accepts the loss that it knows of. Says why that must be done again later, if it must. */
+  Optional<String> acceptLoss() {
+    Optional<JournalLoss.Epochs> lost = lostEpochs().filter(_ -> whatIsLost().isPresent());
+    if (lost.isPresent() && loss.accept(lost.get())) {
+      LOG.warn("An operator lets {} go on, though it has lost {}", name(), lost.get());
+    }
+    boolean awaitsALeader = !isLocal() && !journal.isChecked() && status().leaderSeat().isEmpty();
+    return (awaitsALeader ? Optional.of("its journal has no leader yet") : whyUnsound())
+        .map(why -> name() + ": " + why);
+  }
+
+  /**
+   * If the lease has a higher rank, and a majority still follows this leader, then the group has
+   * lost its terms with its three disks. The leader commits an offset before it uses it, so every
+   * successor outranks it.
+   */
+  @Override
+  long rank(long term) {
+    if (isLocal()) {
+      // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
+      return 0;
+    }
+    long ofTheLease = monitors.laterTerm();
+    if (ofTheLease > term + journal.recovery().rankOffset()) {
+      var _ = journal.save(new Recovery(ofTheLease + 1 - term, 0)).join();
+    }
+    return term + journal.recovery().rankOffset();
   }
 
   @Override

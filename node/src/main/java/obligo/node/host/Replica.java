@@ -44,9 +44,6 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
 
-  /** Only the monitor's thread uses it. */
-  private long leastRank;
-
   Replica(Cluster cluster, Address address, Tuning tuning, Store store, ProcessHeap heap) {
     this.store = store;
     this.cluster = cluster;
@@ -145,20 +142,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return new Group(address.participant(), cluster.seats().of(address.participant()));
   }
 
-  /**
-   * The term with which a monitor asks for the lease. If the lease has a higher one, and a majority
-   * still confirms this leader, then the group has lost its terms together with its three disks.
-   */
-  private long rank(long term) {
-    if (group().seats().size() == 1) {
-      // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
-      return 0;
-    }
-    long ofTheLease = monitors.laterTerm();
-    if (ofTheLease > Math.max(term, leastRank) && confirmLead()) {
-      leastRank = ofTheLease + 1;
-    }
-    return Math.max(term, leastRank);
+  /** With which the monitor of a term asks for the lease. A later leader's is higher. */
+  long rank(long term) {
+    return term;
   }
 
   MonitorContext context(long term, Rulebook rulebook, Budget budget) {

@@ -91,9 +91,11 @@ final class Status {
   }
 
   void acceptLoss(Request request) throws IOException {
-    host.acceptLoss();
+    // The log comes first, since a journal learns of its own loss from it.
     Optional<String> refusal =
-        host.controlLog().flatMap(log -> log.acceptLoss(() -> present(request.token())));
+        host.controlLog()
+            .flatMap(log -> log.acceptLoss(() -> present(request.token())))
+            .or(host::acceptLoss);
     if (refusal.isPresent()) {
       throw Problem.unavailable(refusal.get());
     }

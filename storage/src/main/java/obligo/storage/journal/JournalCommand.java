@@ -8,6 +8,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.storage.Recovery;
 import obligo.storage.SourceJournal;
 
 /**
@@ -20,9 +21,11 @@ import obligo.storage.SourceJournal;
  *         | header released RELEASE
  *         | header released POST fromEpoch throughEpoch stamp length bytes
  *         | header released SEAL keepFromStamp length position through frontier batch*
+ *         | header released RECOVERY rankOffset acceptedBefore
  * </pre>
  *
- * Only a {@link SourceJournal} writes the last two, which version 2 lacks.
+ * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
+ * Recovery}.
  */
 final class JournalCommand {
   enum Kind {
@@ -30,7 +33,8 @@ final class JournalCommand {
     CHECKPOINT,
     RELEASE,
     POST,
-    SEAL;
+    SEAL,
+    RECOVERY;
 
     static Kind read(ByteReader in) {
       return values()[in.readBelow(values().length)];
@@ -136,6 +140,12 @@ final class JournalCommand {
     out.writeVarint(offset);
     out.writeVarint(length);
     out.writeRaw(checkpoint, offset, length);
+    return out.toByteArray();
+  }
+
+  static byte[] recovery(long released, Recovery recovery) {
+    ByteWriter out = begin(released, Kind.RECOVERY);
+    recovery.write(out);
     return out.toByteArray();
   }
 

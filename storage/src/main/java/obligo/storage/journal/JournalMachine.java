@@ -19,6 +19,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.storage.Recovery;
 import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
 import obligo.storage.disk.Catalog;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * can start from a trimmed journal without one.
  *
  * <pre>
- * snapshot = header first frontier hasCheckpoint [length checkpoint]
+ * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery
  * </pre>
  */
 final class JournalMachine implements Machine {
@@ -94,6 +95,7 @@ final class JournalMachine implements Machine {
   private final Queue<Expected> expected = new ArrayDeque<>();
   private Map<Entry, List<Batch>> lastDecoded = Map.of();
   private Frontier frontier;
+  private Recovery recovery = Recovery.NONE;
   private long first;
   private long released;
   private long term;
@@ -124,16 +126,21 @@ final class JournalMachine implements Machine {
     frontier = Frontier.before(firstEpoch);
     if (!snapshot.isNone()) {
       ByteReader in = snapshot.state().reader();
-      Format.JOURNAL.readHeader(in);
+      int version = Format.JOURNAL.readHeader(in);
       first = in.readVarint();
       frontier = Frontier.read(in);
       checkpoint = in.readBool() ? in.readBytes() : null;
       isCheckpointFromSnapshot = checkpoint != null;
+      recovery = version < 4 ? Recovery.NONE : Recovery.read(in);
     }
   }
 
   synchronized Frontier frontier() {
     return frontier;
+  }
+
+  synchronized Recovery recovery() {
+    return recovery;
   }
 
   /** How many entries its index keeps in the heap. */
@@ -241,6 +248,7 @@ final class JournalMachine implements Machine {
       case POST ->
           posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
       case SEAL -> takeSeal(span, in);
+      case RECOVERY -> recovery = recovery.with(Recovery.read(in));
     }
     return frontier;
   }
@@ -323,6 +331,7 @@ final class JournalMachine implements Machine {
     last.after().write(state);
     state.writeBool(checkpoint != null);
     checkpoint().ifPresent(state::writeBytes);
+    recovery.write(state);
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
     return Optional.of(
         new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));

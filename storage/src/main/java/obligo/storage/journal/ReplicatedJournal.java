@@ -20,6 +20,7 @@ import obligo.model.Schema;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
+import obligo.storage.Recovery;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
@@ -53,6 +54,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   private final AtomicLong waitingEvents = new AtomicLong();
   private volatile Release release = new Release(-1, 0);
   private volatile JournalMachine machine;
+  private volatile boolean isChecked;
   private volatile Runnable whenMore = () -> {};
   private @Nullable JournalWriter writer;
 
@@ -161,6 +163,55 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     return replica
         .tenure()
         .map(tenure -> new SourceWriter(replica, tenure, machine, codec, () -> releasedIn(tenure)));
+  }
+
+  @Override
+  public Recovery recovery() {
+    return machine.recovery();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> save(Recovery more) {
+    return replica
+        .tenure()
+        .map(
+            tenure ->
+                CompletableFuture.supplyAsync(
+                        () -> JournalCommand.recovery(releasedIn(tenure), more), replica.writer())
+                    .thenCompose(tenure::submit)
+                    .handle((_, failure) -> failure == null)
+                    .completeOnTimeout(false, ANSWER_WITHIN_S, TimeUnit.SECONDS))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  @Override
+  public boolean isChecked() {
+    return isChecked;
+  }
+
+  @Override
+  public void markChecked() {
+    isChecked = true;
+  }
+
+  @Override
+  public void askLeaderIfChecked() {
+    ReplicaStatus status = status();
+    int leader = status.leaderSeat().orElse(replica.peers().seat());
+    if (!isChecked && status.serving() && leader != replica.peers().seat()) {
+      // If no answer comes, the caller asks again.
+      var _ =
+          replica
+              .peers()
+              .send(leader, Peers.Call.FRONTIER, _ -> {})
+              .thenAccept(
+                  reply -> {
+                    var _ = Frontier.read(reply);
+                    if (reply.readBool()) {
+                      markChecked();
+                    }
+                  });
+    }
   }
 
   @Override

@@ -42,7 +42,7 @@ public final class Peers {
     SNAPSHOT,
     CHUNK,
 
-    /** How far a journal reaches. Any process may ask this, not only a member. */
+    /** How far a journal reaches, and whether it is checked. Any process may ask this. */
     FRONTIER
   }
 
@@ -137,7 +137,7 @@ public final class Peers {
     return out;
   }
 
-  CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
+  public CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
     ByteWriter out = request(group, call);
     body.accept(out);
     return transport

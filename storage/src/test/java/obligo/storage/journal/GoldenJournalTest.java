@@ -21,12 +21,15 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Topology;
+import obligo.storage.Recovery;
 import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenJournalTest {
   private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
@@ -75,13 +78,25 @@ class GoldenJournalTest {
   }
 
   @Test
-  void theCommandsAndTheSnapshotOfVersion2AreStillRead() throws IOException {
+  void aRecoveryOutlastsTheCommandThatSavedIt() {
+    commands = new ArrayList<>(commands);
+    commands.addFirst(JournalCommand.recovery(0, new Recovery(9, 0)));
+    commands.addFirst(JournalCommand.recovery(0, new Recovery(5, 300)));
+    GOLDEN.pin("recovery", commands.getFirst());
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    assertThat(replay(snapshot).recovery()).isEqualTo(new Recovery(9, 300));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal.2", "journal.3"})
+  void theCommandsAndTheSnapshotsOfEarlierVersionsAreStillRead(String id) throws IOException {
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
-    var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve("journal.2/commands")));
+    var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve(id + "/commands")));
     commands = commands.stream().map(_ -> stored.readBytes()).toList();
     assertThat(replay(Snapshot.NONE).batchesOf(0)).isEqualTo(EARLY);
 
-    byte[] state = Files.readAllBytes(Golden.DATA.resolve("journal.2/snapshot"));
+    byte[] state = Files.readAllBytes(Golden.DATA.resolve(id + "/snapshot"));
     JournalMachine restored = replay(new Snapshot(ours.last(), Catalog.EMPTY, state));
     assertThat(restored.checkpoint().orElseThrow()).isEqualTo(CHECKPOINT);
     assertThat(restored.batchesOf(41)).containsExactly(LATE.getFirst());

@@ -71,7 +71,8 @@ class StoredClustersTest {
             .toList();
 
     try (var commands = new Commands(sample)) {
-      Process up = commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", core);
+      Process up =
+          commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", core);
       Set<JsonNode> served =
           Set.copyOf(get("/v1/verdicts").map(StoredClustersTest::withoutCursor).toList());
       assertThat(logged)
