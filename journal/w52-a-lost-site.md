@@ -21,13 +21,30 @@ No replica can tell, so the witness must be outside the group.
 | a mark that each journal writes to the control log | more traffic for every node, and always somewhat behind |
 | the verdict log, which has the first epoch whose instances the node has not started | chosen. A monitor learns it with its lease, so it needs no new message or format |
 
-- A ledger could end the lost epochs as a gap before the lease came. So after a cold start the journal waits for it, but for 5 s at most, since ledgers must be served while the log is away. A failover never waits.
+- A ledger could end the lost epochs as a gap before the lease came. So after a cold start the journal waits for it.
 - The first version took a replica that had been in the phase `following` for one that had failed over. A new leader is briefly in that phase too, and the test's gap got through. It now goes by who is elected.
 - A node with a source would have sealed its lost epochs as empty, which gave a false `broken` in the test. It ends everything up to the present as a gap.
 - Every test lost a journal that was in its first term. After any failover the log denied the emptied journal its lease, so that never heard of the loss, answered from epoch 0, and gave no verdict.
   A denial now carries the lease's term. To step down until Raft's term passed it would take an election for each lost term, and a rank from the clock would let one fast clock lock the others out.
-  The price is one denial at each later failover of that journal.
-- An acceptance is kept in memory. Kept on disk, it would have to be withdrawn, or it would cover the next loss too.
+
+## What the journal remembers
+
+Three things were first kept in one process's memory, and each was wrong. `LostJournalTest` has a test for each, which failed before.
+
+| what | what went wrong | now |
+| --- | --- | --- |
+| the acceptance | a restart forgot it, and one that was given before any loss covered the next | a command in the journal, with the last lost epoch. The next loss takes it away, so it needs no withdrawal. In the control log it would have covered a second loss of the same epochs |
+| the rank above the lost leaders | each leader chose one above the lease that it had seen, so a deposed one and its successor could tie, and take the lease from each other | the leader commits an offset before it uses it, and a rank is the term plus that. Later failovers need no denial either |
+| that the log had vouched for the journal | it served unchecked after 5 s, after any failover, and whenever its monitor started again | a flag for the life of the process, which followers take from their leader |
+
+Refusing everything until the log speaks was the simple rule, but then a cold start during an outage of the log would stop running ledgers. A batch that follows on can only make a loss smaller, so those are taken.
+A position, a 409 or a gap would let a ledger go on past the loss, so those wait. An empty journal of a new cluster looks the same, and waits too.
+
+## An instance whose checkpoint was lost
+
+An instance that is older than the other nodes' journals lives only in its own journal's checkpoint. When its ledger sent its trigger again, the old core stopped the whole monitor, and blamed a restore.
+That was right while the log could be put back alone, since `undecided` could then take back a verdict. Such a log now halts, so the instance becomes `undecided`.
+Treating the dropped epochs as gaps would decide a few more, but an instance with no deadline might then wait for ever.
 
 ## Results
 
@@ -35,8 +52,5 @@ Nine nodes in three sites, as 18 processes on one machine, with trimmed journals
 That held in one run with ledgers that sent everything again, and in one with ledgers that declared a gap.
 
 ## Still open
-
-An instance that is older than the other nodes' journals lives only in its own journal's checkpoint. If its ledger sends its trigger again, the monitor cannot judge it again, and stops for all its rules.
-Its message wrongly blames a restore. In one run of each, abandoning that rule freed it, and a gap in place of the trigger made the instance `undecided` at once. It should become `undecided` by itself.
 
 Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, until [their loss is accepted](../docs/control-log.md#accepting-a-loss).

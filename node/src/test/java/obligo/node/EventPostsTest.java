@@ -113,7 +113,7 @@ class EventPostsTest {
   void aRefusalSaysWhyAtAnyProcess(String path, String body, int status, String why) {
     for (String process : List.of("a", "b", "log-1")) {
       HttpResponse<String> answer = post(process, path, body);
-      assertThat(answer.statusCode()).isEqualTo(status);
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(status);
       assertThat(answer.body()).contains(why);
     }
   }

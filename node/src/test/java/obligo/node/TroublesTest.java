@@ -24,6 +24,9 @@ class TroublesTest {
       List.of("a", "b", "c").forEach(cluster::start);
       awaitTrouble(cluster, "log_overdue", "a", "waits for the verdict log");
 
+      // Until the log has spoken, a journal cannot tell a new cluster from a loss of its disks.
+      assertThat(cluster.post("a", "{'node':'a','epoch':5}").statusCode()).isIn(307, 503);
+      List.of("log-0", "log-1", "log-2").forEach(cluster::start);
       Await.until(
           "a refuses", () -> cluster.post("a", "{'node':'a','epoch':5}").statusCode() == 409);
       awaitTrouble(cluster, "ledger_refused", "a", "refused with 409");
