@@ -53,11 +53,6 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <profiles>

@@ -28,7 +28,8 @@ public enum Format {
 
   /**
    * A journal's commands, the batches in them, and its state in a snapshot. Version 3 adds the
-   * posts and seals of sources, and version 4 what it remembers of a loss.
+   * posts and seals of sources, and version 4 what it remembers of a loss, and the commits of the
+   * state store.
    */
   JOURNAL(Scope.STORED, 'J', 2, 4),
 
@@ -52,6 +53,8 @@ public enum Format {
 
   /** The states that a node's settler saves, in the new core. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
+  /** The rows of a node's state store, and the commits that change them. */
+  STATE_STORE(Scope.STORED, 'Q', 1),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

@@ -59,6 +59,8 @@ public interface Journal {
   /** Has a follower find out whether its leader {@link #isChecked}. Does not block. */
   void askLeaderIfChecked();
 
+  JournalStore store();
+
   ReplicaStatus status();
 
   /** If the gate holds its group up: who waits for whom, and what an operator can do. */

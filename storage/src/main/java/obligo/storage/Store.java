@@ -44,7 +44,7 @@ public final class Store implements AutoCloseable {
   private final FileChannel lock;
   private final DiskProbe probe;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
-  private final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicatedJournal> journals = new ConcurrentHashMap<>();
   private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
@@ -84,7 +84,7 @@ public final class Store implements AutoCloseable {
       EpochOffset offset,
       Supplier<Quota> quotas,
       Leadership leadership) {
-    Journal journal =
+    ReplicatedJournal journal =
         open(
             "journal-" + group.participant(),
             group,
@@ -186,12 +186,14 @@ public final class Store implements AutoCloseable {
         throw new IOException("no replica of participant " + participant + " is open here");
       }
       Peers.Call call = Peers.Call.values()[in.readBelow(Peers.Call.values().length)];
-      Journal journal = journals.get(participant);
+      ReplicatedJournal journal = journals.get(participant);
       if (call == Peers.Call.FRONTIER && journal != null) {
         ByteWriter out = new ByteWriter(16);
         journal.savedHere().write(out);
         out.writeBool(journal.isChecked());
         return CompletableFuture.completedFuture(out.toByteArray());
+      } else if (call == Peers.Call.STORE && journal != null) {
+        return journal.rows().serve(process, in);
       }
       return replica.serve(process, call, in);
     } catch (IOException | RuntimeException e) {
@@ -218,6 +220,7 @@ public final class Store implements AutoCloseable {
     probe.close();
     replicas.values().forEach(replica -> replica.keeper().stop());
     replicas.values().forEach(Replica::close);
+    journals.values().forEach(journal -> journal.rows().close());
     try {
       lock.close();
     } catch (IOException e) {

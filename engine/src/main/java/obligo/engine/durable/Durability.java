@@ -1,9 +1,6 @@
 package obligo.engine.durable;
 
-import java.util.function.Consumer;
-import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.StateStore;
-import obligo.model.Epochs;
 
 /**
  * Where a node keeps its lasting instances, and from what age on. The age chooses the rules that
@@ -15,10 +12,4 @@ import obligo.model.Epochs;
 public record Durability(StateStore store, boolean isReplicated, long ageEpochs) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
   public static final long USUAL_AGE_EPOCHS = 300;
-
-  /** No rule lasts: instances stay in the heap, and journals keep all that they may read. */
-  public static Durability none(Consumer<Runnable> later) {
-    return new Durability(
-        new MemoryStateStore().open(later), /* isReplicated= */ false, Epochs.FOREVER);
-  }
 }

@@ -103,6 +103,12 @@ public final class Changes {
   /** Throws {@link obligo.model.BadInput} if the bytes are malformed. */
   public static Changes fromBytes(byte[] bytes) {
     var changes = new Changes();
+    read(bytes, changes::set);
+    return changes;
+  }
+
+  /** The same, for whoever only passes them on. */
+  public static <E extends Exception> void read(byte[] bytes, Visitor<E> visitor) throws E {
     for (var in = new ByteReader(bytes); in.hasMore(); ) {
       String name = in.readText();
       Table table =
@@ -116,10 +122,9 @@ public final class Changes {
         byte[] rest = in.readBytes();
         key = Arrays.copyOf(key, shared + rest.length);
         System.arraycopy(rest, 0, key, shared, rest.length);
-        changes.set(table, key, in.readBool() ? in.readBytes() : null);
+        visitor.accept(table, key, in.readBool() ? in.readBytes() : null);
       }
     }
-    return changes;
   }
 
   NavigableMap<byte[], byte @Nullable []> of(Table table) {

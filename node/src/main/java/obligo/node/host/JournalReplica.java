@@ -92,7 +92,10 @@ public final class JournalReplica extends Replica {
             () -> newQuota(settings),
             monitors);
     loss = new JournalLoss(journal);
-    core = cluster.core() == Core.NEW ? new NewNodeCore(this, wire) : new OldNodeCore(this, wire);
+    core =
+        cluster.core() == Core.NEW
+            ? new NewNodeCore(this, journal.store(), wire)
+            : new OldNodeCore(this, wire);
     monitors.start(
         (term, inbox, budget) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);

@@ -11,27 +11,30 @@ import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.explain.Travel;
+import obligo.storage.JournalStore;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 
 /** A node's monitors of {@link obligo.engine}. */
 final class NewNodeCore implements NodeCore {
   private final Replica replica;
+  private final JournalStore store;
   private final Wire wire;
   private volatile Optional<Standing> standing = Optional.empty();
 
-  NewNodeCore(Replica replica, Wire wire) {
+  NewNodeCore(Replica replica, JournalStore store, Wire wire) {
+    this.store = store;
     this.replica = replica;
     this.wire = wire;
   }
 
   @Override
   public Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal) {
-    // Followers have no copy of a store, so a successor would miss whatever had gone there.
-    Durability none = Durability.none(inbox::execute);
+    boolean isReplicated = replica.group().seats().size() > 1;
+    var durability = new Durability(store.open(inbox), isReplicated, Durability.USUAL_AGE_EPOCHS);
     var made =
         new NodeMonitor(
-            replica.engineContext(term, replica.cluster.rulebook()), journal, none, wire);
+            replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);
     standing = Optional.empty();
     made.reportTo(now -> standing = Optional.of(now));
     return made;

@@ -1,6 +1,7 @@
 package obligo.storage.journal;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import obligo.formats.BatchBytes;
@@ -10,6 +11,7 @@ import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.storage.Recovery;
 import obligo.storage.SourceJournal;
+import obligo.storage.state.CommitPart;
 
 /**
  * The commands of a journal. Each carries the monitor's latest release, so that every replica
@@ -22,10 +24,11 @@ import obligo.storage.SourceJournal;
  *         | header released POST fromEpoch throughEpoch stamp length bytes
  *         | header released SEAL keepFromStamp length position through frontier batch*
  *         | header released RECOVERY rankOffset acceptedBefore
+ *         | header released CHANGES part bytes
  * </pre>
  *
  * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
- * Recovery}.
+ * Recovery}, and the changes of the state store.
  */
 final class JournalCommand {
   enum Kind {
@@ -34,7 +37,8 @@ final class JournalCommand {
     RELEASE,
     POST,
     SEAL,
-    RECOVERY;
+    RECOVERY,
+    CHANGES;
 
     static Kind read(ByteReader in) {
       return values()[in.readBelow(values().length)];
@@ -147,6 +151,21 @@ final class JournalCommand {
     ByteWriter out = begin(released, Kind.RECOVERY);
     recovery.write(out);
     return out.toByteArray();
+  }
+
+  static byte[] changes(long released, CommitPart part, byte[] commit) {
+    ByteWriter out = begin(released, Kind.CHANGES);
+    part.write(out);
+    out.writeRaw(commit, part.offset(), part.length());
+    return out.toByteArray();
+  }
+
+  /** The bytes of a commit that a command of changes carries. */
+  static byte[] changesOf(byte[] command) {
+    ByteReader in = new ByteReader(command);
+    var _ = readKind(in);
+    var _ = CommitPart.read(in);
+    return Arrays.copyOfRange(command, in.position(), command.length);
   }
 
   static byte[] release(long released) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
@@ -27,6 +28,9 @@ import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.journal.EpochIndex.Entry;
 import obligo.storage.raft.Machine;
+import obligo.storage.state.CommitId;
+import obligo.storage.state.CommitLog;
+import obligo.storage.state.CommitPart;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +41,10 @@ import org.jspecify.annotations.Nullable;
  * can start from a trimmed journal without one.
  *
  * <pre>
- * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery
+ * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery commit
  * </pre>
+ *
+ * The state store must have that commit, which snapshots before version 4 do not name.
  */
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
@@ -47,6 +53,11 @@ final class JournalMachine implements Machine {
 
   /** What a batch, an event or a text takes in the heap beside its content, roughly. */
   private static final int OBJECT_BYTES = 56;
+
+  /** The state store that takes the journal's commits. */
+  record Rows(Runnable wake, BooleanSupplier isWhole) {
+    static final Rows NONE = new Rows(() -> {}, () -> true);
+  }
 
   /** Batches that this replica has submitted as the leader of a term. */
   private record Expected(long term, Recent recent) {}
@@ -89,6 +100,8 @@ final class JournalMachine implements Machine {
   private final BatchBytes codec;
   private final Commands log;
   private final Runnable onEpochs;
+  private final Rows rows;
+  private final CommitLog commits;
   private final EpochIndex index;
   private final PostIndex posts = new PostIndex();
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
@@ -115,7 +128,9 @@ final class JournalMachine implements Machine {
       BatchBytes codec,
       Snapshot snapshot,
       Commands log,
-      Runnable onEpochs) {
+      Runnable onEpochs,
+      Rows rows) {
+    this.rows = rows;
     this.retention = settings.journalEpochs();
     this.mostRecentBytes = settings.decodedEventBytes();
     this.index = new EpochIndex(settings, log);
@@ -124,6 +139,7 @@ final class JournalMachine implements Machine {
     this.onEpochs = onEpochs;
     first = firstEpoch;
     frontier = Frontier.before(firstEpoch);
+    CommitId base = CommitId.NONE;
     if (!snapshot.isNone()) {
       ByteReader in = snapshot.state().reader();
       int version = Format.JOURNAL.readHeader(in);
@@ -131,8 +147,22 @@ final class JournalMachine implements Machine {
       frontier = Frontier.read(in);
       checkpoint = in.readBool() ? in.readBytes() : null;
       isCheckpointFromSnapshot = checkpoint != null;
-      recovery = version < 4 ? Recovery.NONE : Recovery.read(in);
+      if (version >= 4) {
+        recovery = Recovery.read(in);
+        base = CommitId.read(in);
+      }
     }
+    commits =
+        new CommitLog(base, span -> JournalCommand.changesOf(log.read(span).getFirst().bytes()));
+  }
+
+  CommitLog commits() {
+    return commits;
+  }
+
+  @Override
+  public boolean isWhole() {
+    return rows.isWhole().getAsBoolean();
   }
 
   synchronized Frontier frontier() {
@@ -233,6 +263,7 @@ final class JournalMachine implements Machine {
     if (span.term() != term) {
       term = span.term();
       arriving = null;
+      commits.beginTerm();
       expected.removeIf(own -> own.term() < term);
       recent.clear();
       recentBytes = 0;
@@ -249,6 +280,11 @@ final class JournalMachine implements Machine {
           posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
       case SEAL -> takeSeal(span, in);
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));
+      case CHANGES -> {
+        if (commits.add(CommitPart.read(in), span, frontier.next().epoch())) {
+          rows.wake().run();
+        }
+      }
     }
     return frontier;
   }
@@ -318,6 +354,9 @@ final class JournalMachine implements Machine {
         Math.min(Math.min(released, posts.trimLimit()), frontier.next().epoch() - retention);
     if (horizon - first <= retention / CUTS_IN_RETENTION || arriving != null) {
       return Optional.empty();
+    } else if (!commits.allowsTrimmingTo(horizon)) {
+      rows.wake().run();
+      return Optional.empty();
     }
     Optional<Entry> dropped = index.dropBefore(horizon);
     if (dropped.isEmpty()) {
@@ -332,6 +371,7 @@ final class JournalMachine implements Machine {
     state.writeBool(checkpoint != null);
     checkpoint().ifPresent(state::writeBytes);
     recovery.write(state);
+    commits.base().write(state);
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
     return Optional.of(
         new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));

@@ -18,6 +18,7 @@ import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.storage.Journal;
+import obligo.storage.JournalStore;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.Recovery;
@@ -30,6 +31,7 @@ import obligo.storage.raft.Machine;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
 import obligo.storage.raft.Tenure;
+import obligo.storage.state.StoreReplica;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
   private final Settings settings;
   private final Replica replica;
+  private final StoreReplica rows;
+  private final ReplicatedStore store;
   private final BatchBytes codec;
   private final long firstEpoch;
   private final Supplier<Quota> quotas;
@@ -66,13 +70,41 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     this.replica = replica;
     this.codec = BatchBytes.stored(schema);
     this.machine =
-        new JournalMachine(firstEpoch, settings, codec, Snapshot.NONE, _ -> List.of(), whenMore);
+        new JournalMachine(
+            firstEpoch,
+            settings,
+            codec,
+            Snapshot.NONE,
+            _ -> List.of(),
+            whenMore,
+            JournalMachine.Rows.NONE);
+    rows = new StoreReplica(replica.disk().root(), replica.peers(), replica::isRoomy);
+    store = new ReplicatedStore(replica, rows, () -> machine.commits(), this::releasedIn);
   }
 
   @Override
   public Machine restore(Snapshot snapshot, Machine.Commands log) {
-    machine = new JournalMachine(firstEpoch, settings, codec, snapshot, log, () -> whenMore.run());
+    machine =
+        new JournalMachine(
+            firstEpoch,
+            settings,
+            codec,
+            snapshot,
+            log,
+            () -> whenMore.run(),
+            new JournalMachine.Rows(rows::wake, rows::isWhole));
+    rows.follow(machine.commits());
     return machine;
+  }
+
+  /** This replica's copy of the state store. Whoever closes the replica closes that afterwards. */
+  public StoreReplica rows() {
+    return rows;
+  }
+
+  @Override
+  public JournalStore store() {
+    return store;
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gets from the other seats what a replica lacks: a snapshot, or a file that has gone bad. */
-final class Fetcher {
+public final class Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final int PART_BYTES = 1 << 20;
 
@@ -34,7 +34,7 @@ final class Fetcher {
   }
 
   /** Answers a request for the part of a file at an offset. */
-  static void serve(Path file, ByteReader request, ByteWriter reply) throws IOException {
+  public static void serve(Path file, ByteReader request, ByteWriter reply) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       in.skipNBytes(request.readAtMost(Long.MAX_VALUE));
       reply.writeBytes(in.readNBytes(PART_BYTES));
@@ -91,6 +91,18 @@ final class Fetcher {
   }
 
   private void download(int seat, Peers.Call call, Consumer<ByteWriter> name, OutputStream out)
+      throws IOException {
+    download(peers, seat, call, name, out, closing);
+  }
+
+  /** Gets a file that a seat {@linkplain #serve serves}. */
+  public static void download(
+      Peers peers,
+      int seat,
+      Peers.Call call,
+      Consumer<ByteWriter> name,
+      OutputStream out,
+      BooleanSupplier closing)
       throws IOException {
     for (long at = 0; !closing.getAsBoolean(); at += PART_BYTES) {
       long offset = at;

@@ -87,7 +87,10 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
 
   /** A leader must have room, a quick disk, and a snapshot for any follower that is far behind. */
   boolean isFitToLead() {
-    return isRoomy() && slowSync.get().isEmpty() && !isSnapshotDamaged;
+    return isRoomy()
+        && slowSync.get().isEmpty()
+        && !isSnapshotDamaged
+        && member().map(running -> running.machine().isWhole()).orElse(true);
   }
 
   /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */

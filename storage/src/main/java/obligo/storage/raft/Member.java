@@ -171,7 +171,7 @@ public final class Member implements AutoCloseable {
       return Phase.LEADING;
     }
     boolean caughtUp = !peers.alone() && applied().getIndex() >= 0 && gate.covers(applied());
-    return caughtUp && !lacksAFile ? Phase.FOLLOWING : Phase.CATCHING_UP;
+    return caughtUp && !lacksAFile && machine.isWhole() ? Phase.FOLLOWING : Phase.CATCHING_UP;
   }
 
   /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */

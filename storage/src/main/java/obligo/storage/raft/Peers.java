@@ -43,7 +43,10 @@ public final class Peers {
     CHUNK,
 
     /** How far a journal reaches, and whether it is checked. Any process may ask this. */
-    FRONTIER
+    FRONTIER,
+
+    /** A step in the copying of a journal's state store. */
+    STORE
   }
 
   private static final int PATIENCE_IN_ELECTION_TIMEOUTS = 5;
@@ -85,7 +88,7 @@ public final class Peers {
     return seat;
   }
 
-  boolean alone() {
+  public boolean alone() {
     return group.seats().size() == 1;
   }
 
@@ -147,7 +150,7 @@ public final class Peers {
   }
 
   /** Sends, and waits for the reply. */
-  <T> T ask(int to, Call call, Consumer<ByteWriter> body, Function<ByteReader, T> reply)
+  public <T> T ask(int to, Call call, Consumer<ByteWriter> body, Function<ByteReader, T> reply)
       throws IOException {
     return await(to, send(to, call, body), reply);
   }

@@ -85,6 +85,11 @@ public final class Replica implements AutoCloseable {
     return keeper.isRoomy() && keeper.member().filter(Member::followersLackRoom).isEmpty();
   }
 
+  /** Whether its own disk has more free space than the reserve. */
+  public boolean isRoomy() {
+    return keeper.isRoomy();
+  }
+
   public boolean hasASilentFollower() {
     return keeper.member().filter(Member::hasASilentFollower).isPresent();
   }
@@ -169,7 +174,7 @@ public final class Replica implements AutoCloseable {
         keeper.refetch(verdict);
         Fetcher.serve(disk.archiveFile(level, verdict), in, out);
       }
-      case BARRIER, FRONTIER ->
+      case BARRIER, FRONTIER, STORE ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }
     return out.toByteArray();

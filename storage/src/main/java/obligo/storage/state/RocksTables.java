@@ -2,23 +2,30 @@ package obligo.storage.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import obligo.engine.store.Changes;
+import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
 import obligo.engine.store.Table;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
@@ -26,13 +33,17 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /**
  * An open RocksDB with a column family for each table. Its native memory is the cache, which holds
- * the files' indexes too, and two write buffers for each table.
+ * the files' indexes too, and the write buffers. All stores of a process share one bound for each.
+ *
+ * <pre>
+ * the one row of the default family = header commit
+ * </pre>
  */
 final class RocksTables implements AutoCloseable {
   private static final long CACHE_BYTES = 128 << 20;
@@ -40,20 +51,31 @@ final class RocksTables implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 32 << 20;
   private static final double FILTERS_PART_OF_A_BUFFER = 0.03;
 
-  /** Bounds what is replayed at a start, though a table that is seldom written pins old logs. */
-  private static final long LOG_BYTES = 128 << 20;
+  private static final long ALL_WRITE_BUFFERS_BYTES = 192 << 20;
+  private static final int MOST_OPEN_FILES = 512;
+  private static final byte[] LAST_COMMIT = {};
+
+  /** Made at the first use, and never closed. */
+  private static final class Shared {
+    /** The write buffers are charged to it. */
+    static final Cache CACHE =
+        new LRUCache(CACHE_BYTES + ALL_WRITE_BUFFERS_BYTES, CACHE_SHARD_BITS, false, 0.5);
+
+    static final WriteBufferManager BUFFERS =
+        new WriteBufferManager(ALL_WRITE_BUFFERS_BYTES, CACHE);
+  }
 
   /** In the order of their making. */
   private final List<AbstractNativeReference> owned = new ArrayList<>();
 
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB db;
-  private final WriteOptions synced;
+  private final WriteOptions unlogged;
 
-  RocksTables(Path folder) throws RocksDBException {
-    RocksDB.loadLibrary();
+  RocksTables(Path folder) throws RocksDBException, IOException {
+    RocksLibrary.load(folder.resolveSibling("."));
+    Cache cache = Shared.CACHE;
     try {
-      Cache cache = own(new LRUCache(CACHE_BYTES, CACHE_SHARD_BITS, false, 0.5));
       List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
       for (Table table : Table.values()) {
         descriptors.add(
@@ -66,14 +88,15 @@ final class RocksTables implements AutoCloseable {
           own(new DBOptions())
               .setCreateIfMissing(true)
               .setCreateMissingColumnFamilies(true)
-              .setMaxTotalWalSize(LOG_BYTES)
-              // The default would drop every commit after a damaged one, and say nothing.
-              .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+              .setWriteBufferManager(Shared.BUFFERS)
+              // With no log, only this keeps the tables at one commit.
+              .setAtomicFlush(true)
+              .setMaxOpenFiles(MOST_OPEN_FILES)
               .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
               .setKeepLogFileNum(2);
       db = own(RocksDB.open(options, folder.toString(), descriptors, families));
       owned.addAll(families);
-      synced = own(new WriteOptions()).setSync(true);
+      unlogged = own(new WriteOptions()).setDisableWAL(true);
     } catch (RocksDBException e) {
       close();
       throw e;
@@ -129,23 +152,70 @@ final class RocksTables implements AutoCloseable {
     return rows;
   }
 
-  /** Returns once the changes are on the disk. */
-  void write(Changes changes) throws RocksDBException {
-    try (var batch = new WriteBatch()) {
-      changes.forEach(
-          (table, key, value) -> {
-            if (value == null) {
-              batch.delete(familyOf(table), key);
-            } else {
-              batch.put(familyOf(table), key, value);
-            }
-          });
-      db.write(synced, batch);
+  /** Gives the digests of so many rows, and returns the next row's key unless there is none. */
+  byte @Nullable [] digests(byte[] from, int limit, LongConsumer digests) throws RocksDBException {
+    try (var options = new ReadOptions();
+        RocksIterator at =
+            db.newIterator(
+                familyOf(Table.OBLIGATIONS), options.setTotalOrderSeek(true).setFillCache(false))) {
+      byte[] digest = new byte[Long.BYTES];
+      at.seek(from);
+      for (int left = limit; left > 0 && at.isValid(); left--) {
+        var _ = at.key(digest);
+        digests.accept(Keys.digestOf(digest));
+        at.next();
+      }
+      at.status();
+      return at.isValid() ? at.key() : null;
     }
   }
 
-  long estimateRows(Table table) throws RocksDBException {
-    return db.getLongProperty(familyOf(table), "rocksdb.estimate-num-keys");
+  long estimateDigests() throws RocksDBException {
+    return db.getLongProperty(familyOf(Table.OBLIGATIONS), "rocksdb.estimate-num-keys");
+  }
+
+  CommitId lastCommit() throws RocksDBException {
+    byte[] row = db.get(LAST_COMMIT);
+    return row == null ? CommitId.NONE : CommitId.read(Format.STATE_STORE.open(row));
+  }
+
+  /** Tells of each digest that it puts before any reader can find the row. */
+  void write(CommitId id, byte[] changes, LongConsumer digests) throws RocksDBException {
+    var mark = new ByteWriter();
+    Format.STATE_STORE.writeHeader(mark);
+    id.write(mark);
+    try (var batch = new WriteBatch()) {
+      Changes.read(
+          changes,
+          (table, key, value) -> {
+            if (value == null) {
+              batch.delete(familyOf(table), key);
+              return;
+            }
+            batch.put(familyOf(table), key, value);
+            if (table.isByDigest()) {
+              digests.accept(Keys.digestOf(key));
+            }
+          });
+      batch.put(LAST_COMMIT, mark.toByteArray());
+      db.write(unlogged, batch);
+    }
+  }
+
+  void flush() throws RocksDBException {
+    try (var options = new FlushOptions()) {
+      db.flush(options.setWaitForFlush(true).setAllowWriteStall(true), families);
+    }
+  }
+
+  void pin(Path copy) throws RocksDBException {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(copy.toString());
+    }
+  }
+
+  void verify() throws RocksDBException {
+    db.verifyChecksum();
   }
 
   @Override

@@ -47,7 +47,9 @@ class DecodedEventsTest {
 
   private long keptBytes(long buffers) throws IOException {
     Settings settings = Settings.defaults("p", Path.of("")).withJournalBuffers(buffers);
-    var machine = new JournalMachine(0, settings, CODEC, Snapshot.NONE, this::read, () -> {});
+    var machine =
+        new JournalMachine(
+            0, settings, CODEC, Snapshot.NONE, this::read, () -> {}, JournalMachine.Rows.NONE);
     List<Event> events = Collections.nCopies(EVENTS, new Event(0, new long[] {1}, Event.NO_TEXTS));
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       List<Batch> batches = List.of(Batch.sealed(epoch, events));

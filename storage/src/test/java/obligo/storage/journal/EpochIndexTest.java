@@ -60,7 +60,8 @@ class EpochIndexTest {
         CODEC,
         snapshot,
         span -> log.subList((int) span.first(), (int) span.last() + 1),
-        () -> {});
+        () -> {},
+        JournalMachine.Rows.NONE);
   }
 
   /** Epochs in several parts, gaps of many epochs, checkpoints and changes of term. */

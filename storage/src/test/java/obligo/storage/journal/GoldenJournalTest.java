@@ -27,6 +27,8 @@ import obligo.storage.SourceJournal;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
+import obligo.storage.state.CommitId;
+import obligo.storage.state.CommitPart;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +122,17 @@ class GoldenJournalTest {
   }
 
   @Test
+  void aCommitOfTheStateStoreIsWrittenAndReadAsItWas() {
+    var id = new CommitId(5, -77);
+    var part = new CommitPart(id, new CommitId(4, 9), CHECKPOINT.length, 1, 2);
+    commands = List.of(JournalCommand.changes(0, part, CHECKPOINT));
+    GOLDEN.pin("changes", commands.getFirst());
+
+    assertThat(JournalCommand.changesOf(commands.getFirst())).containsExactly(2, 3);
+    assertThat(replay(Snapshot.NONE).commits().latest()).isEqualTo(id);
+  }
+
+  @Test
   void aCommandOfAnotherVersionIsNotApplied() {
     commands.getLast()[1]++;
 
@@ -134,7 +147,8 @@ class GoldenJournalTest {
             CODEC,
             from,
             span -> List.of(new Pieces.Command(span, commands.get((int) span.first()))),
-            () -> {});
+            () -> {},
+            JournalMachine.Rows.NONE);
     for (int index = (int) from.last().getIndex() + 1; index < commands.size(); index++) {
       machine.apply(new Pieces.Command(new Pieces.Span(1, index, index), commands.get(index)));
     }

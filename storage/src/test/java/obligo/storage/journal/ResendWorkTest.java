@@ -27,7 +27,13 @@ class ResendWorkTest {
   private final List<Pieces.Command> log = new ArrayList<>();
   private final JournalMachine machine =
       new JournalMachine(
-          0, Settings.defaults("p", Path.of("")), CODEC, Snapshot.NONE, this::read, () -> {});
+          0,
+          Settings.defaults("p", Path.of("")),
+          CODEC,
+          Snapshot.NONE,
+          this::read,
+          () -> {},
+          JournalMachine.Rows.NONE);
   private int commandsRead;
   private int epochsRead;
   private boolean isMonitorReading;

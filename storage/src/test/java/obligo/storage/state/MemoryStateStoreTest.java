@@ -13,7 +13,7 @@ class MemoryStateStoreTest extends StateStoreContract {
   private final MemoryStateStore store = new MemoryStateStore();
 
   @Override
-  StateStore open() {
+  protected StateStore open() {
     return store.open(monitorThread::add);
   }
 

@@ -24,15 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every state store promises. */
 @Timeout(120)
-abstract class StateStoreContract {
+public abstract class StateStoreContract {
   static final byte[] KEY = Keys.ofDigest(1, 2);
 
   private static final HexFormat HEX = HexFormat.of();
 
-  final BlockingQueue<Runnable> monitorThread = new LinkedBlockingQueue<>();
+  protected final BlockingQueue<Runnable> monitorThread = new LinkedBlockingQueue<>();
 
   /** Opens the one store of a test. Whoever had it before has crashed. */
-  abstract StateStore open();
+  protected abstract StateStore open();
 
   void save(StateStore store, Changes changes) throws InterruptedException {
     var isSaved = new AtomicBoolean();

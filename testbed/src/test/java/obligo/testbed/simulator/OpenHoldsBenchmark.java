@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,8 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.storage.state.RocksStateStore;
+import obligo.storage.state.CommitId;
+import obligo.storage.state.StoreFolder;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -61,7 +63,8 @@ class OpenHoldsBenchmark {
       """;
 
   @TempDir Path folder;
-  private final Map<Integer, RocksStateStore> stores = new HashMap<>();
+  private final Map<Integer, StoreFolder> stores = new HashMap<>();
+  private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
   private final SplittableRandom random = new SplittableRandom(1);
   private final BitSet captured = new BitSet();
   private final BitSet decided = new BitSet();
@@ -85,7 +88,8 @@ class OpenHoldsBenchmark {
     measure("failover of the owner", 1, () -> failOver(OWNER));
     measure("deadlines, all at once", HOLDS - verdicts, this::passThirtyDays);
     reportRoom();
-    stores.values().forEach(RocksStateStore::close);
+    writing.join();
+    stores.values().forEach(StoreFolder::close);
   }
 
   private void openHolds() {
@@ -235,28 +239,37 @@ class OpenHoldsBenchmark {
 
   /** A store on RocksDB, for whose commits virtual time waits. */
   private final class InVirtualTime implements StateStore {
-    private final RocksStateStore store;
+    private final StoreFolder store;
     private final Consumer<Runnable> later;
-    private volatile CompletableFuture<Runnable> outcome = new CompletableFuture<>();
 
     InVirtualTime(int node, Consumer<Runnable> later) {
-      RocksStateStore earlier = stores.remove(node);
+      writing.join();
+      StoreFolder earlier = stores.remove(node);
       if (earlier != null) {
         earlier.close();
       }
       this.later = later;
-      store = new RocksStateStore(folder.resolve("node" + node), task -> outcome.complete(task));
+      store = new StoreFolder(folder.resolve("node" + node));
       stores.put(node, store);
+      inTurn(store::open).join();
     }
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-      return store.get(table, key);
+      try {
+        return store.get(table, key);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override
     public List<Row> scan(Table table, byte[] from, byte[] end, int limit) {
-      return store.scan(table, from, end, limit);
+      try {
+        return store.scan(table, from, end, limit);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override
@@ -266,9 +279,34 @@ class OpenHoldsBenchmark {
 
     @Override
     public void commit(Changes changes, Runnable whenSaved) {
-      outcome = new CompletableFuture<>();
-      store.commit(changes, whenSaved);
-      later.accept(() -> outcome.join().run());
+      CompletableFuture<?> saved =
+          inTurn(
+              () -> {
+                store.apply(new CommitId(store.last().number() + 1, 1), changes.toBytes());
+                var _ = store.fillFilter();
+              });
+      later.accept(
+          () -> {
+            saved.join();
+            whenSaved.run();
+          });
     }
+  }
+
+  private interface Write {
+    void run() throws IOException;
+  }
+
+  private CompletableFuture<?> inTurn(Write write) {
+    writing =
+        writing.thenRunAsync(
+            () -> {
+              try {
+                write.run();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    return writing;
   }
 }

@@ -1,0 +1,108 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.formats.Json;
+import obligo.node.deployment.Core;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds of hours, which only the state stores of a and b know once the journals are trimmed. */
+@Timeout(150)
+class LastingInstancesTest {
+  private static final String RULES =
+      """
+      event hold(id: int)
+      event capture(id: int)
+      rule captured on h: hold at a expect eventually[0,100000] capture(id == h.id) at b
+      """;
+  private static final List<String> NODES = List.of("a", "b", "c");
+  private static final int HOLDS = 100;
+
+  @TempDir Path folder;
+  private long next;
+
+  @Test
+  void theyOutliveTheirJournalsAFailoverAndTheLossOfEveryDiskInTurn() throws IOException {
+    Settings settings = Settings.DEFAULT.withCore(Core.NEW);
+    try (var cluster = new LocalServers(folder, settings, RULES).startAll()) {
+      send(cluster, events("hold", 0, HOLDS), "");
+      for (String process : NODES) {
+        for (String journal : List.of("journal-0", "journal-1")) {
+          Path snapshot = dataOf(cluster, process).resolve(journal).resolve("snapshot");
+          Await.until(
+              snapshot + " is written", () -> passTime(cluster, 500) && Files.exists(snapshot));
+        }
+      }
+
+      for (int i = 0; i < NODES.size(); i++) {
+        String process = NODES.get(i);
+        cluster.stop(process);
+        send(cluster, "", events("capture", 20 * i, 20 * i + 20));
+        int captured = 20 * i + 20;
+        Await.until("those are met", () -> verdicts(cluster).size() >= captured);
+        Path data = dataOf(cluster, process);
+        Files.move(data, LocalServers.spareOf(data));
+        cluster.start(process);
+        Await.until(
+            process + " serves", () -> cluster.get(process, "/healthz").statusCode() == 200);
+      }
+      passTime(cluster, 100_000);
+
+      Await.until("all have verdicts", () -> verdicts(cluster).size() >= HOLDS);
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(0, HOLDS)
+                  .mapToObj(id -> id + (id < 60 ? " met" : " broken"))
+                  .toList());
+      assertThat(dataOf(cluster, "c").resolve("journal-2/state")).doesNotExist();
+    }
+  }
+
+  private static Path dataOf(LocalServers cluster, String process) {
+    return Path.of(cluster.deployment().process(process).data());
+  }
+
+  private static String events(String type, int from, int end) {
+    return IntStream.range(from, end)
+        .mapToObj(id -> "{'type':'%s','id':%d}".formatted(type, id))
+        .collect(Collectors.joining(","));
+  }
+
+  private void send(LocalServers cluster, String atA, String atB) {
+    save(cluster, "{'node':'a','epoch':%d,'events':[%s]}".formatted(next, atA));
+    save(cluster, "{'node':'b','epoch':%d,'events':[%s]}".formatted(next, atB));
+    save(cluster, "{'node':'c','epoch':%d}".formatted(next++));
+  }
+
+  private boolean passTime(LocalServers cluster, long epochs) {
+    for (String node : NODES) {
+      save(cluster, "{'node':'%s','epoch':%d,'through':%d}".formatted(node, next, next + epochs));
+    }
+    next += epochs + 1;
+    return true;
+  }
+
+  private static void save(LocalServers cluster, String batch) {
+    var answer = cluster.postToLeader(batch);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+  }
+
+  private static List<String> verdicts(LocalServers cluster) {
+    return cluster
+        .get("log-0", "/v1/verdicts")
+        .body()
+        .lines()
+        .map(Json::parse)
+        .map(it -> it.get("index").integer() + " " + it.get("verdict").text())
+        .toList();
+  }
+}

@@ -1,0 +1,139 @@
+package obligo.storage.journal;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import obligo.engine.store.Changes;
+import obligo.engine.store.StateStore;
+import obligo.engine.store.StoreClosed;
+import obligo.model.BadInput;
+import obligo.storage.JournalStore;
+import obligo.storage.disk.Pieces;
+import obligo.storage.raft.Replica;
+import obligo.storage.raft.Tenure;
+import obligo.storage.state.CommitId;
+import obligo.storage.state.CommitLog;
+import obligo.storage.state.CommitPart;
+import obligo.storage.state.StoreReplica;
+import obligo.storage.state.StoreReplica.Problem;
+
+/** Gives a journal's leader its state store, and puts that one's commits into the journal. */
+final class ReplicatedStore implements JournalStore {
+  private static final int PART_BYTES = Pieces.PIECE_BYTES - 128;
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
+
+  private final Replica replica;
+  private final StoreReplica rows;
+  private final Supplier<CommitLog> commits;
+  private final ToLongFunction<Tenure> released;
+  private volatile CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+  private volatile boolean isLossAccepted;
+
+  ReplicatedStore(
+      Replica replica,
+      StoreReplica rows,
+      Supplier<CommitLog> commits,
+      ToLongFunction<Tenure> released) {
+    this.replica = replica;
+    this.rows = rows;
+    this.commits = commits;
+    this.released = released;
+  }
+
+  @Override
+  public StateStore open(Executor monitorThread) {
+    Tenure tenure = replica.tenure().orElseThrow(StoreClosed::new);
+    long untilNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (System.nanoTime() - untilNanos < 0) {
+      // An earlier monitor of this term may have left a commit on its way.
+      boolean isSettled = lastCommit.isDone();
+      CommitId latest = commits.get().latest();
+      var view =
+          new LeadersStore(
+              rows,
+              latest,
+              (id, previous, changes) -> submit(tenure, id, previous, changes),
+              monitorThread);
+      if (tenure.isOver()) {
+        throw new StoreClosed();
+      } else if (isSettled && rows.admit(view, latest)) {
+        isLossAccepted = false;
+        return view;
+      } else if (isSettled && mayBeginAfresh(latest)) {
+        var _ = submit(tenure, LeadersStore.idAfter(latest), CommitId.NONE, new Changes());
+      }
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+    throw new BadInput(whyLacking().orElse("its state store is still catching up"));
+  }
+
+  @Override
+  public Optional<String> whyLacking() {
+    return rows.problem()
+        .map(
+            problem ->
+                problem.isLost() && !isLocal()
+                    ? problem.why()
+                        + ", and it is fetching another replica's. If none has a sound one, restore"
+                        + " a backup"
+                    : problem.why());
+  }
+
+  @Override
+  public boolean pin(Path copy) throws IOException {
+    return rows.pin(copy);
+  }
+
+  @Override
+  public void acceptLoss() {
+    isLossAccepted = rows.problem().filter(Problem::isLost).isPresent();
+  }
+
+  /** While a store has one copy, all journals keep what it takes to make it again. */
+  private boolean mayBeginAfresh(CommitId latest) {
+    return (isLocal() || isLossAccepted)
+        && latest.number() > 0
+        && rows.problem().filter(it -> it.isLost() && it.latest().equals(latest)).isPresent();
+  }
+
+  private boolean isLocal() {
+    return replica.peers().group().seats().size() == 1;
+  }
+
+  /** If this fails, the tenure is over, and the monitor will be replaced. */
+  private CompletableFuture<?> submit(
+      Tenure tenure, CommitId id, CommitId previous, Changes changes) {
+    lastCommit =
+        CompletableFuture.supplyAsync(changes::toBytes, rows::execute)
+            .thenCompose(bytes -> submitParts(tenure, id, previous, bytes))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    tenure.end("a commit of its state store has failed: " + failure);
+                  }
+                });
+    return lastCommit;
+  }
+
+  /** Each part waits for the one before, so that batches can pass between them. */
+  private CompletableFuture<?> submitParts(
+      Tenure tenure, CommitId id, CommitId previous, byte[] bytes) {
+    CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
+    for (int at = 0; at == 0 || at < bytes.length; at += PART_BYTES) {
+      var part =
+          new CommitPart(id, previous, bytes.length, at, Math.min(PART_BYTES, bytes.length - at));
+      sent =
+          sent.thenComposeAsync(
+              _ -> tenure.submit(JournalCommand.changes(released.applyAsLong(tenure), part, bytes)),
+              replica.writer());
+    }
+    return sent;
+  }
+}
