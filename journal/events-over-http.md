@@ -59,11 +59,6 @@ The first run of `PostsBenchmark`, with a profiler attached for part of it, took
 22% in the two passes over the JSON, 17% on the source's one thread, and 8% in the monitor. So a time's whole second is now parsed once. [The figures since](../docs/sources.md#speed) are better,
 but the runs were not alternated and the machine's other load varied, so they do not measure that change by itself. Parsing runs on the requests' threads, so more cores should help; that has not been tried.
 
-## What is still open
+## What was left open
 
-- With `"any"`, a writer that cannot reach the leader, even through another process, is taken for idle.
-- `check` does not point to windows that need order across clocks.
-- A node's clock that is far ahead seals the future. Nodes do not compare their clocks yet.
-- After a restore of every process, only `lost_until` keeps the lost time from being sealed as empty.
-- A type that is declared after the seal of an epoch counts as absent there, for a rule that looks back on it.
-- An empty post that the network delays is taken for a new one.
+Five more ways to a false verdict are in [Seals that were guesses](seals-that-were-guesses.md).

@@ -95,6 +95,16 @@ tests:
         eval_time: 90s
         exp_samples: [{labels: '{alertname="ObligoNotScraped"}', value: 1}]
 
+  - name: a wrong clock raises a ticket, and holds up no verdicts
+    interval: 10s
+    input_series:
+      - {series: obligo_serving, values: 1x30}
+      - {series: 'obligo_trouble{subject="a", cause="wrong_clock"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", subject="a"})
+        eval_time: 150s
+        exp_samples: [{labels: '{alertname="ObligoClockWrong"}', value: 1}]
+
   - name: late events raise a ticket, and hold up no verdicts
     interval: 10s
     input_series:

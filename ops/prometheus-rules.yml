@@ -57,7 +57,7 @@ groups:
 
       # The range bridges the moments in which one cause gives way to another.
       - alert: ObligoVerdictsHeldUp
-        expr: max by (subject) (max_over_time(obligo_trouble{cause!~"no_leader|slow_disk|late_events"}[25s]))
+        expr: max by (subject) (max_over_time(obligo_trouble{cause!~"no_leader|slow_disk|late_events|wrong_clock"}[25s]))
         for: 1m
         labels: {severity: page}
         annotations:
@@ -70,6 +70,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Events reached {{ $labels.subject }} after their epochs were sealed, so verdicts have missed them. Raise its lateness in sources.json"
+
+      - alert: ObligoClockWrong
+        expr: max by (subject) (obligo_trouble{cause=~"wrong_clock"})
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A clock of {{ $labels.subject }} or of its writers is out of bounds. ./obligo status says which"
 
       - alert: ObligoDiskSlow
         expr: obligo_disk_sync_seconds >= 0.1

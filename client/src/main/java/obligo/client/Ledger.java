@@ -302,6 +302,15 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** Holds a clock against the node's: now, and with each request from now on. */
+  void check(ClockCheck clock) {
+    var once = new Seeker(endpoints);
+    once.check(clock);
+    once.text(
+        Call.repeatable(positionPath, endpoints.request(), OPENING_SILENCE), endpoints.patience());
+    seeker.check(clock);
+  }
+
   synchronized long lastLostEpoch() {
     return lastLostEpoch;
   }

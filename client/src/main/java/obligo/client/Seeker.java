@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import obligo.formats.ClockHeaders;
 import obligo.formats.VerdictQuery;
 import obligo.model.BadInput;
 
@@ -46,6 +48,7 @@ final class Seeker {
   private Consumer<String> onLoss = _ -> {};
   private final List<URI> processes;
   private final Consumer<String> whileFailing;
+  private volatile Optional<ClockCheck> clock = Optional.empty();
   private int current;
   private volatile String trouble = "";
   private volatile boolean closed;
@@ -75,7 +78,7 @@ final class Seeker {
       pause(failures);
       URI process = processes.get(current);
       try {
-        HttpResponse<InputStream> response = send(call, silence);
+        HttpResponse<InputStream> response = sendCheckingTheClock(call, silence);
         try (InputStream body = response.body()) {
           if (response.statusCode() / 100 == 2) {
             response.headers().firstValue(VerdictQuery.LOSS_HEADER).ifPresent(onLoss);
@@ -187,6 +190,29 @@ final class Seeker {
       processes.add(process);
     }
     current = processes.indexOf(process);
+  }
+
+  /** From now on it holds a clock against the time in answers, and reports one that is wrong. */
+  void check(ClockCheck check) {
+    clock = Optional.of(check);
+  }
+
+  private HttpResponse<InputStream> sendCheckingTheClock(Call call, Duration silence)
+      throws IOException {
+    ClockCheck check = clock.orElse(null);
+    if (check == null) {
+      return send(call, silence);
+    }
+    check
+        .leadOutOfBoundsMs()
+        .ifPresent(lead -> call.request().setHeader(ClockHeaders.LEAD, Long.toString(lead)));
+    long askedMs = check.nowMs();
+    HttpResponse<InputStream> response = send(call, silence);
+    response
+        .headers()
+        .firstValueAsLong(ClockHeaders.TIME)
+        .ifPresent(ms -> check.answered(askedMs, ms));
+    return response;
   }
 
   private HttpResponse<InputStream> send(Call call, Duration silence) throws IOException {

@@ -112,7 +112,8 @@ public final class WallClockLedger implements AutoCloseable {
 
   /**
    * Takes over a ledger. All epochs from its position through the present one are a gap. If the
-   * present one has been ended already, this waits for the next.
+   * present one has been ended already, this waits for the next. It throws {@link Unavailable} if
+   * the clock is further ahead of the nodes' than a {@linkplain ClockBounds#step step}.
    */
   public static WallClockLedger start(Ledger ledger, Timetable timetable, InstantSource clock) {
     return start(ledger, timetable, clock, ClockBounds.usual(timetable.epochLength()));
@@ -121,6 +122,13 @@ public final class WallClockLedger implements AutoCloseable {
   /** The same for clocks that are better or worse than {@linkplain ClockBounds#usual usual}. */
   public static WallClockLedger start(
       Ledger ledger, Timetable timetable, InstantSource clock, ClockBounds bounds) {
+    var check = new ClockCheck(clock, bounds.skew());
+    ledger.check(check);
+    if (check.lead().compareTo(bounds.step()) > 0) {
+      throw new Unavailable(
+          "this clock is %d s ahead of the nodes', and would end the future as a gap. Mend it, and start again"
+              .formatted(check.lead().toSeconds()));
+    }
     var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM);
     Thread.ofPlatform().daemon().name("ledger-clock").start(started::keepTime);
     return started;

@@ -1,5 +1,6 @@
 package obligo.formats;
 
+import java.io.CharConversionException;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 
@@ -87,7 +89,9 @@ public final class Json {
   /** Jackson's complaint, without its advice to programmers. */
   public static String describe(JacksonException e) {
     String message = String.valueOf(e.getOriginalMessage());
-    return "not JSON: "
+    return (e instanceof JacksonIOException && !(e.getCause() instanceof CharConversionException)
+            ? "cannot be read: "
+            : "not JSON: ")
         + message.replaceAll(
             "(?s), from `[^`]*`|(: enable `| \\(start marker| \\(for \\w+ starting).*", "");
   }

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import obligo.formats.ByteOrderMark;
 import obligo.model.BadInput;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * Lists and opens the files of a user's folder. Whoever lists a folder must read each entry or
@@ -56,13 +56,20 @@ public final class FolderListing {
     return found.isEmpty() ? folder.resolve(name) : found.getFirst();
   }
 
+  /** Unlike the JDK's reader, this one fails at anything after the last gzip member. */
+  private static InputStream unpacked(InputStream bytes) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(bytes)
+        .setDecompressConcatenated(true)
+        .get();
+  }
+
   /** Opens a file of text, and unpacks it if its name ends in {@code .gz}. */
   public static InputStream open(Path file) {
     try {
       InputStream bytes = Files.newInputStream(file);
       try {
-        return ByteOrderMark.skip(
-            hasEnding(file, ".gz") ? new GZIPInputStream(bytes, 1 << 16) : bytes);
+        return ByteOrderMark.skip(hasEnding(file, ".gz") ? unpacked(bytes) : bytes);
       } catch (IOException e) {
         bytes.close();
         if (!hasEnding(file, ".gz")) {

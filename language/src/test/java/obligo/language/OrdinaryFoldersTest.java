@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,7 +100,7 @@ class OrdinaryFoldersTest {
   }
 
   @Test
-  void aPackedTraceIsReadUnlessItIsCutShort() throws IOException {
+  void aPackedTraceIsReadUnlessItIsCutShortOrGoesOnAsPlainText() throws IOException {
     Files.delete(folder.resolve("trace/london.jsonl"));
     Path packed = folder.resolve("trace/london.jsonl.gz");
     try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
@@ -112,6 +113,11 @@ class OrdinaryFoldersTest {
       Files.write(packed, Arrays.copyOf(whole, length));
       assertIsRefusedFor("london.jsonl.gz");
     }
+
+    Files.write(packed, whole);
+    Files.writeString(packed, TRACE, StandardOpenOption.APPEND);
+    assertIsRefusedFor("london.jsonl.gz");
+    assertIsRefusedFor("after a valid .gz stream");
   }
 
   private void assertIsRefusedFor(String name) {

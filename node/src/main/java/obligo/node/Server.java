@@ -52,15 +52,20 @@ public final class Server implements AutoCloseable {
   public static Server start(
       Path deploymentFile, String name, Function<Deployment, Cluster> cluster) {
     return start(
-        deploymentFile, name, cluster, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        deploymentFile,
+        name,
+        cluster,
+        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+        System::currentTimeMillis);
   }
 
-  /** The same, with the clock that times a local journal's lease. */
+  /** The same, with the clock that times a local journal's lease, and the time of day. */
   static Server start(
       Path deploymentFile,
       String name,
       Function<Deployment, Cluster> cluster,
-      LongSupplier monotonicMs) {
+      LongSupplier monotonicMs,
+      LongSupplier timeOfDayMs) {
     Directory directory = new Directory(deploymentFile);
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
@@ -70,7 +75,7 @@ public final class Server implements AutoCloseable {
       secrets.requireCertified(process);
     }
     Tokens tokens = secrets.tokens();
-    Host host = new Host(identity, cluster.apply(deployment), directory, monotonicMs);
+    Host host = new Host(identity, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
     try {
       host.open();
       Api api = new Api(host, directory, identity);

@@ -980,6 +980,17 @@ components:
         refused: {type: [string, "null"], description: Why it has just refused a post.}
         waiting: {type: [string, "null"], description: "Why it seals nothing, or lags."}
         stalled: {type: boolean, description: Whether it has waited for longer than a failover explains.}
+        silent_writers: {type: integer, description: How many writers or partitions it waits for.}
+        fast_clock: {type: [string, "null"], description: Present if a writer's times have just been ahead of the nodes' clocks.}
+        known_types:
+          description: For each change that declared events, how many types there were then, and from which epoch on it has saved them all.
+          type: array
+          items:
+            type: object
+            required: [types, from_epoch]
+            properties:
+              types: {type: integer}
+              from_epoch: {type: integer, format: int64}
 
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.

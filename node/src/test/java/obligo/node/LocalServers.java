@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A whole cluster in this JVM, with real sockets and disks: nodes a, b and c, and three logs. */
 final class LocalServers implements AutoCloseable {
-  private static final String RULES =
+  static final String RULES =
       """
       event ask(id: int)
       event reply(id: int)
@@ -119,7 +120,16 @@ final class LocalServers implements AutoCloseable {
 
   /** The same, with a clock of its own for the lease of its local journal. */
   void start(String process, Path ownFile, LongSupplier monotonicMs) {
-    running.put(process, Server.start(ownFile, process, Cluster::of, monotonicMs));
+    running.put(
+        process,
+        Server.start(ownFile, process, Cluster::of, monotonicMs, System::currentTimeMillis));
+  }
+
+  void startWithClockAhead(String process, Duration lead) {
+    LongSupplier ahead = () -> System.currentTimeMillis() + lead.toMillis();
+    running.put(
+        process,
+        Server.start(file, process, Cluster::of, () -> System.nanoTime() / 1_000_000, ahead));
   }
 
   Server server(String process) {

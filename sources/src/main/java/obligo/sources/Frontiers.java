@@ -87,11 +87,15 @@ final class Frontiers {
     return writers.keySet().stream().filter(name -> claimedBy(name, timeMs) < timeMs).toList();
   }
 
+  List<String> silent(long nowMs) {
+    return before(nowMs - SILENT_AFTER_MS);
+  }
+
   Optional<String> whyBehind(long nowMs) {
-    List<String> silent = before(nowMs - SILENT_AFTER_MS);
+    List<String> silent = silent(nowMs);
     if (!silent.isEmpty()) {
       return Optional.of(
-          "these writers are silent or behind: %s. One with nothing to say must post an empty body"
+          "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies"
               .formatted(String.join(", ", silent)));
     }
     return backlogs.isEmpty() ? Optional.empty() : Optional.of("a writer may be catching up");

@@ -36,6 +36,10 @@ final class Hold {
     return stampMs;
   }
 
+  long lastMs() {
+    return lastMs;
+  }
+
   /** Why it is on, if it is. */
   Optional<String> reason() {
     return lastMs < sealsHeldUntilMs ? Optional.of(reason) : Optional.empty();

@@ -16,28 +16,40 @@ import obligo.sources.NoRoomForRecords.Kind;
  * instance. One thread at a time may use it.
  *
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
- * on. A seal's has every writer, and an entry's only those that the post moved.
+ * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
+ * {@code more}, unless that would be empty.
  *
  * <pre>
  * entry    = (see {@link Batcher}) position
- * seal     = count (epoch index time)* position       see {@link LateEvent}
+ * seal     = count (epoch index time)* position more?      see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil
+ * more     = count (writer first last)* count (types epoch)*
  * </pre>
  */
 public final class LiveSource {
-  /** The name of every writer of a source that lists none. */
-  public static final String ANY_WRITER = "";
+  /** The writer of a post that is none's, such as an operator's. */
+  public static final String NO_WRITER = "";
+
+  /** Two of the hold, four each of the lateness and the counts, and two times. */
+  private static final int FIELDS_AFTER_THE_NUMBER = 12;
 
   private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
   private static final long LATE_IS_NEWS_FOR_MS = 300_000;
+  private static final long MOST_LEAD_OF_A_CLOCK_MS = 1000;
+  private static final long A_LEAD_IS_NEWS_FOR_MS = 30_000;
 
   /**
-   * One request. With no records, it says that its writer had nothing more to send when it arrived.
+   * One request.
    *
+   * @param aliveMs if it has no records, a time by which its writer had nothing more to send
    * @param declaresGap whether events up to its arrival may be lost, of any writer
    */
   public record Post(
-      String writer, List<SourceRecord> records, long arrivedMs, boolean declaresGap) {}
+      String writer,
+      List<SourceRecord> records,
+      long arrivedMs,
+      long aliveMs,
+      boolean declaresGap) {}
 
   /**
    * What to save with some batches.
@@ -47,28 +59,37 @@ public final class LiveSource {
   @SuppressWarnings("ArrayRecordComponent") // These are never compared.
   public record Seal(long keepFromStampMs, byte[] position) {}
 
+  private final SourceContext context;
   private final Source source;
   private final EpochTimes times;
   private final Batcher batcher;
   private final Frontiers frontiers;
   private final Lateness lateness;
   private final Hold hold;
+  private final SteadyWriters steady;
+  private final KnownTypes knownTypes;
   private RecordCounts counts = RecordCounts.NONE;
   private long positions;
   private long lastLateMs;
   private long lostUntilMs;
+  private long lastServedMs;
+  private String fastClock = "";
+  private long fastClockMs;
 
   /** The epochs before this one may be sealed. It never goes back, so a hold keeps none of them. */
   private long dueBefore;
 
   /** Next come {@link #restore} for each entry that the journal keeps, and then {@link #begin}. */
   public LiveSource(SourceContext context, long nextEpoch) {
+    this.context = context;
     source = context.source();
     times = source.times();
     batcher = new Batcher(context, nextEpoch);
     frontiers = new Frontiers(source.timing());
     lateness = new Lateness(source.timing());
     hold = new Hold(source.timing());
+    steady = new SteadyWriters(source.timing());
+    knownTypes = new KnownTypes(context.first().types().size());
   }
 
   public void restore(byte[] entry) {
@@ -83,9 +104,19 @@ public final class LiveSource {
       var in = new ByteReader(position.get());
       var _ = LateEvent.readAll(in);
       readPosition(in);
+      if (in.hasMore()) {
+        steady.read(in);
+        knownTypes.read(in);
+      }
     }
+    lastServedMs = hold.lastMs();
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);
+  }
+
+  /** When an earlier leader last saved anything, or 0. */
+  public long lastServedMs() {
+    return lastServedMs;
   }
 
   /** The stamp of the entry that {@link #take} has just returned. */
@@ -120,12 +151,17 @@ public final class LiveSource {
     if (post.declaresGap) {
       lostUntilMs = Math.max(lostUntilMs, post.arrivedMs);
       dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
-    }
-    if (post.declaresGap || records.isEmpty()) {
       moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
+      steady.giveUpAll();
+    } else if (records.isEmpty()) {
+      frontiers.isAlive(post.writer, post.aliveMs);
+    }
+    if (source.isByClock() && !post.writer.equals(NO_WRITER)) {
+      steady.posted(post.writer, post.arrivedMs);
     }
     long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
     frontiers.wrote(post.writer, newestMs);
+    noteLead(post.writer, newestMs - nowMs, nowMs);
     if (newestMs < post.arrivedMs - lateness.ms()
         && times.epochAt(newestMs) >= batcher.nextEpoch()) {
       frontiers.hasBacklog(newestMs, nowMs);
@@ -136,6 +172,15 @@ public final class LiveSource {
     writePosition(moved, entry);
     return new Batcher.Placed(
         entry.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
+  }
+
+  private void noteLead(String writer, long leadMs, long nowMs) {
+    if (leadMs > MOST_LEAD_OF_A_CLOCK_MS) {
+      fastClockMs = nowMs;
+      fastClock =
+          "the times from %s are %d ms or more ahead of the nodes' clocks, so causes may seem to follow their effects. Mend its clock"
+              .formatted(writer, leadMs);
+    }
   }
 
   /**
@@ -208,7 +253,13 @@ public final class LiveSource {
    */
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
-    long reachedMs = frontiers.reachedByAll(source.isByArrival() ? nowMs : takenUntilMs);
+    if (hold.reason().isEmpty()) {
+      steady.advanceTo(nowMs);
+    }
+    knownTypes.note(
+        context.newest().get().types().size(), counts.passedOver() == 0 ? 0 : batcher.nextEpoch());
+    long reachedMs =
+        frontiers.reachedByAll(source.isByArrival() ? nowMs : steady.reachedByAll(takenUntilMs));
     long passed = times.epochAt(reachedMs - lateness.ms());
     if (whyHeld().isEmpty()) {
       dueBefore = Math.max(dueBefore, passed);
@@ -222,6 +273,10 @@ public final class LiveSource {
     var position = new ByteWriter();
     LateEvent.writeAll(batcher.lateEvents(), position);
     writePosition(source.timing().writers(), position);
+    if (!steady.isEmpty() || !knownTypes.steps().isEmpty()) {
+      steady.write(position);
+      knownTypes.write(position);
+    }
     return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
   }
 
@@ -229,7 +284,11 @@ public final class LiveSource {
   public SourceStatus status(Optional<String> whyNotSealed, long nowMs) {
     advanceTo(nowMs);
     long behindMs = Math.max(0, nowMs - times.startMs(batcher.nextEpoch()));
-    long patienceMs = lateness.ms() + source.timing().recoveryMs();
+    List<String> silent = steady.silent(nowMs);
+    long patienceMs =
+        lateness.ms()
+            + source.timing().recoveryMs()
+            + (silent.isEmpty() ? 0 : source.timing().maxLatenessMs());
     return new SourceStatus(
         times.start(batcher.nextEpoch()).toString(),
         Math.min(behindMs, patienceMs) / times.epochMs(),
@@ -239,8 +298,23 @@ public final class LiveSource {
         counts,
         nowMs - lastLateMs < LATE_IS_NEWS_FOR_MS ? aboutLateEvents() : null,
         hold.lastRefusal().orElse(null),
-        whyNotSealed.or(this::whyHeld).or(() -> frontiers.whyBehind(nowMs)).orElse(null),
-        behindMs > patienceMs + times.epochMs());
+        whyNotSealed
+            .or(this::whyHeld)
+            .or(() -> aboutSilent(silent))
+            .or(() -> frontiers.whyBehind(nowMs))
+            .orElse(null),
+        behindMs > patienceMs + times.epochMs(),
+        silent.size() + frontiers.silent(nowMs).size(),
+        nowMs - fastClockMs < A_LEAD_IS_NEWS_FOR_MS ? fastClock : null,
+        knownTypes.steps());
+  }
+
+  private Optional<String> aboutSilent(List<String> silent) {
+    return Optional.of(
+            "these writers were posting steadily, and may be cut off: %s. It gives each up after a silence of %s"
+                .formatted(
+                    String.join(", ", silent), Durations.text(source.timing().maxLatenessMs())))
+        .filter(_ -> !silent.isEmpty());
   }
 
   private String aboutLateEvents() {
@@ -279,6 +353,10 @@ public final class LiveSource {
       counts = RecordCounts.read(in);
       lastLateMs = in.readVarint();
       lostUntilMs = in.readVarint();
+    } else {
+      for (int field = 0; field < FIELDS_AFTER_THE_NUMBER; field++) {
+        var _ = in.readVarint();
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import obligo.model.EpochTimes;
 import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public record Source(
     Timing timing,
     EpochTimes times,
     boolean statesBeginOff) {
+  /** What a writer may be called. */
+  public static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
+
   /**
    * Where a record has its parts.
    *
@@ -65,6 +69,11 @@ public record Source(
   public Source narrowedTo(int node, Topology topology) {
     return new Source(
         topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff);
+  }
+
+  /** Whether its writers are {@code "any"}, and give their records' times. */
+  public boolean isByClock() {
+    return timing.writers.isEmpty() && !isByArrival();
   }
 
   public boolean isByArrival() {

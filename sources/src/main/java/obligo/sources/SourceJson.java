@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.model.BadInput;
@@ -33,7 +32,6 @@ record SourceJson(Json source, RuleSet rules) {
           "max_ahead",
           "states",
           "lost_until");
-  private static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
   private static final int MOST_WRITERS = 1000;
   private static final long MINUTE_MS = 60_000;
   private static final long USUAL_RETRY_MS = 10_000;
@@ -150,7 +148,7 @@ record SourceJson(Json source, RuleSet rules) {
     }
     Set<String> names = new LinkedHashSet<>();
     for (Json name : writers.elements()) {
-      if (!WRITER.matcher(name.text()).matches()) {
+      if (!Source.WRITER.matcher(name.text()).matches()) {
         throw name.bad("must consist of letters, digits, '_', '.' and '-'");
       } else if (!names.add(name.text())) {
         throw name.bad("is given twice");

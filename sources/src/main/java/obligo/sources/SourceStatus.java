@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param refused why it refused a post, if it has just done so
  * @param waiting why it seals nothing or lags, if that is so
  * @param stalled whether it has waited for longer than a failover explains
+ * @param silentWriters how many it waits for
+ * @param fastClock what to say if a writer's times have just been ahead of the node's clock
+ * @param knownTypes in ascending order
  */
 public record SourceStatus(
     String sealedUntil,
@@ -25,4 +29,7 @@ public record SourceStatus(
     @Nullable String late,
     @Nullable String refused,
     @Nullable String waiting,
-    boolean stalled) {}
+    boolean stalled,
+    int silentWriters,
+    @Nullable String fastClock,
+    List<KnownTypes.Step> knownTypes) {}

@@ -156,6 +156,35 @@ class LiveSourceTest {
   }
 
   @Test
+  void aSteadyWriterThatIsCutOffIsWaitedForUntilTheGreatestLateness() {
+    var node = new TestNode(ANY);
+    for (int n = 0; n <= 20; n++) {
+      node.runUntil(n * 1_000L);
+      node.post("web-1", sale(n, node.nowMs));
+      node.post("web-2", sale(-n, node.nowMs));
+    }
+    node.runUntil(21_000);
+    node.failOverFor(1_000);
+    node.runUntil(60_000);
+    assertThat(node.status().waiting()).contains("cut off: web-1, web-2");
+    assertThat(node.status().silentWriters()).isEqualTo(2);
+    assertThat(node.status().stalled()).isFalse();
+    assertThat(node.post("web-1", sale(21, 21_000) + sale(60, 60_000)).late()).isZero();
+
+    node.runUntil(81_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(79_000);
+  }
+
+  @Test
+  void aWritersFastClockIsNamed() {
+    var node = new TestNode(NAMED);
+    node.post("a", sale(1, 500));
+    assertThat(node.status().fastClock()).isNull();
+    node.post("b", sale(2, 5_000));
+    assertThat(node.status().fastClock()).contains("from b are 5000 ms");
+  }
+
+  @Test
   void aPauseIsNotTakenForSilence() {
     var node = new TestNode(ANY);
     node.runUntil(20_000);

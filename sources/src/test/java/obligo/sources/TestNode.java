@@ -65,7 +65,7 @@ final class TestNode {
   Batcher.Placed take(String writer, String lines, boolean declaresGap) {
     List<SourceRecord> records = Shop.read(context.source(), lines, clock());
     Batcher.Placed placed =
-        live.take(new LiveSource.Post(writer, records, clock(), declaresGap), clock());
+        live.take(new LiveSource.Post(writer, records, clock(), clock(), declaresGap), clock());
     entries.add(new Entry(placed, live.stampMs()));
     return placed;
   }

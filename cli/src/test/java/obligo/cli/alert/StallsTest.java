@@ -91,7 +91,20 @@ class StallsTest {
   @Test
   void lateEventsRaiseAnAlertThatNamesTheirNode() {
     var source =
-        new SourceStatus("", 0, 0, 0, 0, RecordCounts.NONE, "events came late", null, null, false);
+        new SourceStatus(
+            "",
+            0,
+            0,
+            0,
+            0,
+            RecordCounts.NONE,
+            "events came late",
+            null,
+            null,
+            false,
+            0,
+            null,
+            List.of());
     var node =
         new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, Map.of(), source);
     var watcher = new Stalls(50);

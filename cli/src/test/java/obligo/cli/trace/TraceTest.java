@@ -8,10 +8,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import obligo.backtest.Core;
 import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
@@ -124,6 +126,26 @@ class TraceTest {
     assertThatThrownBy(this::backtest)
         .isInstanceOf(BadInput.class)
         .hasMessageContainingAll(name, cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          till.csv.gz   | type,n,ts/sale,1,1896091200000/
+          till.jsonl.gz | {"type": "sale", "n": 1, "ts": 1896091200000}/
+          """)
+  void plainTextAfterAPackedFileIsAnError(String name, String text) throws IOException {
+    Path file = Files.createDirectories(folder.resolve("trace")).resolve(name);
+    byte[] lines = text.replace('/', '\n').getBytes(UTF_8);
+    try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(lines);
+    }
+    Files.write(file, lines, StandardOpenOption.APPEND);
+    assertThatThrownBy(this::backtest)
+        .isInstanceOf(BadInput.class)
+        .hasMessageContainingAll(name, "after a valid .gz stream");
   }
 
   private List<String> backtest() throws IOException {

@@ -45,7 +45,7 @@ public final class Plans {
     return new Proposal(base.number(), change.bytesWith(both), both, Epochs.FOREVER);
   }
 
-  private static long[] lookBacksOf(Plan plan) {
+  public static long[] lookBacksOf(Plan plan) {
     return plan.rules().stream()
         .mapToLong(rule -> allLookups(rule).mapToLong(each -> -each.first()).reduce(0, Math::max))
         .toArray();

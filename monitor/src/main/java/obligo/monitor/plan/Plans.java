@@ -73,7 +73,7 @@ public final class Plans {
     return new Proposal(base.number(), change.bytesWith(lookBacks), lookBacks, FOREVER);
   }
 
-  private static long[] lookBacksOf(RuleSet rules) {
+  public static long[] lookBacksOf(RuleSet rules) {
     return new Plans(Rulebook.of(rules))
         .version(1).rules().stream().mapToLong(RulePlan::lookBack).toArray();
   }

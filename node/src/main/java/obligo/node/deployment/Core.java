@@ -27,6 +27,14 @@ public enum Core {
     }
   }
 
+  /** How many epochs before their own the instances of each rule can read. */
+  public long[] lookBacksOf(RuleSet rules) {
+    return switch (this) {
+      case OLD -> obligo.monitor.plan.Plans.lookBacksOf(rules);
+      case NEW -> obligo.engine.rules.Plans.lookBacksOf(PlanCache.compile(rules));
+    };
+  }
+
   /** A change, with how far back this core's plans read on either side of it. */
   public Proposal propose(Rulebook.Version base, Amendment change) {
     return switch (this) {

@@ -72,12 +72,18 @@ public final class Host implements AutoCloseable {
   private final RpcProtocol calls;
   private final ControlCalls control;
   private final IngestLease lease;
+  private final AgreedClock clock;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile @Nullable Store store;
   private volatile @Nullable ControlWitness witness;
 
-  public Host(Identity identity, Cluster cluster, Directory directory, LongSupplier monotonicMs) {
+  public Host(
+      Identity identity,
+      Cluster cluster,
+      Directory directory,
+      LongSupplier monotonicMs,
+      LongSupplier timeOfDayMs) {
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
@@ -93,7 +99,9 @@ public final class Host implements AutoCloseable {
     copy =
         new Links(
             credentials, process -> directory.process(process).copyPort(), replacements, false);
-    calls = new RpcProtocol(copy);
+    calls = new RpcProtocol(copy, timeOfDayMs);
+    clock =
+        new AgreedClock(peers(), calls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
     control = new ControlCalls(name, cluster, calls);
     lease =
         new IngestLease(
@@ -108,6 +116,17 @@ public final class Host implements AutoCloseable {
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
     monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
+  }
+
+  /** The processes that this one talks to on the copy port in any case. */
+  private List<String> peers() {
+    Seats seats = cluster.seats();
+    return Stream.concat(
+            seats.heldBy(name).stream().flatMap(seat -> seats.of(seat.participant()).stream()),
+            witnesses().stream())
+        .filter(process -> !process.equals(name))
+        .distinct()
+        .toList();
   }
 
   /** The seats of the partition that logs this process's local journal, if it has one. */
@@ -133,8 +152,12 @@ public final class Host implements AutoCloseable {
     replacements.review();
     List<Address> seats = cluster.seats().heldBy(name);
     long heapBytes = Runtime.getRuntime().maxMemory();
+    boolean hasSources =
+        seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
+    var time =
+        new SourceTime(clock, hasSources ? FolderOrigin.copiedAtMs(folder, clock.nowMs()) : 0);
     ProcessHeap heap =
-        seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent())
+        hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())
             : new ProcessHeap(heapBytes, seats.size());
     Settings settings = storeSettings(folder, deployment);
@@ -161,7 +184,7 @@ public final class Host implements AutoCloseable {
           cluster.layout().isHub(seat.participant())
               ? new PartitionReplica(
                   cluster, seat, deployment.settings(), opened, heap, wire, control)
-              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire));
+              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire, time));
     }
     for (Replica replica : replicas.values()) {
       replica.witness = ownWitness;
@@ -210,6 +233,10 @@ public final class Host implements AutoCloseable {
     } else if (replica != null && replica.isVouchedFor()) {
       replica.monitors.deliver(from, packet);
     }
+  }
+
+  public AgreedClock clock() {
+    return clock;
   }
 
   public Cluster cluster() {
@@ -349,6 +376,7 @@ public final class Host implements AutoCloseable {
     }
     replacements.review();
     var _ = lease.refusal();
+    clock.tend();
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       var _ = dialHubs();
@@ -396,6 +424,14 @@ public final class Host implements AutoCloseable {
     lease.refusal().ifPresent(why -> all.add(Trouble.Cause.LEDGER_REFUSED.of(name, why)));
     journals().forEach(journal -> journal.refusal().ifPresent(all::add));
     diskHealth().ifPresent(disk -> all.addAll(Diagnosis.of(name, disk)));
+    clock.complaint().ifPresent(why -> all.add(Trouble.Cause.WRONG_CLOCK.of(name, why)));
+    journals()
+        .forEach(
+            journal ->
+                journal
+                    .ledgersClock()
+                    .complaint()
+                    .ifPresent(why -> all.add(Trouble.Cause.WRONG_CLOCK.of(journal.name(), why))));
     alerter.trouble().ifPresent(all::add);
     return all;
   }

@@ -42,6 +42,7 @@ public final class HttpSource implements AutoCloseable {
 
   private final String name;
   private final Source source;
+  private final AgreedClock clock;
   private final Supplier<Optional<SourceTerm>> newTerm;
   private final ScheduledThreadPoolExecutor thread;
 
@@ -51,7 +52,9 @@ public final class HttpSource implements AutoCloseable {
   private volatile @Nullable SourceTerm term;
 
   /** {@code newTerm} gives nothing unless this process leads. */
-  HttpSource(String name, Source source, Supplier<Optional<SourceTerm>> newTerm) {
+  HttpSource(
+      String name, Source source, AgreedClock clock, Supplier<Optional<SourceTerm>> newTerm) {
+    this.clock = clock;
     this.name = name;
     this.source = source;
     this.newTerm = newTerm;
@@ -85,16 +88,20 @@ public final class HttpSource implements AutoCloseable {
 
   /** One post, from its headers to its answer. */
   public final class Arrival implements AutoCloseable {
-    private final long arrivedMs = System.currentTimeMillis();
+    private final long arrivedMs = clock.nowMs();
 
     /**
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
      */
     public Answer save(String writer, List<SourceRecord> records, boolean declaresGap) {
-      var post = new LiveSource.Post(writer, records, arrivedMs, declaresGap);
+      boolean isNamed = !source.isByArrival() && source.timing().writers().contains(writer);
       var answer = new CompletableFuture<Answer>();
       inTerm(
-          leading -> leading.save(post, answer),
+          leading -> {
+            long aliveMs = isNamed ? leading.aliveMs(writer, arrivedMs) : arrivedMs;
+            leading.save(
+                new LiveSource.Post(writer, records, arrivedMs, aliveMs, declaresGap), answer);
+          },
           () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
       Answer tooSlow = unavailable("the journal is slow");
       if (answer
@@ -123,7 +130,7 @@ public final class HttpSource implements AutoCloseable {
   }
 
   private synchronized long answeredUntilMs() {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = clock.nowMs();
     return unanswered.isEmpty() ? nowMs : Math.min(nowMs, unanswered.getFirst().arrivedMs);
   }
 

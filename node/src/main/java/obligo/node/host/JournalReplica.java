@@ -62,6 +62,7 @@ public final class JournalReplica extends Replica {
   private final Optional<HttpSource> source;
   private final JournalLoss loss;
   private final NodeCore core;
+  private final LedgersClock ledgersClock = new LedgersClock();
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
   private final int epochMs;
@@ -80,7 +81,8 @@ public final class JournalReplica extends Replica {
       Settings settings,
       Store store,
       ProcessHeap heap,
-      Wire wire) {
+      Wire wire,
+      SourceTime time) {
     super(cluster, address, settings.tuning(), store, heap);
     epochMs = settings.tuning().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
@@ -109,7 +111,10 @@ public final class JournalReplica extends Replica {
             .map(
                 its ->
                     new HttpSource(
-                        name(), its, new SourceTerms(this, journal, its, settings, heap)));
+                        name(),
+                        its,
+                        time.clock(),
+                        new SourceTerms(this, journal, its, settings, heap, time)));
   }
 
   /** The late events of an epoch, and of any others that were sealed with it. */
@@ -183,6 +188,10 @@ public final class JournalReplica extends Replica {
   /** The journal's position is in the ledgers' numbering, and the monitor's epoch in its own. */
   static boolean isFarAhead(Position saved, EpochOffset offset, long monitorsEpoch) {
     return offset.internal(saved.epoch()) - monitorsEpoch > MAX_LAG_EPOCHS;
+  }
+
+  public LedgersClock ledgersClock() {
+    return ledgersClock;
   }
 
   public LedgerRefusals refusals() {

@@ -11,6 +11,7 @@ import obligo.model.Batch;
 import obligo.node.host.HttpSource.Answer;
 import obligo.node.host.HttpSource.NotSaved;
 import obligo.sources.Batcher;
+import obligo.sources.EmptyPosts;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
 import obligo.sources.SavedPosts;
@@ -44,13 +45,20 @@ final class SourceTerm {
   private final SourceJournal journal;
   private final Reader monitor;
   private final LiveSource source;
+  private final SourceTime time;
+  private final EmptyPosts emptyPosts = new EmptyPosts();
   private CompletableFuture<?> lastPost = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> unsavedSeal;
   private long sealedMs;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
 
-  SourceTerm(SourceJournal journal, Reader monitor, Function<SavedPosts, SourceContext> context) {
+  SourceTerm(
+      SourceJournal journal,
+      Reader monitor,
+      Function<SavedPosts, SourceContext> context,
+      SourceTime time) {
+    this.time = time;
     this.journal = journal;
     this.monitor = monitor;
     source = new LiveSource(context.apply(this::readBack), journal.frontier().next().epoch());
@@ -58,7 +66,14 @@ final class SourceTerm {
 
   void begin() throws IOException {
     journal.readAll(source::restore);
-    source.begin(journal.position(), System.currentTimeMillis());
+    long nowMs = time.clock().nowMs();
+    source.begin(journal.position(), nowMs);
+    if (source.lastServedMs() < time.copiedAtMs()) {
+      source.noteLoss(Math.min(time.copiedAtMs(), nowMs));
+      // It is saved at once, since the next leader's folder may be a new one.
+      var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
+      take(nothing, nowMs, new CompletableFuture<>());
+    }
   }
 
   boolean isOver() {
@@ -75,18 +90,23 @@ final class SourceTerm {
   }
 
   void refused(String why) {
-    source.refused(why, System.currentTimeMillis());
+    source.refused(why, time.clock().nowMs());
   }
 
   void answered(long arrivedMs) {
-    source.finishedSaving(arrivedMs, System.currentTimeMillis());
+    source.finishedSaving(arrivedMs, time.clock().nowMs());
+  }
+
+  /** The time up to which a post of a named writer vouches, if it is empty. */
+  long aliveMs(String writer, long arrivedMs) {
+    return emptyPosts.arrived(writer, arrivedMs);
   }
 
   void save(LiveSource.Post post, CompletableFuture<Answer> answer) {
     if (answer.isDone()) {
       return;
     }
-    long nowMs = System.currentTimeMillis();
+    long nowMs = time.clock().nowMs();
     // A post without events can only lead to seals, which are what makes room.
     boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
     Optional<String> full = journal.whyFull();
@@ -126,7 +146,7 @@ final class SourceTerm {
    * on sealing into a log that may be committed after all.
    */
   void tick(long answeredUntilMs) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = time.clock().nowMs();
     if (unsavedSeal != null && unsavedSeal.isDone()) {
       unsavedSeal = null;
       source.finishedSaving(sealedMs, nowMs);

@@ -14,11 +14,20 @@ import obligo.storage.Journal;
 
 /** Puts together what a node's source needs for each term in which this process leads it. */
 record SourceTerms(
-    JournalReplica replica, Journal journal, Source source, Settings settings, ProcessHeap heap)
+    JournalReplica replica,
+    Journal journal,
+    Source source,
+    Settings settings,
+    ProcessHeap heap,
+    SourceTime time)
     implements Supplier<Optional<SourceTerm>> {
   @Override
   public Optional<SourceTerm> get() {
-    return journal.forSource().map(held -> new SourceTerm(held, new NodeReader(), this::context));
+    return time.clock().isChecked()
+        ? journal
+            .forSource()
+            .map(held -> new SourceTerm(held, new NodeReader(), this::context, time))
+        : Optional.empty();
   }
 
   private SourceContext context(SavedPosts posts) {

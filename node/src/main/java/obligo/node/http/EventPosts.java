@@ -141,8 +141,9 @@ final class EventPosts {
         boolean declaresGap = query.containsKey("gap");
         List<SourceRecord> records = read(request, source.source(), node);
         boolean needsWriter = !declaresGap || !records.isEmpty();
-        String writer = needsWriter ? writer(source.source(), query) : LiveSource.ANY_WRITER;
-        if (records.isEmpty() && !writer.equals(LiveSource.ANY_WRITER)) {
+        String writer =
+            needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
+        if (records.isEmpty() && source.source().timing().writers().contains(writer)) {
           requireFresh(beganMs);
         }
         answer = arrival.save(writer, records, declaresGap);
@@ -175,14 +176,14 @@ final class EventPosts {
     return query;
   }
 
-  private static String writer(Source source, Map<String, String> query) {
+  private static String writer(Source source, Map<String, String> query, Request request) {
     List<String> writers = source.timing().writers();
-    String given = query.getOrDefault("writer", LiveSource.ANY_WRITER);
+    String given = query.getOrDefault("writer", LiveSource.NO_WRITER);
     if (!writers.isEmpty() && !writers.contains(given)) {
       throw Problem.badRequest(
           "?writer= must name one of this source's writers: " + String.join(", ", writers));
     }
-    return writers.isEmpty() ? LiveSource.ANY_WRITER : given;
+    return Source.WRITER.matcher(given).matches() ? given : request.origin();
   }
 
   private List<SourceRecord> read(Request request, Source source, int node) throws IOException {
@@ -195,7 +196,7 @@ final class EventPosts {
     Vocabulary known = schemas.heardOf().vocabulary();
     while (true) {
       List<SourceRecord> records =
-          format(source, node, known).read(body, node, System.currentTimeMillis(), memory::reserve);
+          format(source, node, known).read(body, node, host.clock().nowMs(), memory::reserve);
       if (records.stream().allMatch(record -> record.event() != null)) {
         return records;
       }

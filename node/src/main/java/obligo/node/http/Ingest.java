@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import obligo.formats.BatchRequest;
+import obligo.formats.ClockHeaders;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
@@ -25,6 +27,8 @@ final class Ingest {
       "a request holds at most "
           + (MAX_BODY_BYTES >> 20)
           + " MiB; split the epoch with \"end\": \"more\"";
+
+  private static final Pattern LEAD = Pattern.compile("-?[0-9]{1,18}");
 
   /** How much of a body is searched for its node before the rest is read. */
   private static final int PREFIX_BYTES = 4096;
@@ -56,6 +60,7 @@ final class Ingest {
     try {
       JournalReplica journal = destination(request, grant);
       refusals = journal.refusals();
+      journal.ledgersClock().note(leadOfClock(request));
       byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
       Parsed parsed = parse(request, bytes);
       List<NodeBatch> batches = parsed.batches();
@@ -75,6 +80,14 @@ final class Ingest {
       noteRefusal(refusal.status(), refusal, refusals);
       throw refusal;
     }
+  }
+
+  private static long leadOfClock(Request request) {
+    String lead = request.header(ClockHeaders.LEAD).orElse("0");
+    if (!LEAD.matcher(lead).matches()) {
+      throw Problem.badRequest(ClockHeaders.LEAD + " must be a whole number of milliseconds");
+    }
+    return Long.parseLong(lead);
   }
 
   private void noteRefusal(int status, RuntimeException why, @Nullable LedgerRefusals ofItsNode) {
@@ -207,6 +220,7 @@ final class Ingest {
     // The lease may have ended while the body was read, or the batch saved.
     requireLease();
     Position next = positionIn(request, outcome);
+    request.setHeader(ClockHeaders.TIME, Long.toString(host.clock().nowMs()));
     request.json("{\"epoch\":" + next.epoch() + ",\"offset\":" + next.offset() + "}");
   }
 

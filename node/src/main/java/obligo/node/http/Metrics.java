@@ -90,6 +90,7 @@ final class Metrics {
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
     LATENESS("obligo_source_lateness_seconds", "How long the source waits now before it seals."),
     UNSEALED("obligo_source_unsealed_events", "Saved events whose epochs are still open."),
+    SILENT("obligo_source_silent_writers", "Writers or partitions that the source waits for."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
     COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
@@ -261,6 +262,7 @@ final class Metrics {
       add(Counted.RECORDS, records.repeated(), "node", node, "outcome", "repeated");
       add(Counted.RECORDS, records.passedOver(), "node", node, "outcome", "passed_over");
       add(Gauged.LATENESS, source.latenessMs() / 1e3, "node", node);
+      add(Gauged.SILENT, source.silentWriters(), "node", node);
       add(Gauged.UNSEALED, source.unsealedEvents(), "node", node);
     }
 

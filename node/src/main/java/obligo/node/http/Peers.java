@@ -41,6 +41,9 @@ final class Peers {
   /** Asks a process for what it leads itself, so that a request is never passed on twice. */
   static final String RELAYED = "Obligo-Relayed";
 
+  /** Where a request that is passed on came from. */
+  static final String ORIGIN = "Obligo-Origin";
+
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int CONNECT_MS = 1000;
 
@@ -115,6 +118,7 @@ final class Peers {
   PeerAnswer forward(Request request, URI target, byte[] body, int silenceMs) {
     try {
       HttpURLConnection connection = connect(target, request.token(), silenceMs);
+      connection.setRequestProperty(ORIGIN, request.origin());
       if (request.method().equals("POST")) {
         connection.setDoOutput(true);
         connection.setRequestProperty(

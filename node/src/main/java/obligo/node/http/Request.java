@@ -82,6 +82,13 @@ final class Request implements AutoCloseable {
     return header(Peers.RELAYED).isPresent();
   }
 
+  /** The address of the client, also if another process has passed its request on. */
+  String origin() {
+    return header(Peers.ORIGIN)
+        .filter(given -> relayed() && given.matches("[0-9A-Za-z.:%]{1,64}"))
+        .orElseGet(response::remoteHost);
+  }
+
   /** The query's parameters. The values of one that is repeated are joined with commas. */
   Map<String, String> parameters() {
     Map<String, String> parameters = new LinkedHashMap<>();

@@ -155,6 +155,10 @@ final class Rulebooks {
     Proposal proposal =
         host.cluster().core().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
+    if (base.number() == rulebook.version()) {
+      new AddedEvents(host.cluster(), () -> status.glance(token))
+          .requireSavedSinceRead(base.ruleSet(), amendment);
+    }
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());

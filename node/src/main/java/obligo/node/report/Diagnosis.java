@@ -90,6 +90,9 @@ public final class Diagnosis {
       troubles.add(
           Cause.SOURCE_STALLED.of(node, "it has sealed only until " + source.sealedUntil() + why));
     }
+    if (source.fastClock() != null) {
+      troubles.add(Cause.WRONG_CLOCK.of(node, source.fastClock()));
+    }
     if (source.late() != null) {
       troubles.add(Cause.LATE_EVENTS.of(node, source.late()));
     }

@@ -22,6 +22,7 @@ public record Trouble(String cause, String subject, String detail) {
     LEDGER_REFUSED,
     SOURCE_STALLED,
     LATE_EVENTS,
+    WRONG_CLOCK,
     SLOW_DISK,
     FULL_DISK,
     NO_ALERTER;

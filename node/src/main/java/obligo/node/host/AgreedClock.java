@@ -1,0 +1,128 @@
+package obligo.node.host;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The time of day that most of a process and its peers have reached, so that no one wrong clock
+ * seals anything. A peer's reading is carried forward by the monotonic clock, and is known only to
+ * within the time that its call took. Any thread may call it.
+ */
+public final class AgreedClock {
+  /** A process whose clock is provably further than this from the agreed one is reported. */
+  private static final long BOUND_MS = 50;
+
+  private static final long ASK_EVERY_MS = 2000;
+  private static final long PATIENCE_MS = 5000;
+  private static final long SLOW_CALL_MS = 250;
+  private static final long PREFER_A_FAST_CALL_FOR_MS = 30_000;
+
+  /** By then the monotonic clock may have drifted by about the bound. */
+  private static final long FORGET_MS = 600_000;
+
+  /** A peer's clock is the monotonic one plus something between these offsets. */
+  private record Reading(long leastOffsetMs, long mostOffsetMs, long takenMs) {}
+
+  private final List<Peer> peers;
+  private final Function<String, CompletableFuture<Long>> ask;
+  private final LongSupplier monotonicMs;
+  private final LongSupplier ownMs;
+
+  AgreedClock(
+      List<String> peers,
+      Function<String, CompletableFuture<Long>> ask,
+      LongSupplier monotonicMs,
+      LongSupplier ownMs) {
+    this.peers = peers.stream().map(Peer::new).toList();
+    this.ask = ask;
+    this.monotonicMs = monotonicMs;
+    this.ownMs = ownMs;
+  }
+
+  /** Asks the peers that are due. It must be called about once a second, and never blocks. */
+  synchronized void tend() {
+    peers.forEach(Peer::askIfDue);
+  }
+
+  /** Whether another clock has been heard. Until then {@link #nowMs} is just the process's own. */
+  synchronized boolean isChecked() {
+    tend();
+    return peers.stream().anyMatch(peer -> peer.reading.isPresent());
+  }
+
+  /** The process's own time, unless the others' readings rule that out. */
+  public synchronized long nowMs() {
+    return agreedWith(ownMs.getAsLong());
+  }
+
+  /** What to tell an operator if this process's clock is wrong. */
+  synchronized Optional<String> complaint() {
+    long own = ownMs.getAsLong();
+    long aheadMs = own - agreedWith(own);
+    return Math.abs(aheadMs) <= BOUND_MS
+        ? Optional.empty()
+        : Optional.of(
+            "its clock is at least %d ms %s its peers'. Sources go by the time that most have reached. Mend the clock"
+                .formatted(Math.abs(aheadMs), aheadMs > 0 ? "ahead of" : "behind"));
+  }
+
+  private long agreedWith(long own) {
+    long nowMs = monotonicMs.getAsLong();
+    // A millisecond is lost to rounding at each end.
+    return Math.clamp(
+        own,
+        median(own, reading -> nowMs + reading.leastOffsetMs - 2),
+        median(own, reading -> nowMs + reading.mostOffsetMs + 2));
+  }
+
+  /** Of an even number, the earlier of the middle two: to lag costs only time. */
+  private long median(long own, ToLongFunction<Reading> time) {
+    List<Long> times = new ArrayList<>(List.of(own));
+    peers.forEach(peer -> peer.reading.ifPresent(it -> times.add(time.applyAsLong(it))));
+    times.sort(null);
+    return times.get((times.size() - 1) / 2);
+  }
+
+  private final class Peer {
+    private final String name;
+    Optional<Reading> reading = Optional.empty();
+    private boolean isAsked;
+    private long askedMs;
+
+    Peer(String name) {
+      this.name = name;
+    }
+
+    void askIfDue() {
+      long nowMs = monotonicMs.getAsLong();
+      reading = reading.filter(it -> nowMs - it.takenMs < FORGET_MS);
+      if (!isAsked && (reading.isEmpty() || nowMs - askedMs >= ASK_EVERY_MS)) {
+        isAsked = true;
+        askedMs = nowMs;
+        var _ =
+            ask.apply(name)
+                .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .whenComplete((timeMs, _) -> ended(Optional.ofNullable(timeMs)));
+      }
+    }
+
+    private void ended(Optional<Long> timeMs) {
+      synchronized (AgreedClock.this) {
+        isAsked = false;
+        long nowMs = monotonicMs.getAsLong();
+        boolean hasBetter =
+            nowMs - askedMs > SLOW_CALL_MS
+                && reading.filter(it -> nowMs - it.takenMs < PREFER_A_FAST_CALL_FOR_MS).isPresent();
+        if (timeMs.isPresent() && !hasBetter) {
+          reading = Optional.of(new Reading(timeMs.get() - nowMs, timeMs.get() - askedMs, nowMs));
+        }
+      }
+    }
+  }
+}

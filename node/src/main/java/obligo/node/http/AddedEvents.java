@@ -1,0 +1,100 @@
+package obligo.node.http;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import obligo.language.Amendment;
+import obligo.language.Formula;
+import obligo.language.Place;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.model.EventType;
+import obligo.node.deployment.Cluster;
+import obligo.node.report.ClusterStatus;
+import obligo.sources.KnownTypes;
+import obligo.sources.SourceStatus;
+
+/**
+ * Refuses a rule that would take an event for absent in epochs in which a source passed its records
+ * over, because it was not declared yet.
+ */
+record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
+  /** Throws a {@link Problem} unless every new or changed rule can trust all that it reads. */
+  void requireSavedSinceRead(RuleSet base, Amendment change) {
+    Set<String> fresh = new HashSet<>(change.difference().added());
+    fresh.addAll(change.difference().changed());
+    List<Rule> rules = change.next().rules();
+    List<Rule> doubtful =
+        rules.stream().filter(it -> fresh.contains(it.name()) && !readsOf(it).isEmpty()).toList();
+    if (doubtful.isEmpty()) {
+      return;
+    }
+    long[] lookBacks = cluster.core().lookBacksOf(change.next());
+    List<ClusterStatus.Node> nodes = status.get().nodes();
+    // The change cannot start at an epoch whose instances a node has begun under other rules.
+    long start =
+        nodes.stream()
+            .mapToLong(node -> Objects.requireNonNullElse(node.progressedThrough(), 0L) + 1)
+            .reduce(cluster.offset().firstEpoch(), Math::max);
+    for (Rule rule : doubtful) {
+      long firstRead = Math.max(0, start - lookBacks[rules.indexOf(rule)]);
+      for (Read read : readsOf(rule)) {
+        if (read.type.id() >= base.schema().types().size()) {
+          throw Problem.badRequest(
+              "nothing was changed: the rule %s reads the new event '%s', whose records the source of %s passes over until it is declared. Apply the declaration first, and then the rule"
+                  .formatted(rule.name(), read.type.name(), cluster.nameOf(read.node)));
+        }
+        requireSavedFrom(firstRead, rule, read.type, nodes.get(read.node));
+      }
+    }
+  }
+
+  /** An added event, at a node with a source. */
+  private record Read(EventType type, int node) {}
+
+  private List<Read> readsOf(Rule rule) {
+    int firstTypes = cluster.vocabulary().schema().types().size();
+    return rule.formula()
+        .atoms()
+        .filter(Formula.EventAtom.class::isInstance)
+        .map(Formula.EventAtom.class::cast)
+        .filter(atom -> atom.type().id() >= firstTypes)
+        .flatMap(
+            atom ->
+                cluster.sources().nodes().stream()
+                    .filter(node -> mayBeAt(atom, node))
+                    .map(node -> new Read(atom.type(), node)))
+        .toList();
+  }
+
+  private static boolean mayBeAt(Formula.EventAtom atom, int node) {
+    return !(atom.place() instanceof Place.Named named) || named.members().contains(node);
+  }
+
+  private void requireSavedFrom(long firstRead, Rule rule, EventType type, ClusterStatus.Node at) {
+    SourceStatus source = at.source();
+    long savedFrom =
+        (source == null ? List.<KnownTypes.Step>of() : source.knownTypes())
+            .stream()
+                .filter(step -> step.types() > type.id())
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        Problem.unavailable(
+                            "nothing was changed: the source of %s has not said that it knows the event '%s'"
+                                .formatted(at.name(), type.name())))
+                .fromEpoch();
+    if (firstRead < savedFrom) {
+      throw Problem.badRequest(
+          "nothing was changed: the rule %s would look for '%s' in epochs before %s, when the source of %s still passed it over. Apply it %d epochs from now"
+              .formatted(
+                  rule.name(),
+                  type.name(),
+                  cluster.times().start(savedFrom),
+                  at.name(),
+                  savedFrom - firstRead));
+    }
+  }
+}

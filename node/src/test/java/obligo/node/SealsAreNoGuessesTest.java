@@ -1,0 +1,156 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import obligo.client.Endpoints;
+import obligo.client.Ledger;
+import obligo.client.Unavailable;
+import obligo.client.WallClockLedger;
+import obligo.node.report.Trouble;
+import obligo.sources.SourceStatus;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SealsAreNoGuessesTest {
+  private static final int B = 1;
+
+  private LocalServers cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    String sources =
+        """
+        {'from': 'http', 'at': 'a', 'time': '/ts', 'lateness': '200ms', 'writers': ['w'], 'retry': '500ms'},
+        {'from': 'http', 'at': 'b', 'time': '/ts', 'lateness': '200ms', 'writers': 'any', 'retry': '500ms'}
+        """;
+    cluster = LocalServers.withSources(folder, sources).startAll();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aLeaderWhoseClockIsAnHourAheadSealsByItsPeersAndIsNamed() {
+    cluster.stop("b");
+    cluster.startWithClockAhead("b", Duration.ofHours(1));
+    cluster.awaitFirstSeats();
+
+    awaitSealed(B, Instant.now());
+    assertThat(sealedUntil(B)).isBefore(Instant.now());
+    assertThat(wrongClocks()).singleElement().matches(it -> it.subject().equals("b"));
+  }
+
+  @Test
+  void aLedgersWrongClockIsNamedAndOneFarAheadEndsNoEpoch() {
+    var timetable = new WallClockLedger.Timetable(Instant.EPOCH, Duration.ofMillis(100));
+    var url = cluster.deployment().process("c").url(cluster.deployment().settings());
+    try (var ledger = Ledger.open(Endpoints.of(List.of(url), cluster.token), "c")) {
+      var before = ledger.position();
+      var ahead = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
+      assertThatThrownBy(() -> WallClockLedger.start(ledger, timetable, ahead))
+          .isInstanceOf(Unavailable.class);
+      assertThat(ledger.position()).isEqualTo(before);
+
+      var behind = Clock.offset(Clock.systemUTC(), Duration.ofMillis(-500));
+      try (var _ = WallClockLedger.start(ledger, timetable, behind)) {
+        cluster.awaitInStatus("ms behind the nodes'");
+      }
+    }
+  }
+
+  @Test
+  void anEmptyPostThatMayHaveBeenDelayedSealsNothing() {
+    Instant time = Instant.now();
+    awaitSealed(B, time.plusSeconds(1));
+    save("a/events?writer=w", "");
+    awaitSealed(B, Instant.now().plusMillis(500));
+
+    assertThat(save("a/events?writer=w", record("ask", time))).contains("\"late\":0");
+  }
+
+  @Test
+  void theTimeSinceARestoredCopyIsAGap() throws IOException {
+    cluster.whileAllAreStopped(data -> LocalServers.copy(data, LocalServers.spareOf(data)));
+    cluster.awaitFirstSeats();
+    Instant time = Instant.now();
+    save("b/events", record("reply", time));
+    cluster.whileAllAreStopped(LocalServers::swapWithItsCopy);
+    cluster.awaitFirstSeats();
+
+    save("a/events?writer=w", record("ask", time) + record("tick", Instant.now()));
+    Await.until("a verdict", () -> !cluster.get("c", "/v1/verdicts").body().isEmpty());
+    assertThat(cluster.get("c", "/v1/verdicts").body()).contains("\"undecided\"");
+  }
+
+  @Test
+  void aRuleIsRefusedWhileItWouldLookBackToWhereItsEventWasPassedOver() {
+    save("b/events", record("grant", Instant.now()));
+    String declared = LocalServers.RULES + " event grant(id: int)";
+    String rule = " rule granted on q: ask at a expect once[0,%d] grant(id == q.id) at b";
+    assertThat(apply(1, declared + rule.formatted(5)).body()).contains("declaration first");
+
+    assertThat(apply(1, declared).statusCode()).isEqualTo(200);
+    Await.until(
+        "a long look-back is refused",
+        () -> apply(2, declared + rule.formatted(3000)).body().contains("still passed it over"));
+    Await.until(
+        "a short one is taken", () -> apply(2, declared + rule.formatted(5)).statusCode() == 200);
+  }
+
+  private List<Trouble> wrongClocks() {
+    return cluster.status("c").troubles().stream()
+        .filter(it -> it.has(Trouble.Cause.WRONG_CLOCK))
+        .toList();
+  }
+
+  private void awaitSealed(int node, Instant time) {
+    Await.until("it has sealed until " + time, () -> sealedUntil(node).isAfter(time));
+  }
+
+  private Instant sealedUntil(int node) {
+    return Optional.ofNullable(cluster.status("c").nodes().get(node).source())
+        .map(SourceStatus::sealedUntil)
+        .map(Instant::parse)
+        .orElse(Instant.EPOCH);
+  }
+
+  private static String record(String type, Instant time) {
+    return "{'type': '%s', 'id': 1, 'ts': '%s'}\n".formatted(type, time);
+  }
+
+  private String save(String path, String lines) {
+    String[] saved = {""};
+    Await.until(
+        "the post is saved",
+        () -> (saved[0] = post("/v1/nodes/" + path, lines).body()).contains("\"saved\""));
+    return saved[0];
+  }
+
+  private HttpResponse<String> apply(int base, String rules) {
+    return post(
+        "/v1/rules",
+        "{'base':%d,'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'%s'}]}"
+            .formatted(base, rules.replace('\n', ' ')));
+  }
+
+  private HttpResponse<String> post(String path, String json) {
+    var body = BodyPublishers.ofString(json.replace('\'', '"'));
+    return cluster.send(cluster.request("c", path, cluster.token).POST(body));
+  }
+}

@@ -1,0 +1,59 @@
+package obligo.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AgreedClockTest {
+  private long elapsedMs;
+  private long ownMs;
+
+  @ParameterizedTest
+  @CsvSource({
+    "9000, 1000, 1001, 1003, true",
+    "1000, 9000, 1000, 1000, false",
+    "100, 1000, 9000, 998, true",
+    "9000, 1000, down, 1002, true",
+    "1000, 9000, down, 1000, false"
+  })
+  void itGivesTheTimeThatMostHaveReached(
+      long own, String one, String other, long agreed, boolean complains) {
+    ownMs = own;
+    AgreedClock clock = among(one, other);
+    assertThat(clock.isChecked()).isTrue();
+    assertThat(clock.nowMs()).isEqualTo(agreed);
+    assertThat(clock.complaint().isPresent()).isEqualTo(complains);
+  }
+
+  @Test
+  void aLeapBetweenTwoReadingsIsNotFollowed() {
+    ownMs = 1000;
+    AgreedClock clock = among("1000", "1000");
+    clock.tend();
+    elapsedMs += 500;
+    ownMs += 3_600_000;
+    assertThat(clock.nowMs()).isEqualTo(1502);
+  }
+
+  @Test
+  void aClockThatNobodyConfirmsIsNotChecked() {
+    assertThat(among("down", "down").isChecked()).isFalse();
+  }
+
+  /** Each peer is named after its time. */
+  private AgreedClock among(String... peers) {
+    return new AgreedClock(
+        List.of(peers),
+        peer ->
+            peer.equals("down")
+                ? CompletableFuture.failedFuture(new IOException(peer))
+                : CompletableFuture.completedFuture(Long.valueOf(peer)),
+        () -> elapsedMs,
+        () -> ownMs);
+  }
+}

@@ -1,0 +1,89 @@
+package obligo.sources;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * The writers that a source of {@code "any"} has heard lately. One that has posted steadily and
+ * falls silent is more likely cut off than idle. So it is waited for as a named one is, until it
+ * has been silent for the greatest lateness.
+ */
+final class SteadyWriters {
+  private static final long LONGEST_PAUSE_MS = 2000;
+  private static final long STEADY_AFTER_MS = 5000;
+  private static final int MOST_WRITERS = 1000;
+
+  /** Posts with no long pause between them. */
+  private record Run(long firstMs, long lastMs) {
+    boolean isSteady() {
+      return lastMs - firstMs >= STEADY_AFTER_MS;
+    }
+  }
+
+  private final long patienceMs;
+  private final Map<String, Run> runs = new TreeMap<>();
+
+  SteadyWriters(Source.Timing timing) {
+    patienceMs = timing.maxLatenessMs();
+  }
+
+  void posted(String writer, long arrivedMs) {
+    Run run = runs.get(writer);
+    if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
+      runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs)));
+    } else if (run != null && run.isSteady()) {
+      // Its next post makes it steady again.
+      runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS + 1, arrivedMs));
+    } else if (run != null || runs.size() < MOST_WRITERS) {
+      runs.put(writer, new Run(arrivedMs, arrivedMs));
+    }
+  }
+
+  /** Gives up those that have been silent for too long. */
+  void advanceTo(long nowMs) {
+    runs.values()
+        .removeIf(run -> nowMs - run.lastMs > (run.isSteady() ? patienceMs : LONGEST_PAUSE_MS));
+  }
+
+  void giveUpAll() {
+    runs.clear();
+  }
+
+  long reachedByAll(long clockMs) {
+    return runs.values().stream()
+        .filter(Run::isSteady)
+        .mapToLong(Run::lastMs)
+        .reduce(clockMs, Math::min);
+  }
+
+  List<String> silent(long nowMs) {
+    return runs.entrySet().stream()
+        .filter(it -> it.getValue().isSteady() && nowMs - it.getValue().lastMs > LONGEST_PAUSE_MS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(runs.size());
+    runs.forEach(
+        (writer, run) -> {
+          out.writeText(writer);
+          out.writeVarint(run.firstMs);
+          out.writeVarint(run.lastMs);
+        });
+  }
+
+  void read(ByteReader in) {
+    runs.clear();
+    for (int count = in.readCount(); count > 0; count--) {
+      runs.put(in.readText(), new Run(in.readVarint(), in.readVarint()));
+    }
+  }
+}
