@@ -45,6 +45,12 @@ public record Lookup(
     return !(place instanceof Place.Addressed(var field) && field.isAbsentIn(trigger));
   }
 
+  /** Whether no trigger can leave its place or a part of its key absent. */
+  public boolean isAlwaysWorthAsking() {
+    return keyParts.stream().noneMatch(KeyPart.Computed.class::isInstance)
+        && !(place instanceof Place.Addressed(var field) && field.absenceSlot() >= 0);
+  }
+
   /** Gives the sink the key, just as {@link Index#key} does for an event that has it. */
   public void key(@Nullable Event trigger, ValueSink sink) {
     if (query instanceof Query.States) {

@@ -42,6 +42,11 @@ public record Parameters(Projection fields, boolean positioned) {
         atom.place() instanceof Place.Addressed(var field) ? Stream.of(field) : Stream.empty());
   }
 
+  /** Whether the arguments are always {@link Values#NONE}. */
+  public boolean isEmpty() {
+    return fields.fields().isEmpty() && !positioned;
+  }
+
   Values arguments(@Nullable Event trigger, int node, long epoch, int position) {
     Values values = fields.fields().isEmpty() ? Values.NONE : fields.pack(requireNonNull(trigger));
     if (!positioned) {

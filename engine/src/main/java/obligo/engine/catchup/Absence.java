@@ -1,6 +1,10 @@
 package obligo.engine.catchup;
 
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import obligo.engine.owner.Awaited;
+import obligo.model.Epochs;
 import obligo.planner.Values;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
@@ -12,6 +16,18 @@ import obligo.protocol.Question;
  * @param probe serves to ask how far a source has come
  */
 record Absence(Set<Source> sources, long from, Probe probe) {
+  /** For an instance that awaits these obligations, of which there must be one. */
+  static Absence of(List<Awaited> awaited) {
+    Set<Source> sources = new LinkedHashSet<>();
+    long from = Epochs.FOREVER;
+    for (Awaited each : awaited) {
+      from = Math.min(from, each.from());
+      each.forEachBehind(late -> sources.add(new Source(each.participant(), late.node())));
+    }
+    Awaited last = awaited.getLast();
+    return new Absence(sources, from, Probe.of(last.batch().obligations(), last.row()));
+  }
+
   /** A node, and the participant that answers for it: itself or a hub. */
   record Source(int participant, int node) {}
 

@@ -11,6 +11,7 @@ package obligo.engine.catchup;
  * @param handBackBelow an old job hands back what is open once that is under one part in so many.
  *     Asking again costs as small a part of the job's work, and frees the rest of its memory
  * @param foldEvery an instance is folded each time that it has been judged so often
+ * @param opensLive false leaves every instance to catch-up, which tests compare the live path with
  */
 public record CatchUpLimits(
     int workAStep,
@@ -19,12 +20,25 @@ public record CatchUpLimits(
     int absentEpochs,
     int graceMs,
     int handBackBelow,
-    int foldEvery) {
+    int foldEvery,
+    boolean opensLive) {
   public static final CatchUpLimits USUAL =
-      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128);
+      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128, true);
 
   /** Makes the rare paths common, for the simulator. */
-  public static final CatchUpLimits TINY = new CatchUpLimits(8, 3, 30, 1, 100, 2, 3);
+  public static final CatchUpLimits TINY = new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true);
+
+  public CatchUpLimits withoutLivePath() {
+    return new CatchUpLimits(
+        workAStep,
+        instancesASlice,
+        mostBacklog,
+        absentEpochs,
+        graceMs,
+        handBackBelow,
+        foldEvery,
+        false);
+  }
 
   int reviewEveryMs() {
     return graceMs / 4;

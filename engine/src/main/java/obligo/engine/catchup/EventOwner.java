@@ -3,7 +3,13 @@ package obligo.engine.catchup;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import obligo.engine.live.CatchUp;
+import obligo.engine.live.LiveContext;
+import obligo.engine.live.LivePath;
+import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
@@ -26,8 +32,8 @@ import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the instances that one node's events trigger. It declares those of new epochs, and finds
- * those that an earlier monitor left open. Both go to jobs, so a restart has no path of its own.
+ * Owns the instances that one node's events trigger. It declares those of new epochs, which go to
+ * the live path, and finds those that an earlier monitor left open, which go to jobs.
  */
 public final class EventOwner {
   private static final String TRIGGER_LOST = "the triggering event was lost with a disk";
@@ -55,6 +61,7 @@ public final class EventOwner {
   private final PendingInstances pending;
   private final Plans plans;
   private final CatchUpLimits limits;
+  private final LivePath live;
   private final Jobs jobs;
   private final ParkedInstances parked;
   private final Handover durable;
@@ -87,6 +94,8 @@ public final class EventOwner {
     this.plans = plans;
     pending = producer.pending();
     PlanCache cache = plans.cache();
+    var facts = new Facts(cache.pastEpochs());
+    var evaluator = new Evaluator();
     jobs =
         new Jobs(
             new OwnerContext(
@@ -96,10 +105,15 @@ public final class EventOwner {
                 plans,
                 pending,
                 new KeyDigest(cache.digestSecret()),
-                new Facts(cache.pastEpochs()),
-                new Evaluator(),
+                facts,
+                evaluator,
                 limits));
     parked = new ParkedInstances(peers, limits.instancesASlice());
+    live =
+        new LivePath(
+            new LiveContext(layout, node, peers, plans, pending, facts, evaluator),
+            new FromLive(),
+            limits.foldEvery());
     firstOwnEpoch = pending.next();
     nextToRecover = pending.firstPendingFrom(0);
     versionSeen = plans.rulebook().version();
@@ -115,25 +129,32 @@ public final class EventOwner {
     jobs.tick(nowMs);
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + limits.reviewEveryMs();
-      jobs.review(
-          journal.closed() ? Epochs.FOREVER : journal.next() - limits.absentEpochs(), parked);
+      long overdueBefore =
+          journal.closed() ? Epochs.FOREVER : journal.next() - limits.absentEpochs();
+      live.park(nowMs - jobs.patienceMs(), overdueBefore);
+      live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
+      jobs.review(overdueBefore, parked);
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
       jobs.followVersions();
+      live.followVersions();
       parked.resumeAll();
     }
     if (handedOverBefore < durable.before()) {
       handedOverBefore = durable.before();
       jobs.handOver(durable);
+      live.handOver(durable);
     }
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
+    workDone += live.judgeSome(budget);
     workDone += jobs.judgeSome(budget);
-    if (jobs.hasNews()) {
+    if (live.hasNews() || jobs.hasNews()) {
       return true;
     }
     long oldBefore = journal.next() - limits.absentEpochs();
-    boolean mayOpenOld = jobs.backlog(oldBefore) < limits.mostBacklog();
+    long backlog = jobs.backlog(oldBefore) + live.backlog(oldBefore, nowMs - limits.graceMs());
+    boolean mayOpenOld = backlog < limits.mostBacklog();
     boolean isLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
       isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
@@ -142,8 +163,9 @@ public final class EventOwner {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
       isLeft |= repeat(budget / 2, this::resumeParked);
     }
+    workDone += live.judgeSome(2 * budget);
     workDone += jobs.judgeSome(2 * budget);
-    return isLeft || jobs.hasNews();
+    return isLeft || live.hasNews() || jobs.hasNews();
   }
 
   public long workDone() {
@@ -162,7 +184,7 @@ public final class EventOwner {
         Math.min(jobs.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
     first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
     first = Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
-    first = Math.min(first, parked.firstEpoch());
+    first = Math.min(first, Math.min(live.firstOpenEpoch(), parked.firstEpoch()));
     return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
   }
 
@@ -172,12 +194,13 @@ public final class EventOwner {
 
   /** Names the instances that have no news, though their answers prove a verdict. */
   public List<String> auditSleepers() {
-    return jobs.auditSleepers();
+    return Stream.concat(live.auditSleepers().stream(), jobs.auditSleepers().stream()).toList();
   }
 
   public Waits waits() {
     var waits = new Waits();
     long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS;
+    live.countWaits(overdue, waits);
     jobs.countWaits(overdue, waits);
     durable.countWaits(overdue, waits);
     parked.countWaits(plans, waits);
@@ -198,7 +221,10 @@ public final class EventOwner {
 
   private long declareSome(long end, int budget, long nowMs) {
     if (declared != null) {
-      long work = open(declared, budget, /* checksTriggers= */ false);
+      long work =
+          limits.opensLive()
+              ? openLive(declared, budget, nowMs)
+              : open(declared, budget, /* checksTriggers= */ false);
       declared = declared.next < declared.end ? declared : null;
       return work;
     }
@@ -316,6 +342,20 @@ public final class EventOwner {
     return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
   }
 
+  private long openLive(Owed owed, int budget, long nowMs) {
+    EpochInstances instances = pending.epochInstances(owed.epoch);
+    int first = owed.next;
+    long work = 1;
+    for (; owed.next < owed.end && work < budget; owed.next++) {
+      work += instances != null && instances.isOpen(owed.next) ? instances.slots(owed.next) : 0;
+    }
+    if (instances != null) {
+      live.open(
+          instances, owed.events, first, owed.next, rule -> !isDurable(owed.epoch, rule), nowMs);
+    }
+    return work;
+  }
+
   private long open(Owed owed, int budget, boolean checksTriggers) {
     EpochInstances instances = pending.epochInstances(owed.epoch);
     long work = 1;
@@ -343,5 +383,18 @@ public final class EventOwner {
       }
     }
     return work;
+  }
+
+  /** Where the live path reaches catch-up. */
+  private final class FromLive implements CatchUp {
+    @Override
+    public void take(OpenInstance instance) {
+      jobs.add(instance);
+    }
+
+    @Override
+    public boolean park(OpenInstance instance, List<Awaited> awaited) {
+      return parked.offer(instance, Absence.of(awaited));
+    }
   }
 }

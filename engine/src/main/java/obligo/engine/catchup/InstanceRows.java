@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import java.util.Arrays;
 import java.util.BitSet;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.OpenInstance;
 import obligo.model.Event;
 import obligo.planner.RulePlan;
 

@@ -1,23 +1,24 @@
 package obligo.engine.catchup;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.model.Epochs;
-import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
-import obligo.verdicts.pending.EpochInstances;
 
 /**
  * Some open instances of one version of the rules, which ask their questions together. An instance
@@ -154,11 +155,12 @@ final class Job {
       if (!rows.isOpen(row)) {
         continue;
       }
-      long end = lookups.lastAwaited(row);
+      List<Awaited> awaited = lookups.awaited(row);
+      long end = Awaited.lastEpoch(awaited);
       if (end >= 0
           && end < overdueBefore
           && !woken.get(row)
-          && parked.offer(rows.instance(row), lookups.absenceOf(row))) {
+          && parked.offer(rows.instance(row), Absence.of(awaited))) {
         leave(row, InstanceState.CATCH_UP);
       } else {
         firstWindowEnd = Math.min(firstWindowEnd, end);
@@ -175,7 +177,11 @@ final class Job {
   }
 
   void countWaits(long epoch, Waits waits) {
-    lookups.countWaits(epoch, waits);
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.isOpen(row)) {
+        waits.addOverdue(rows.rule[row].source().name(), lookups.awaited(row), epoch);
+      }
+    }
   }
 
   Stream<String> oversleepers() {
@@ -261,17 +267,7 @@ final class Job {
 
   private void decide(int row, Verdict verdict, String reason) {
     leave(row, InstanceState.DECIDED);
-    EpochInstances pending = owner.pending().epochInstances(rows.epoch[row]);
-    int entry = rows.entry[row];
-    // While an instance moves to the store both paths hold it, and either may decide it first.
-    int slot =
-        pending != null && pending.isOpen(entry)
-            ? pending.slotOf(entry, rows.rule[row].number())
-            : -1;
-    if (pending != null && slot >= 0 && pending.isOpen(entry, slot)) {
-      Evidence evidence = verdict == Verdict.MET ? null : new Evidence(rows.trigger[row], reason);
-      owner.pending().decide(pending, entry, slot, verdict, evidence);
-    }
+    rows.instance(row).decide(owner.pending(), verdict, reason);
   }
 
   private void leave(int row, InstanceState next) {

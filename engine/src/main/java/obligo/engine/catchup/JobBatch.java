@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import obligo.engine.owner.AskedBatch;
+import obligo.engine.owner.SharedRows;
 import obligo.planner.Lookup;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
@@ -40,14 +41,22 @@ final class JobBatch implements Peers.Listener {
     this.job = job;
     this.participant = participant;
     asked = new AskedBatch(new Obligations(nodes));
-    unsent = new SharedRows(asked.obligations());
+    unsent = new SharedRows(asked.obligations(), 0);
   }
 
   /** Returns the row that the instance is to read. It is an error to call this once it is sent. */
   int add(int instance, Lookup lookup, KeyDigest key, Values arguments, long from, long to) {
     int question = asked.obligations().number(new Question(lookup.query().name(), lookup.need()));
     int row =
-        Objects.requireNonNull(unsent).add(question, key, arguments, from, to, lookup.isDueAtEnd());
+        Objects.requireNonNull(unsent)
+            .add(
+                asked.obligations().nodes(),
+                question,
+                key,
+                arguments,
+                from,
+                to,
+                lookup.isDueAtEnd());
     if (row == newestReader.size()) {
       newestReader.add(NONE);
     }

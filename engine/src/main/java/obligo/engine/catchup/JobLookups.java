@@ -3,11 +3,9 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.BitSet;
-import java.util.LinkedHashSet;
-import java.util.Objects;
-import java.util.Set;
-import obligo.engine.owner.Waits;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.engine.owner.Awaited;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
@@ -121,33 +119,22 @@ final class JobLookups {
     return rest == null ? rows.rule[row].formula() : rest.formula();
   }
 
-  long lastAwaited(int row) {
-    long end = -1;
+  List<Awaited> awaited(int row) {
+    List<Awaited> all = new ArrayList<>();
     for (int slot = 0; slot < rows.readings[row]; slot++) {
-      if (awaited(row, slot) != null) {
-        end = Math.max(end, lastRead(row, rows.rule[row].lookups().get(slot)));
-      }
-    }
-    return end;
-  }
-
-  Absence absenceOf(int row) {
-    Set<Absence.Source> sources = new LinkedHashSet<>();
-    long from = Epochs.FOREVER;
-    Absence.Probe probe = null;
-    for (Lookup lookup : rows.rule[row].lookups()) {
-      JobBatch batch = awaited(row, lookup.slot());
+      JobBatch batch = awaited(row, slot);
       if (batch != null) {
-        from = Math.min(from, firstRead(row, lookup));
-        probe =
-            Absence.Probe.of(
-                batch.asked.obligations(), readings.row(rows.firstReading[row] + lookup.slot()));
-        batch.asked.forEachBehind(
-            lastRead(row, lookup),
-            late -> sources.add(new Absence.Source(batch.participant, late.node())));
+        Lookup lookup = rows.rule[row].lookups().get(slot);
+        all.add(
+            new Awaited(
+                batch.participant,
+                batch.asked,
+                readings.row(rows.firstReading[row] + slot),
+                firstRead(row, lookup),
+                lastRead(row, lookup)));
       }
     }
-    return new Absence(sources, from, Objects.requireNonNull(probe));
+    return all;
   }
 
   /** If so, that node's further silence may decide the instance while another node is late. */
@@ -176,28 +163,6 @@ final class JobLookups {
 
   long lastRead(int row, Lookup lookup) {
     return Epochs.plus(rows.epoch[row], lookup.last());
-  }
-
-  /** Counts the instances that wait for a node which has not answered through this epoch. */
-  void countWaits(long epoch, Waits waits) {
-    for (int row = 0; row < rows.size(); row++) {
-      var counted = new BitSet();
-      String rule = rows.rule[row].source().name();
-      for (int slot = 0; rows.isOpen(row) && slot < rows.readings[row]; slot++) {
-        JobBatch batch = awaited(row, slot);
-        long to = lastRead(row, rows.rule[row].lookups().get(slot));
-        if (batch != null && to <= epoch) {
-          batch.asked.forEachBehind(
-              to,
-              late -> {
-                if (!counted.get(late.node())) {
-                  counted.set(late.node());
-                  waits.add(late.node(), late.through(), rule, 1);
-                }
-              });
-        }
-      }
-    }
   }
 
   /** Forgets an instance that has left its job. */

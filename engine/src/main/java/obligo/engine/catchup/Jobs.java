@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
@@ -57,7 +58,7 @@ final class Jobs {
   /** Parks what waits for absent nodes, and gathers what is left of old jobs into new ones. */
   void review(long overdueBefore, ParkedInstances parked) {
     filling.clear();
-    long patienceMs = nowMs < patientUntilMs ? longGraceMs() : owner.limits().graceMs();
+    long patienceMs = patienceMs();
     List<OpenInstance> leftOver = new ArrayList<>();
     for (Job job : all) {
       if (nowMs >= job.startedMs() + patienceMs) {
@@ -71,6 +72,11 @@ final class Jobs {
     all.removeIf(job -> job.open() == 0);
     leftOver.forEach(this::add);
     parked.probe();
+  }
+
+  /** How long a peer has to answer, before what waits for it may be parked. */
+  long patienceMs() {
+    return nowMs < patientUntilMs ? longGraceMs() : owner.limits().graceMs();
   }
 
   /** Notes that a peer has answered for which instances were parked. */

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;

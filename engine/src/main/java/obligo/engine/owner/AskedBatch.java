@@ -3,10 +3,8 @@ package obligo.engine.owner;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import obligo.logic.Facts;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
@@ -17,20 +15,21 @@ import obligo.protocol.Gap;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import org.jspecify.annotations.Nullable;
 
 /** A batch of obligations with all that has been answered, in a form that instances can read. */
 public final class AskedBatch implements Peers.Listener {
   private static final int NONE = -1;
 
   private final Obligations obligations;
-  private final List<Gap> gaps = new ArrayList<>();
+  private List<Gap> gaps = List.of();
+  private Coverage coverage = Coverage.NOTHING;
+
+  /** Null until there is a match to keep, which most batches of the live path never have. */
+  private @Nullable Kept kept;
 
   /** Each obligation's matches are chained from the newest back. */
-  private final IntArrayList newestMatch = new IntArrayList();
-
-  private final IntArrayList earlierMatch = new IntArrayList();
-  private Matches matches = new Matches();
-  private Coverage coverage = Coverage.NOTHING;
+  private record Kept(Matches matches, int[] newest, IntArrayList earlier) {}
 
   public AskedBatch(Obligations obligations) {
     this.obligations = obligations;
@@ -46,32 +45,62 @@ public final class AskedBatch implements Peers.Listener {
 
   @Override
   public void answered(Answers answers) {
-    Matches news = answers.matches();
-    for (int i = 0; i < news.size(); i++) {
-      int row = news.obligation(i);
-      while (newestMatch.size() <= row) {
-        newestMatch.add(NONE);
-      }
-      earlierMatch.add(newestMatch.set(row, matches.size()));
-      matches.add(row, news.node(i), news.epoch(i), news.value(i), news.report(i));
+    for (int i = 0; i < answers.matches().size(); i++) {
+      keep(answers.matches(), i);
     }
-    gaps.addAll(answers.gaps());
+    noteCoverage(answers);
+  }
+
+  /** Takes one match of an answer. It is an error to read a row that has had one left out. */
+  public void keep(Matches news, int at) {
+    if (kept == null) {
+      kept = new Kept(new Matches(), new int[obligations.size()], new IntArrayList());
+      Arrays.fill(kept.newest, NONE);
+    }
+    int row = news.obligation(at);
+    kept.earlier.add(kept.newest[row]);
+    kept.newest[row] = kept.matches.size();
+    kept.matches.add(row, news.node(at), news.epoch(at), news.value(at), news.report(at));
+  }
+
+  /** Takes all of an answer but its matches. */
+  public void noteCoverage(Answers answers) {
+    if (!answers.gaps().isEmpty()) {
+      gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
+      gaps.addAll(answers.gaps());
+    }
     coverage = answers.coverage();
   }
 
   @Override
   public void voided() {
-    gaps.clear();
-    newestMatch.clear();
-    earlierMatch.clear();
-    matches = new Matches();
+    gaps = List.of();
+    kept = null;
     coverage = Coverage.NOTHING;
+  }
+
+  /** The epoch through which all nodes of a row's place have answered. */
+  public long answeredThrough(int row) {
+    return coverage.late().isEmpty()
+        ? coverage.through()
+        : coverage.leastAt(obligations.nodesOf(row));
   }
 
   /** Whether nothing more can come for an obligation that would matter. */
   public boolean isComplete(int row) {
-    return coverage.least() >= obligations.to(row)
-        || (newestMatchOf(row) != NONE && obligations.need(row) == Need.ANY);
+    return answeredThrough(row) >= obligations.to(row)
+        || (kept != null && kept.newest[row] != NONE && obligations.need(row) == Need.ANY);
+  }
+
+  /** Whether a gap lies in a row's window, at a node of its place. */
+  public boolean touches(Gap gap, int row) {
+    return gap.from() <= obligations.to(row)
+        && gap.to() >= obligations.from(row)
+        && isAbout(row, gap.node());
+  }
+
+  private boolean isAbout(int row, int node) {
+    return !obligations.isMixed() || Arrays.binarySearch(obligations.nodesOf(row), node) >= 0;
   }
 
   /** Gives a slot what an obligation's answers say of some epochs. Returns the matches walked. */
@@ -81,13 +110,13 @@ public final class AskedBatch implements Peers.Listener {
     facts.heard(slot, through);
     for (int i = 0; i < coverage.late().size(); i++) {
       Coverage.Late late = coverage.late().get(i);
-      if (late.through() < through) {
+      if (late.through() < through && isAbout(row, late.node())) {
         facts.late(slot, late.node(), late.through());
       }
     }
     return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);
-      case Query.States _ -> copyStates(facts, slot, row, to);
+      case Query.States _ -> kept == null ? 0 : copyStates(kept, facts, slot, row, to);
       case Query.Part _ -> throw new IllegalArgumentException("No part of a rule is asked whole");
     };
   }
@@ -95,17 +124,19 @@ public final class AskedBatch implements Peers.Listener {
   private int copyEvents(Facts facts, int slot, Query.Events query, int row, long from, long to) {
     for (int i = 0; i < gaps.size(); i++) {
       Gap gap = gaps.get(i);
-      if (gap.from() <= to && gap.to() >= from) {
+      if (gap.from() <= to && gap.to() >= from && isAbout(row, gap.node())) {
         facts.gap(slot, gap.node(), gap.from(), gap.to());
       }
     }
+    if (kept == null) {
+      return 0;
+    }
     int walked = 0;
-    for (int at = newestMatchOf(row); at != NONE; at = earlierMatch.getInt(at), walked++) {
-      long epoch = matches.epoch(at);
-      if (epoch < from || epoch > to) {
-        continue;
+    for (int at = kept.newest[row]; at != NONE; at = kept.earlier.getInt(at), walked++) {
+      long epoch = kept.matches.epoch(at);
+      if (epoch >= from && epoch <= to) {
+        copyMatch(facts, slot, query, kept.matches, at);
       }
-      copyMatch(facts, slot, query, matches, at);
     }
     return walked;
   }
@@ -124,12 +155,13 @@ public final class AskedBatch implements Peers.Listener {
     }
   }
 
-  private int copyStates(Facts facts, int slot, int row, long to) {
-    if (newestMatchOf(row) == NONE) {
+  private static int copyStates(Kept kept, Facts facts, int slot, int row, long to) {
+    if (kept.newest[row] == NONE) {
       return 0;
     }
+    Matches matches = kept.matches;
     var newestFirst = new IntArrayList();
-    for (int at = newestMatchOf(row); at != NONE; at = earlierMatch.getInt(at)) {
+    for (int at = kept.newest[row]; at != NONE; at = kept.earlier.getInt(at)) {
       if (matches.epoch(at) <= to) {
         newestFirst.add(at);
       }
@@ -141,31 +173,20 @@ public final class AskedBatch implements Peers.Listener {
       int at = newestFirst.popInt();
       int value = (int) matches.value(at);
       int was = valueAtNode.put(matches.node(at), value);
-      if (value != was) {
-        facts.state(
-            slot,
-            matches.node(at),
-            matches.epoch(at),
-            Boolean.compare(value == Matches.ON, was == Matches.ON),
-            Boolean.compare(value == Matches.UNKNOWN, was == Matches.UNKNOWN));
-      }
+      copyChange(facts, slot, matches.node(at), matches.epoch(at), was, value);
     }
     return walked;
   }
 
-  /** Gives each node of the place that has not answered through an epoch, with its own. */
-  public void forEachBehind(long epoch, Consumer<Coverage.Late> visitor) {
-    Map<Integer, Long> behind = new TreeMap<>();
-    for (int node : coverage.through() < epoch ? obligations.nodes() : new int[0]) {
-      behind.put(node, coverage.through());
+  /** Gives a slot one row of an answer about a state, which had another value or the same. */
+  public static void copyChange(Facts facts, int slot, int node, long epoch, int was, int value) {
+    if (value != was) {
+      facts.state(
+          slot,
+          node,
+          epoch,
+          Boolean.compare(value == Matches.ON, was == Matches.ON),
+          Boolean.compare(value == Matches.UNKNOWN, was == Matches.UNKNOWN));
     }
-    coverage.late().stream()
-        .filter(late -> late.through() < epoch)
-        .forEach(late -> behind.put(late.node(), late.through()));
-    behind.forEach((node, through) -> visitor.accept(new Coverage.Late(node, through)));
-  }
-
-  private int newestMatchOf(int row) {
-    return row < newestMatch.size() ? newestMatch.getInt(row) : NONE;
   }
 }

@@ -1,5 +1,6 @@
 package obligo.engine.owner;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,22 @@ public final class Waits {
       byNode.put(node, wait);
     }
     wait.instances().merge(rule, instances, Long::sum);
+  }
+
+  /** Counts an instance once for each node that owes it a window which ended by this epoch. */
+  public void addOverdue(String rule, List<Awaited> awaited, long epoch) {
+    var counted = new BitSet();
+    for (Awaited each : awaited) {
+      if (each.to() <= epoch) {
+        each.forEachBehind(
+            late -> {
+              if (!counted.get(late.node())) {
+                counted.set(late.node());
+                add(late.node(), late.through(), rule, 1);
+              }
+            });
+      }
+    }
   }
 
   public List<Wait> all() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.engine.owner.OpenInstance;
 import obligo.model.Event;
 import obligo.planner.Need;
 import obligo.planner.QueryName;

@@ -206,6 +206,9 @@ final class Network implements Conditions {
       // Small steps cost time, so runs that are timed, which are all calm, do without them.
       boolean isTiny = !weather.equals(Weather.CALM) && dice.chance(0.5);
       catchUpLimits = isTiny ? CatchUpLimits.TINY : CatchUpLimits.USUAL;
+      if (!weather.equals(Weather.CALM) && dice.chance(0.25)) {
+        catchUpLimits = catchUpLimits.withoutLivePath();
+      }
     }
     return catchUpLimits;
   }

@@ -1,4 +1,4 @@
-package obligo.engine.catchup;
+package obligo.engine.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,13 +7,14 @@ import java.util.stream.IntStream;
 import obligo.planner.Need;
 import obligo.planner.QueryName;
 import obligo.planner.Values;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 import org.junit.jupiter.api.Test;
 
 class SharedRowsTest {
   private final Obligations batch = new Obligations(new int[] {0});
-  private final SharedRows shared = new SharedRows(batch);
+  private final SharedRows shared = new SharedRows(batch, 0);
 
   @Test
   void aHotKeyTakesFewRowsAndEachCoversItsReaders() {
@@ -33,13 +34,16 @@ class SharedRowsTest {
   }
 
   @Test
-  void keysThatShareHalfADigestAreKeptApart() {
+  void otherKeysAreKeptApartAsTheTableGrows() {
     IntStream.range(0, 200)
         .forEach(i -> assertThat(add(Need.COUNTS, i % 100, 0, 30)).isEqualTo(i % 100));
   }
 
-  private int add(Need need, long keyHigh, int from, int to) {
-    return shared.add(
-        batch.number(new Question(new QueryName(1, 2), need)), keyHigh, 5, Values.NONE, from, to);
+  private int add(Need need, long value, int from, int to) {
+    var key = new KeyDigest(1);
+    key.word(value);
+    key.finish();
+    int question = batch.number(new Question(new QueryName(1, 2), need));
+    return shared.add(batch.nodes(), question, key, Values.NONE, from, to, false);
   }
 }

@@ -1,0 +1,22 @@
+package obligo.engine.live;
+
+import obligo.engine.rules.Plans;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.model.Layout;
+import obligo.protocol.Peers;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * What all the slabs of one node share.
+ *
+ * @param facts scratch, for one instance after another
+ */
+public record LiveContext(
+    Layout layout,
+    int node,
+    Peers peers,
+    Plans plans,
+    PendingInstances pending,
+    Facts facts,
+    Evaluator evaluator) {}

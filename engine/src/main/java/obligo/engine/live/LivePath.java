@@ -1,0 +1,250 @@
+package obligo.engine.live;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import obligo.engine.owner.Awaited;
+import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.Waits;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.verdicts.pending.EpochInstances;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slabs of one node: it opens them, gives those with news their turns, and empties old ones.
+ */
+public final class LivePath {
+  private final LiveContext context;
+  private final CatchUp catchUp;
+  private final Places places;
+  private final SlabOpener opener;
+  private final SlabJudge judge;
+
+  /**
+   * Oldest first. Empty ones stay until the next {@link #handOnStragglers}, or until they are the
+   * oldest.
+   */
+  private final ArrayDeque<Slab> slabs = new ArrayDeque<>();
+
+  private final Queue<Slab> withNews = new ArrayDeque<>();
+
+  private @Nullable Shapes newest;
+
+  /** An instance goes to catch-up once it has been evaluated so many times in vain. */
+  public LivePath(LiveContext context, CatchUp catchUp, int mostEvaluations) {
+    this.context = context;
+    this.catchUp = catchUp;
+    places = new Places(context.layout().nodes());
+    opener = new SlabOpener(context, places);
+    judge = new SlabJudge(context, catchUp, mostEvaluations);
+  }
+
+  /**
+   * Opens the instances of some entries that have just been declared, and asks their obligations.
+   * Those of rules that it does not take go to catch-up.
+   *
+   * @param isWanted says by its rule whether an instance is this owner's to open
+   * @param end the entry after the last
+   */
+  public void open(
+      EpochInstances declared,
+      List<Event> events,
+      int first,
+      int end,
+      IntPredicate isWanted,
+      long nowMs) {
+    long epoch = declared.epoch();
+    Shapes shapes = shapesAt(epoch);
+    int instances = 0;
+    int lookups = 0;
+    for (int entry = first; entry < end; entry++) {
+      for (int slot = declared.isOpen(entry) ? declared.slots(entry) : 0; --slot >= 0; ) {
+        Shape shape = shapes.of(declared.rule(entry, slot));
+        instances++;
+        lookups += shape == null ? 0 : shape.lookups.length;
+      }
+    }
+    var slab = new Slab(epoch, nowMs, shapes, instances, lookups, withNews::add);
+    for (int entry = first; entry < end; entry++) {
+      int slots = declared.isOpen(entry) ? declared.slots(entry) : 0;
+      for (int slot = 0; slot < slots; slot++) {
+        int rule = declared.rule(entry, slot);
+        int index = declared.index(entry);
+        Shape shape = shapes.of(rule);
+        if (!declared.isOpen(entry, slot) || !isWanted.test(rule)) {
+          continue;
+        } else if (shape == null) {
+          catchUp.take(new OpenInstance(epoch, entry, index, rule, events.get(index)));
+        } else {
+          opener.open(slab, entry, index, rule, shape, events.get(index));
+        }
+      }
+    }
+    opener.send();
+    slabs.add(slab);
+  }
+
+  private Shapes shapesAt(long epoch) {
+    int version = context.plans().rulebook().inForceAt(epoch).number();
+    if (newest == null || newest.version != version) {
+      newest = new Shapes(context, places, version);
+    }
+    return newest;
+  }
+
+  public boolean hasNews() {
+    return !withNews.isEmpty();
+  }
+
+  /** Does up to about so much work, and returns how much. */
+  public int judgeSome(int budget) {
+    int work = 0;
+    while (work < budget && hasNews()) {
+      Slab slab = withNews.remove();
+      work += judge.judgeSome(slab, budget - work);
+      if (!slab.woken.isEmpty()) {
+        withNews.add(slab);
+      }
+    }
+    while (!slabs.isEmpty() && slabs.getFirst().open() == 0) {
+      slabs.removeFirst();
+    }
+    return work;
+  }
+
+  /** How many instances of epochs before this one were opened after this time, and are open. */
+  public long backlog(long epoch, long sinceMs) {
+    long open = 0;
+    for (Slab slab : slabs.reversed()) {
+      if (slab.startedMs <= sinceMs) {
+        break;
+      }
+      open += slab.epoch < epoch ? slab.open() : 0;
+    }
+    return open;
+  }
+
+  /** Parks what was opened by this time, and awaits only windows that ended before this epoch. */
+  public void park(long openedByMs, long overdueBefore) {
+    for (Slab slab : slabs) {
+      if (slab.startedMs <= openedByMs && slab.firstWindowEnd < overdueBefore) {
+        slab.firstWindowEnd = Epochs.FOREVER;
+        handOn(slab, InstanceState.CATCH_UP, instance -> park(slab, instance, overdueBefore));
+      }
+    }
+  }
+
+  private boolean park(Slab slab, int instance, long overdueBefore) {
+    List<Awaited> awaited = slab.awaited(instance);
+    long end = Awaited.lastEpoch(awaited);
+    if (end >= 0
+        && end < overdueBefore
+        && !slab.woken.get(instance)
+        && catchUp.park(slab.instance(instance), awaited)) {
+      return true;
+    }
+    slab.firstWindowEnd = Math.min(slab.firstWindowEnd, end);
+    return false;
+  }
+
+  /** Empties the slabs that were opened by this time, and in which under one part in so many is. */
+  public void handOnStragglers(long openedByMs, int below) {
+    for (Slab slab : slabs) {
+      if (slab.startedMs <= openedByMs && (long) slab.open() * below < slab.size()) {
+        handToCatchUp(slab, _ -> true);
+      }
+    }
+    slabs.removeIf(slab -> slab.open() == 0);
+  }
+
+  /** Hands catch-up the instances of rules that a new version ends or abandons. */
+  public void followVersions() {
+    if (newest != null) {
+      newest.followVersions();
+    }
+    for (Slab slab : slabs) {
+      handToCatchUp(slab, instance -> !slab.shapes.isLive(slab.rule(instance)));
+    }
+  }
+
+  /** Drops the instances that the durable path has taken. */
+  public void handOver(Handover durable) {
+    for (Slab slab : slabs) {
+      if (slab.epoch < durable.before() && !slab.isOffered) {
+        slab.isOffered = true;
+        handOn(
+            slab,
+            InstanceState.DURABLE,
+            instance -> durable.takes(slab.shapes.plan.rule(slab.rule(instance))));
+      }
+    }
+  }
+
+  private void handToCatchUp(Slab slab, IntPredicate instances) {
+    handOn(
+        slab,
+        InstanceState.CATCH_UP,
+        instance -> {
+          boolean goes = instances.test(instance);
+          if (goes) {
+            catchUp.take(slab.instance(instance));
+          }
+          return goes;
+        });
+  }
+
+  /** Offers each open instance to a taker, and forgets those that it takes. */
+  private static void handOn(Slab slab, InstanceState next, IntPredicate taker) {
+    for (int instance = 0; instance < slab.size() && slab.open() > 0; instance++) {
+      if (slab.isOpen(instance) && taker.test(instance)) {
+        slab.leave(instance, next);
+      }
+    }
+  }
+
+  public long firstOpenEpoch() {
+    return slabs.stream()
+        .filter(slab -> slab.open() > 0)
+        .mapToLong(slab -> slab.epoch)
+        .min()
+        .orElse(Epochs.FOREVER);
+  }
+
+  /** Counts the instances that wait for a node which has not answered through this epoch. */
+  public void countWaits(long epoch, Waits waits) {
+    for (Slab slab : slabs) {
+      openIn(slab)
+          .forEach(
+              instance -> waits.addOverdue(nameOf(slab, instance), slab.awaited(instance), epoch));
+    }
+  }
+
+  /** Names the instances that have no news, though their answers prove a verdict. */
+  public List<String> auditSleepers() {
+    List<String> sleepers = new ArrayList<>();
+    for (Slab slab : slabs) {
+      openIn(slab)
+          .filter(each -> !slab.woken.get(each) && judge.forecast(slab, each).isProved())
+          .forEach(
+              each ->
+                  sleepers.add(
+                      "a live instance of %s in epoch %d is proved, but sleeps"
+                          .formatted(nameOf(slab, each), slab.epoch)));
+    }
+    return sleepers;
+  }
+
+  private static IntStream openIn(Slab slab) {
+    return IntStream.range(0, slab.size()).filter(slab::isOpen);
+  }
+
+  private static String nameOf(Slab slab, int instance) {
+    return slab.shapes.plan.rule(slab.rule(instance)).source().name();
+  }
+}

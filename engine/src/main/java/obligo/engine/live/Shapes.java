@@ -1,0 +1,110 @@
+package obligo.engine.live;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.engine.live.LiveLookup.Tabling;
+import obligo.engine.rules.Plans;
+import obligo.language.Place;
+import obligo.model.Epochs;
+import obligo.planner.KeyPart;
+import obligo.planner.Lookup;
+import obligo.planner.Need;
+import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.RulePlan;
+import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
+
+/** The shapes of one version's rules at one node. Each is made when a rule first needs it. */
+final class Shapes {
+  /** The same values have one digest as the key of a state, and another as that of an event. */
+  private record Key(List<KeyPart> parts, boolean isOfAState) {}
+
+  final Plan plan;
+  final int version;
+  final Outlooks outlooks;
+  private final Plans plans;
+  private final int node;
+  private final Places places;
+
+  /** By rule. Null for one that has not been asked for since the newest version came. */
+  private final @Nullable Shape[] byRule;
+
+  private final Map<List<Lookup>, Shape> byLookups = new IdentityHashMap<>();
+  private final Map<Question, Question> questions = new HashMap<>();
+  private final Map<Key, Lookup> byKey = new HashMap<>();
+
+  Shapes(LiveContext context, Places places, int version) {
+    this.places = places;
+    this.version = version;
+    plans = context.plans();
+    node = context.node();
+    plan = plans.version(version);
+    outlooks = new Outlooks(context.evaluator());
+    byRule = new Shape[plan.rules().size()];
+  }
+
+  /** Null for a rule that the live path leaves to catch-up. */
+  @Nullable Shape of(int rule) {
+    Shape shape = byRule[rule];
+    if (shape == null && isLive(rule)) {
+      RulePlan compiled = plan.rule(rule);
+      // Rules with equal formulas share their list, but so do all those that read nothing.
+      shape =
+          compiled.lookups().isEmpty()
+              ? shapeOf(compiled)
+              : byLookups.computeIfAbsent(compiled.lookups(), _ -> shapeOf(compiled));
+      byRule[rule] = shape;
+    }
+    return shape;
+  }
+
+  /** Call this when there is a new version, which may end or abandon some of these rules. */
+  void followVersions() {
+    Arrays.fill(byRule, null);
+  }
+
+  boolean isLive(int rule) {
+    return plan.rule(rule).steps().isEmpty()
+        && !plans.isAbandoned(version, rule)
+        && plans.lastChance(version, rule) == Epochs.FOREVER;
+  }
+
+  private Shape shapeOf(RulePlan rule) {
+    return new Shape(rule, rule.lookups().stream().map(this::prepare).toArray(LiveLookup[]::new));
+  }
+
+  private LiveLookup prepare(Lookup lookup) {
+    int[] place =
+        switch (lookup.place()) {
+          case Place.Here _ -> places.of(node);
+          case Place.Named named -> places.of(named);
+          case Place.Addressed _ -> null;
+          case Place.OfBound _ -> throw new IllegalArgumentException("No later step is live");
+        };
+    return new LiveLookup(
+        lookup,
+        questions.computeIfAbsent(new Question(lookup.query().name(), lookup.need()), same -> same),
+        byKey.computeIfAbsent(
+            new Key(lookup.keyParts(), lookup.query() instanceof Query.States), _ -> lookup),
+        place,
+        lookup.place() instanceof Place.Addressed(var field) ? field.slot() : -1,
+        lookup.first(),
+        lookup.last(),
+        lookup.isDueAtEnd(),
+        lookup.isAlwaysWorthAsking() && lookup.parameters().isEmpty(),
+        tablingOf(lookup, place == null || place.length == 1));
+  }
+
+  private static Tabling tablingOf(Lookup lookup, boolean isAtOneNode) {
+    return switch (lookup.query()) {
+      case Query.Events _ when lookup.need().compareTo(Need.COUNTS) <= 0 ->
+          lookup.isDueAtEnd() ? Tabling.TOTAL : Tabling.BY_EPOCH;
+      case Query.States _ when isAtOneNode -> Tabling.STATE;
+      default -> Tabling.NONE;
+    };
+  }
+}
