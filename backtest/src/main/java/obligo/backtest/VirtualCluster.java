@@ -16,6 +16,7 @@ import obligo.control.Proposal;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
 import obligo.engine.Throttle;
+import obligo.engine.durable.Durability;
 import obligo.engine.store.MemoryStateStore;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -41,6 +42,7 @@ import obligo.transport.Wire;
 import obligo.verdicts.Partition;
 import obligo.verdicts.PartitionHalted;
 import obligo.verdicts.VerdictStateMachine;
+import obligo.verdicts.shelf.ShelfSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,16 +105,21 @@ public final class VirtualCluster {
     control = new VirtualControlLog(time, conditions, first, layout);
     control.lead(0);
     stores = new VirtualStores(time, conditions);
+    ShelfSizes shelfSizes =
+        conditions.durableAgeEpochs() < Durability.USUAL_AGE_EPOCHS
+            ? ShelfSizes.TINY
+            : ShelfSizes.USUAL;
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
       partitions.add(
           new MemoryPartition(
               time,
               () ->
                   new VerdictStateMachine(
-                      layout,
-                      partition,
-                      first,
-                      conditions.budget().bytesFor(HeapShare.PENDING_SETS)),
+                          layout,
+                          partition,
+                          first,
+                          conditions.budget().bytesFor(HeapShare.PENDING_SETS))
+                      .withShelfSizes(shelfSizes),
               offset.feeding(sink),
               conditions.nanosPerFailure()));
     }

@@ -30,7 +30,7 @@ final class Producers {
         producer.pending().firstUndeclared() - 1,
         producer.loggedThrough(),
         producer.unloggedMs(nowMs),
-        producer.pending().openInstances(),
+        producer.openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         waits.all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.through(), each.instances()))

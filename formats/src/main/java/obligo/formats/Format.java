@@ -39,6 +39,9 @@ public enum Format {
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 7, 8),
 
+  /** The verdict log's old open instances: their records, files and parts of a snapshot. */
+  SHELF(Scope.STORED, 'O', 1),
+
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
 

@@ -8,6 +8,8 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
+import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelfStanding;
 
 /**
  * The messages between a {@link VerdictProducer}, a {@link VerdictLogServer} and a {@link
@@ -63,8 +65,18 @@ sealed interface Message {
    * @param windowBytes how much the records after that may add to the pending set
    * @param isShort whether that should be kept for instances that have a deadline
    */
-  record Ack(long fencingToken, long offset, long windowBytes, boolean isShort)
-      implements Message {}
+  record Ack(long fencingToken, long offset, long windowBytes, boolean isShort, ShelfStanding shelf)
+      implements Message {
+    Ack(long fencingToken, long offset, long windowBytes, boolean isShort) {
+      this(fencingToken, offset, windowBytes, isShort, ShelfStanding.NONE);
+    }
+  }
+
+  /** An owner whose store lacks some of its shelved instances asks for those from a key on. */
+  record ShelfQuery(long fencingToken, ShelfKey from) implements FromOwner {}
+
+  /** The first of them, as a written {@code InstanceList}. It is empty if there are none. */
+  record ShelfPage(long fencingToken, ShelfKey from, byte[] instances) implements Message {}
 
   /** The leases up to this fencing token have ended. */
   record Fenced(long fencingToken, String reason) implements Message {}
@@ -215,8 +227,22 @@ sealed interface Message {
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Ack(long fencingToken, long offset, long windowBytes, boolean isShort) ->
-          write(out, isShort ? 32 : 3, fencingToken, offset, windowBytes);
+      case Ack ack when ack.shelf.equals(ShelfStanding.NONE) ->
+          write(out, ack.isShort ? 32 : 3, ack.fencingToken, ack.offset, ack.windowBytes);
+      case Ack ack -> {
+        write(out, ack.isShort ? 49 : 48, ack.fencingToken, ack.offset, ack.windowBytes);
+        out.writeVarint(ack.shelf.first());
+        out.writeVarint(ack.shelf.dropped());
+      }
+      case ShelfQuery(long fencingToken, ShelfKey from) -> {
+        write(out, 50, fencingToken);
+        from.write(out);
+      }
+      case ShelfPage(long fencingToken, ShelfKey from, byte[] instances) -> {
+        write(out, 51, fencingToken);
+        from.write(out);
+        out.writeBytes(instances);
+      }
       case Fenced(long fencingToken, String reason) -> {
         out.writeByte(4);
         out.writeVarint(fencingToken);
@@ -310,9 +336,15 @@ sealed interface Message {
         in.readBytes());
   }
 
-  private static Ack readAck(ByteReader in, boolean isShort) {
+  private static Ack readAck(ByteReader in, boolean isShort, boolean hasShelf) {
     return new Ack(
-        readToken(in), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE), isShort);
+        readToken(in),
+        in.readAtMost(Long.MAX_VALUE / 2),
+        in.readAtMost(Long.MAX_VALUE),
+        isShort,
+        hasShelf
+            ? new ShelfStanding(readEpoch(in), in.readAtMost(Long.MAX_VALUE))
+            : ShelfStanding.NONE);
   }
 
   private static Message read(ByteReader in) {
@@ -329,7 +361,7 @@ sealed interface Message {
               in.readInt(),
               in.readInt(),
               in.readBytes());
-      case 3 -> readAck(in, false);
+      case 3 -> readAck(in, false, false);
       case 4 -> new Fenced(readToken(in), in.readText());
       case 5 -> new Denied(in.readLong(), in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
@@ -344,11 +376,14 @@ sealed interface Message {
       case 22 -> new LeaseStands();
       case 28 -> new Superseded(readToken(in), readToken(in));
       case 29 -> new Reach(readEpoch(in));
-      case 32 -> readAck(in, true);
+      case 32 -> readAck(in, true, false);
       case 33 -> new Begin();
       case 34 -> new GiveBack(ChainMark.read(in), readEpoch(in), in.readInt());
       case 35 -> new FromControl(ControlAnswer.Terms.read(in));
       case 36 -> new Standing(PartitionStanding.read(in), in.readText());
+      case 48, 49 -> readAck(in, kind == 49, true);
+      case 50 -> new ShelfQuery(readToken(in), ShelfKey.read(in));
+      case 51 -> new ShelfPage(readToken(in), ShelfKey.read(in), in.readBytes());
       default -> new OfLevelOne(LevelOneMessage.read(kind, in));
     };
   }

@@ -7,20 +7,28 @@ import java.util.function.Function;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.PendingSnapshot;
 import obligo.verdicts.pending.Report;
 import obligo.verdicts.records.RecordCodec;
+import obligo.verdicts.records.ShelfCodec;
+import obligo.verdicts.shelf.Cabinet;
+import obligo.verdicts.shelf.Shelf;
+import obligo.verdicts.shelf.ShelfMoves;
+import obligo.verdicts.shelf.ShelfReport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the state machine keeps for one owner: its pending set, its lease, and how much of its
- * stream has been applied.
+ * What the state machine keeps for one owner: its pending set and shelf, its lease, and how much of
+ * its stream has been applied.
  */
 final class OwnerState {
-  private static final int MAX_RECORD_BYTES = 1 << 29;
+  /** Added to the length of a record about the shelf. No record is that long. */
+  static final int ABOUT_THE_SHELF = 1 << 29;
+
   private static final int MAX_NONCES = 64;
   private static final int RANDOM_STEP_BITS = 36;
 
@@ -41,6 +49,7 @@ final class OwnerState {
 
   private final int owner;
   private final PendingInstances pending;
+  private final Shelf shelf;
   private final RuleVersionLog versionLog;
   private final GrantedEpochs granted;
   private final Function<PendingInstances, PendingRoom.Window> windows;
@@ -62,6 +71,7 @@ final class OwnerState {
   private long offset;
   private int digest;
   private RecordCodec codec;
+  private ShelfCodec shelfCodec;
 
   /** The length of the record that is arriving, then as much of it as has come. */
   private ByteWriter partial = new ByteWriter();
@@ -76,6 +86,7 @@ final class OwnerState {
   OwnerState(
       int owner,
       PendingInstances pending,
+      Cabinet cabinet,
       RuleVersionLog versionLog,
       GrantedEpochs granted,
       Function<PendingInstances, PendingRoom.Window> windows) {
@@ -84,7 +95,9 @@ final class OwnerState {
     this.pending = pending;
     this.versionLog = versionLog;
     this.granted = granted;
+    shelf = new Shelf(cabinet, owner);
     codec = new RecordCodec(pending);
+    shelfCodec = new ShelfCodec(pending, codec);
   }
 
   long next() {
@@ -95,9 +108,13 @@ final class OwnerState {
     return pending;
   }
 
-  /** What its checkpoint takes of the heap, with the copy that a grant makes. */
-  long checkpointBytes() {
-    return checkpoint == null ? 0 : 2L * checkpoint.length;
+  Shelf shelf() {
+    return shelf;
+  }
+
+  /** What its shelf and its checkpoint take of the heap, with the copy that a grant makes. */
+  long otherBytes() {
+    return shelf.heapBytes() + (checkpoint == null ? 0 : 2L * checkpoint.length);
   }
 
   long fencingToken() {
@@ -131,7 +148,7 @@ final class OwnerState {
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
-      byte[] image = pendingImage().toByteArray();
+      byte[] image = pendingImage().write(out -> ifShelved(out, shelf::describe)).toByteArray();
       var grant =
           new Message.Grant(
               request.nonce(), fencingToken, pending.rulebook().version(), image.length, 0, image);
@@ -176,6 +193,15 @@ final class OwnerState {
       return new Message.Fenced(check.fencingToken(), SUCCEEDED);
     }
     return revoked.isEmpty() ? new Message.LeaseStands() : receipt();
+  }
+
+  Message answer(Message.ShelfQuery query) {
+    if (query.fencingToken() != fencingToken) {
+      return new Message.Fenced(query.fencingToken(), SUCCEEDED);
+    }
+    var page = new ByteWriter();
+    shelf.page(query.from()).write(page);
+    return new Message.ShelfPage(fencingToken, query.from(), page.toByteArray());
   }
 
   /**
@@ -225,7 +251,11 @@ final class OwnerState {
     }
     PendingRoom.Window window = windows.apply(pending);
     return new Message.Ack(
-        fencingToken, held ? offset - partial.size() : offset, window.bytes(), window.isShort());
+        fencingToken,
+        held ? offset - partial.size() : offset,
+        window.bytes(),
+        window.isShort(),
+        shelf.standing());
   }
 
   ByteRope snapshot() {
@@ -244,6 +274,16 @@ final class OwnerState {
     out.writeBool(held);
     out.writeBytes(partial.toByteArray());
     codec.save(out);
+    ifShelved(out, shelf::save);
+    ifShelved(out, shelfCodec::save);
+  }
+
+  /** Only an owner that has ever shelved anything pays for it. */
+  private void ifShelved(ByteWriter out, Consumer<ByteWriter> part) {
+    if (shelf.end() > 0) {
+      Format.SHELF.writeHeader(out);
+      part.accept(out);
+    }
   }
 
   void load(ByteReader in) {
@@ -263,6 +303,13 @@ final class OwnerState {
     partial.writeRaw(bytes, 0, bytes.length);
     codec = new RecordCodec(pending);
     codec.load(in);
+    shelfCodec = new ShelfCodec(pending, codec);
+    if (in.hasMore()) {
+      Format.SHELF.readHeader(in);
+      shelf.load(in);
+      Format.SHELF.readHeader(in);
+      shelfCodec.load(in);
+    }
   }
 
   private ByteRope pendingImage() {
@@ -293,6 +340,7 @@ final class OwnerState {
     awaited = 0;
     held = false;
     codec = new RecordCodec(pending);
+    shelfCodec = new ShelfCodec(pending, codec);
   }
 
   private void applyWholeRecords(VerdictSink sink, Consumer<String> onRejected) {
@@ -301,21 +349,24 @@ final class OwnerState {
     awaited = 0;
     held = false;
     while (hasLength(bytes, from)) {
-      Report report;
+      Runnable checked;
       try {
         var in = new ByteReader(bytes, from, bytes.length - from);
-        int length = in.readBelow(MAX_RECORD_BYTES);
+        int head = in.readBelow(2 * ABOUT_THE_SHELF);
+        int length = head % ABOUT_THE_SHELF;
+        boolean isAboutTheShelf = head >= ABOUT_THE_SHELF;
         if (length > in.remaining()) {
           awaited = in.position() - from + length;
           break;
         }
         byte[] record = in.readRaw(length);
-        held = granted.holdsAllRecords() || codec.goesBeyond(granted.limit(), record);
+        held =
+            granted.holdsAllRecords()
+                || (!isAboutTheShelf && codec.goesBeyond(granted.limit(), record));
         if (held) {
           break;
         }
-        report = codec.decode(record);
-        pending.check(report);
+        checked = isAboutTheShelf ? readAboutTheShelf(record, sink) : read(record, sink);
         from = in.position();
       } catch (RecordCodec.OutdatedRules e) {
         // The pending set is untouched, but the codec no longer agrees with the owner's. The next
@@ -328,13 +379,33 @@ final class OwnerState {
         restartStream("the log could not read a record");
         return;
       }
+      checked.run();
+    }
+    partial = new ByteWriter();
+    partial.writeRaw(bytes, from, bytes.length - from);
+  }
+
+  /** Reads and checks a record, and returns what applies it. */
+  private Runnable read(byte[] record, VerdictSink sink) {
+    Report report = codec.decode(record);
+    pending.check(report);
+    return () -> {
       pending.follow(report, versionLog.overruling(sink));
       if (report.checkpoint() != null) {
         checkpoint = report.checkpoint();
       }
-    }
-    partial = new ByteWriter();
-    partial.writeRaw(bytes, from, bytes.length - from);
+    };
+  }
+
+  /** The same. Reading touches no file, so a bad disk is never taken for a bad record. */
+  private Runnable readAboutTheShelf(byte[] record, VerdictSink sink) {
+    ShelfReport report = shelfCodec.decode(record, shelf.end());
+    return () -> {
+      if (report.move() != null) {
+        ShelfMoves.make(report.move(), pending);
+      }
+      shelf.follow(report, versionLog.overruling(sink));
+    };
   }
 
   /** Whether a whole varint starts here, or more bytes than a length can have. */

@@ -6,7 +6,7 @@ import obligo.verdicts.pending.PendingInstances;
 /**
  * Divides what a replica of a partition has for pending sets among its owners. A part of it is
  * reserved for each, so that one whose instances pile up does not stop the others. The rest is for
- * their checkpoints, and for whoever needs it.
+ * their checkpoints and shelves, and for whoever needs it.
  */
 final class PendingRoom {
   /**
@@ -58,7 +58,7 @@ final class PendingRoom {
   private long common(Collection<OwnerState> all, long reserve) {
     long free = bytes - reserve * owners;
     for (OwnerState each : all) {
-      free -= Math.max(0, each.pending().bytesAtTheLog() - reserve) + each.checkpointBytes();
+      free -= Math.max(0, each.pending().bytesAtTheLog() - reserve) + each.otherBytes();
     }
     return free;
   }

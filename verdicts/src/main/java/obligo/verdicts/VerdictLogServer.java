@@ -186,6 +186,11 @@ public final class VerdictLogServer {
           gather(new Envelope(owner, replica, notice));
         }
       }
+      case Message.ShelfQuery query -> {
+        if (cold == null && hasRoom()) {
+          gather(new Envelope(owner, replica, query));
+        }
+      }
       case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
       case Message.Request request -> {
         if (hasRoom() && needsTheLog(owner, replica, request)) {

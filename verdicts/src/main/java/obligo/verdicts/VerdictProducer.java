@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -11,6 +12,11 @@ import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.PendingSnapshot;
 import obligo.verdicts.pending.Report;
 import obligo.verdicts.records.RecordCodec;
+import obligo.verdicts.records.ShelfCodec;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelfStanding;
+import obligo.verdicts.shelf.ShelvedSet;
 import obligo.verdicts.triggers.RuleSetHash;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VerdictProducer {
   /** A lease that has been granted, with all of its pending set. */
-  private record Lease(PendingInstances pending, RecordCodec codec, long firstEpoch) {}
+  private record Lease(
+      PendingInstances pending,
+      ShelvedSet shelved,
+      RecordCodec codec,
+      ShelfCodec shelfCodec,
+      long firstEpoch) {}
 
   /** An owner tells its hub how far it has declared each time that it has got so much further. */
   static final int REACH_EPOCHS = 20;
@@ -34,6 +45,7 @@ public final class VerdictProducer {
   private final Outbox outbox = new Outbox();
 
   private final PendingWindow window = new PendingWindow();
+  private final ShelfPages pages = new ShelfPages();
   private final IdlePause pause = new IdlePause();
   private Rulebook rulebook;
   private boolean owesVersion;
@@ -79,12 +91,25 @@ public final class VerdictProducer {
           pause.noteActivity(nowMs);
         }
       }
-      case Message.Ack(long of, long offset, long windowBytes, boolean isShort) -> {
+      case Message.Ack(
+              long of,
+              long offset,
+              long windowBytes,
+              boolean isShort,
+              ShelfStanding shelf) -> {
         if (of == fencingToken && offset > outbox.writtenBytes()) {
           deposedBecause = OwnerState.PUT_BACK;
         } else if (of == fencingToken) {
           outbox.acknowledge(offset, nowMs);
           window.acknowledge(offset, windowBytes, isShort);
+          if (lease != null) {
+            lease.shelved.acknowledge(shelf);
+          }
+        }
+      }
+      case Message.ShelfPage page -> {
+        if (page.fencingToken() == fencingToken) {
+          pages.receive(page);
         }
       }
       case Message.Fenced(long through, String reason) -> {
@@ -152,6 +177,7 @@ public final class VerdictProducer {
         }
       }
       outbox.send(fencingToken, nowMs, toHub);
+      pages.send(fencingToken, nowMs, toHub);
     } else if (nowMs >= requestAtMs) {
       requestAtMs = nowMs + Outbox.RESEND_MS;
       toHub.accept(new Message.Request(term, nonce, rulesHash, known(), image.size()).toBytes());
@@ -179,7 +205,7 @@ public final class VerdictProducer {
 
   /** Whether anything has been declared, decided or checkpointed since the last record. */
   public boolean hasNews() {
-    return lease != null && !lease.pending.changes().isEmpty();
+    return lease != null && (!lease.pending.changes().isEmpty() || lease.shelved.hasUnreported());
   }
 
   /**
@@ -195,12 +221,17 @@ public final class VerdictProducer {
     }
     return lease == null || isSuperseded()
         ? requestAtMs
-        : Math.min(outbox.dueMs(), window.dueMs(lease.pending));
+        : Math.min(Math.min(outbox.dueMs(), pages.dueMs()), window.dueMs(lease.pending));
   }
 
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
-    return lease == null || isSuperseded() || owesVersion || owesCheck || outbox.isOverdue(nowMs);
+    return lease == null
+        || isSuperseded()
+        || owesVersion
+        || owesCheck
+        || outbox.isOverdue(nowMs)
+        || pages.isOverdue(nowMs);
   }
 
   /**
@@ -237,10 +268,25 @@ public final class VerdictProducer {
 
   /** The pending set, once {@link #leased}. */
   public PendingInstances pending() {
-    if (lease == null) {
-      throw new IllegalStateException("There is no pending set before the lease");
-    }
-    return lease.pending;
+    return lease().pending;
+  }
+
+  /** The open instances that have left the pending set, once {@link #leased}. */
+  public ShelvedSet shelved() {
+    return lease().shelved;
+  }
+
+  /** How many instances are open, shelved or not. */
+  public long openInstances() {
+    return pending().openInstances() + shelved().openInstances();
+  }
+
+  /**
+   * The first shelved instances from a key on that the log has open, or an empty list if there are
+   * none. It gives null until the log has answered, and must then be called again.
+   */
+  public @Nullable InstanceList shelvedFrom(ShelfKey key) {
+    return pages.take(key);
   }
 
   /** The versions that the log has told of. With the lease come all that its pending set needs. */
@@ -324,6 +370,13 @@ public final class VerdictProducer {
     return Optional.ofNullable(checkpoint);
   }
 
+  private Lease lease() {
+    if (lease == null) {
+      throw new IllegalStateException("There is no pending set before the lease");
+    }
+    return lease;
+  }
+
   private void tellReach(Lease held, Consumer<byte[]> toHub) {
     toldReach = held.pending.next();
     if (toldReach > 0) {
@@ -379,9 +432,17 @@ public final class VerdictProducer {
     var pending = new PendingInstances(layout, owner, rulebook);
     PendingSnapshot.read(in, pending);
     byte[] blob = in.readBool() ? in.readBytes() : null;
+    var shelved = new ShelvedSet(pending);
+    if (in.hasMore()) {
+      Format.SHELF.readHeader(in);
+      shelved.load(in);
+    }
     in.expectEnd();
     checkpoint = blob;
-    lease = new Lease(pending, new RecordCodec(pending), pending.firstUndeclared());
+    var codec = new RecordCodec(pending);
+    lease =
+        new Lease(
+            pending, shelved, codec, new ShelfCodec(pending, codec), pending.firstUndeclared());
   }
 
   private void write(Lease held, long nowMs) {
@@ -389,6 +450,12 @@ public final class VerdictProducer {
     for (Report report : held.pending.cut()) {
       out.writeBytes(held.codec.encode(report));
     }
+    held.shelved.cut(
+        report -> {
+          byte[] record = held.shelfCodec.encode(report);
+          out.writeVarint(OwnerState.ABOUT_THE_SHELF + (long) record.length);
+          out.writeRaw(record, 0, record.length);
+        });
     pause.noteActivity(nowMs);
     long declared = held.pending.declaredBytes();
     wantsPromptAck |= window.isHalfUsed(declared);

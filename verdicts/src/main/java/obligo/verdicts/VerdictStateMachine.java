@@ -22,12 +22,18 @@ import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.Cabinet;
+import obligo.verdicts.shelf.HeapShelfFiles;
+import obligo.verdicts.shelf.ShelfFile;
+import obligo.verdicts.shelf.ShelfFiles;
+import obligo.verdicts.shelf.ShelfManifest;
+import obligo.verdicts.shelf.ShelfSizes;
 import obligo.verdicts.triggers.RuleSetHash;
 import obligo.verdicts.triggers.TriggerCache;
 
 /**
- * The replicated state of one partition: the versions of the rules, and each owner's lease and
- * pending set. It accepts exactly one verdict for each instance. It is deterministic, except that
+ * The replicated state of one partition: the versions of the rules, and each owner's lease, pending
+ * set and shelf. It accepts exactly one verdict for each instance. It is deterministic, except that
  * the room which a reply grants depends on what this replica has in memory.
  */
 public final class VerdictStateMachine {
@@ -39,6 +45,7 @@ public final class VerdictStateMachine {
   private final Rulebook first;
   private final long rulesHash;
   private final PendingRoom room;
+  private Cabinet cabinet = new Cabinet(new HeapShelfFiles(), ShelfSizes.USUAL);
   private RuleVersionLog versionLog;
   private GrantedEpochs granted;
   private long leastToken;
@@ -63,9 +70,21 @@ public final class VerdictStateMachine {
     rulesHash = RuleSetHash.of(layout, first);
   }
 
+  /** Puts the files of its shelves there, and not in the heap. It must still be empty. */
+  public void keepShelvesIn(ShelfFiles files) {
+    cabinet = new Cabinet(files, cabinet.sizes());
+  }
+
+  /** It must still be empty, and every replica must be given the same. */
+  public VerdictStateMachine withShelfSizes(ShelfSizes sizes) {
+    cabinet = new Cabinet(cabinet.files(), sizes);
+    return this;
+  }
+
   /**
-   * Applies a committed command, gives its verdicts to the sink, and returns the reply. Never
-   * throws: a malformed command does nothing, and a malformed record costs its sender the lease.
+   * Applies a committed command, gives its verdicts to the sink, and returns the reply. Only a
+   * failure of the shelves' files is thrown: a malformed command does nothing, and a malformed
+   * record costs its sender the lease.
    *
    * @param onRejected told of each thing that could not be read. Either its sender is at fault, or
    *     this build reads it otherwise than the build that first applied it. Only the caller can
@@ -98,11 +117,22 @@ public final class VerdictStateMachine {
     var _ = TriggerCache.of(version.ruleSet());
   }
 
+  /** Writes a copy that stands alone: its {@link #snapshot}, and then the files of its shelves. */
   public void save(OutputStream out) throws IOException {
     snapshot().writeTo(out);
+    for (ShelfFile file : shelfManifest().files()) {
+      out.write(cabinet.files().read(file, 0, file.bytes()));
+    }
   }
 
-  /** What {@link #save} writes. It shares the old epochs with the pending sets, and stays valid. */
+  /** The files that its snapshot names. */
+  public ShelfManifest shelfManifest() {
+    return new ShelfManifest(
+        ownerStates.values().stream().flatMap(each -> each.shelf().files()).toList(),
+        cabinet.next());
+  }
+
+  /** Its state. That shares the old epochs with the pending sets, and stays valid. */
   public ByteRope snapshot() {
     var rope = new ByteRope().add(bytesOf(Format.VERDICT_RECORDS.version()));
     rope.write(out -> out.writeLong(rulesHash));
@@ -121,8 +151,8 @@ public final class VerdictStateMachine {
   }
 
   /**
-   * Replaces this state machine's state with what {@link #save} wrote, or throws {@link BadInput}.
-   * All of the stream must be available at once.
+   * Replaces this state machine's state with what {@link #save} wrote, or with a snapshot whose
+   * files it has. Or it throws {@link BadInput}. All of the stream must be available at once.
    */
   public void load(InputStream snapshot) throws IOException {
     var in = new DataInputStream(snapshot);
@@ -148,6 +178,13 @@ public final class VerdictStateMachine {
     granted = epochs;
     leastToken = least;
     ownerStates = loaded;
+    for (ShelfFile file : in.available() > 0 ? shelfManifest().files() : List.<ShelfFile>of()) {
+      byte[] content = in.readNBytes(file.bytes());
+      if (!file.hasContent(content)) {
+        throw new BadInput("A file of a shelf is damaged");
+      }
+      cabinet.files().write(file, content);
+    }
   }
 
   private static void addPart(ByteRope part, ByteRope snapshot) {
@@ -201,6 +238,11 @@ public final class VerdictStateMachine {
           reply.accept(new Envelope(owner, replica, stateOf(owner).check(check, onRejected)));
         }
       }
+      case Message.ShelfQuery query -> {
+        if (serves(owner)) {
+          reply.accept(new Envelope(owner, replica, stateOf(owner).answer(query)));
+        }
+      }
       case Message.Request request when request.rulesHash() != rulesHash || !serves(owner) -> {
         var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
         reply.accept(new Envelope(owner, replica, refused));
@@ -226,9 +268,10 @@ public final class VerdictStateMachine {
   }
 
   private void beginAtTheCut(AcceptedLoss loss, Consumer<Envelope> reply) {
+    ownerStates.values().forEach(each -> each.shelf().discard());
     for (int owner : IntStream.range(0, layout.participants()).filter(this::serves).toArray()) {
       PendingInstances none = PendingInstances.from(loss.cut(), layout, owner, rulebook());
-      var state = new OwnerState(owner, none, versionLog, granted, this::windowFor);
+      var state = new OwnerState(owner, none, cabinet, versionLog, granted, this::windowFor);
       ownerStates.put(owner, state);
       reply.accept(state.fenceThrough(loss.stamp()));
       reply.accept(state.holder());
@@ -292,7 +335,12 @@ public final class VerdictStateMachine {
 
   private OwnerState newOwnerState(int owner, RuleVersionLog of, GrantedEpochs epochs) {
     return new OwnerState(
-        owner, new PendingInstances(layout, owner, of.rulebook()), of, epochs, this::windowFor);
+        owner,
+        new PendingInstances(layout, owner, of.rulebook()),
+        cabinet,
+        of,
+        epochs,
+        this::windowFor);
   }
 
   private String mismatch(String who) {

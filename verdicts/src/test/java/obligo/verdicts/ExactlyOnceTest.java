@@ -19,6 +19,8 @@ import obligo.verdicts.Log.Outcome;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +50,17 @@ class ExactlyOnceTest {
     new World(seed, seed % 2 == 0 ? Integer.MAX_VALUE : 20 + seed, /* postpones= */ true).run();
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soDoThoseThatAreShelvedThoughTheirVerdictsAreRepeated(int seed) {
+    var world = new World(seed, seed % 2 == 0 ? Integer.MAX_VALUE : 20 + seed, seed % 3 == 0);
+    world.shelves = true;
+    world.run();
+
+    assertThat(world.log.rejected).isEmpty();
+    assertThat(world.log.shelfManifest().files()).isEmpty();
+  }
+
   private record Running(int owner, int replica, VerdictProducer producer) {}
 
   private static final class World implements VerdictLogServer.Listener {
@@ -65,6 +78,11 @@ class ExactlyOnceTest {
     private final Map<Integer, Running> latest = new HashMap<>();
     private final List<Runnable> network = new ArrayList<>();
     private final Deque<Runnable> uncommitted = new ArrayDeque<>();
+
+    /** By owner: the last page of its shelf, whose instances may have been decided since. */
+    private final Map<Integer, InstanceList> pages = new HashMap<>();
+
+    private boolean shelves;
     private VerdictLogServer logServer;
     private long term;
     private long nowMs;
@@ -191,11 +209,30 @@ class ExactlyOnceTest {
         declare(monitor.owner, pending, instancesASlice, selection);
         decideSome(monitor.owner, producer.pending());
       }
+      if (shelves && producer.leased() && monitor.owner != Samples.HUB) {
+        useTheShelf(monitor.owner, producer);
+      }
       if (random.nextInt(5) == 0 || nowMs >= producer.retryAtMs()) {
         producer.drain(
             nowMs,
             bytes ->
                 network.add(() -> logServer.receive(monitor.owner, monitor.replica, bytes, nowMs)));
+      }
+    }
+
+    private void useTheShelf(int owner, VerdictProducer producer) {
+      producer.shelved().shelveBefore(producer.pending().next() - 2, _ -> rule -> rule % 3 != 1);
+      InstanceList last = pages.getOrDefault(owner, new InstanceList());
+      for (int place = 0; place < last.size(); place++) {
+        if (!faulty || random.nextInt(12) == 0) {
+          Outcome outcome =
+              outcome(new Instance(last.rule(place), owner, last.epoch(place), last.index(place)));
+          producer.shelved().decide(last.key(place), outcome.verdict(), outcome.evidence());
+        }
+      }
+      InstanceList page = producer.shelvedFrom(ShelfKey.firstOf(faulty ? nowMs / 500 : 0));
+      if (page != null || !faulty) {
+        pages.put(owner, page == null ? new InstanceList() : page);
       }
     }
 
@@ -235,7 +272,7 @@ class ExactlyOnceTest {
       VerdictProducer producer = monitor.producer;
       return producer.leased()
           && producer.pending().firstUndeclared() == EPOCHS
-          && producer.pending().openInstances() == 0
+          && producer.openInstances() == 0
           && producer.pending().openEntries() == 0
           && producer.logged(producer.newsStamp());
     }

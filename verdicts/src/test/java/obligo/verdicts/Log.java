@@ -24,6 +24,8 @@ import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
+import obligo.verdicts.shelf.ShelfManifest;
+import obligo.verdicts.shelf.ShelfSizes;
 import org.jspecify.annotations.Nullable;
 
 /** A state machine that fails the test if it gives an instance a second verdict. */
@@ -40,6 +42,9 @@ final class Log {
         }
       };
 
+  /** Small files, but pages that can drain a shelf of thousands. */
+  private static final ShelfSizes SIZES = new ShelfSizes(4, 3, 16, 3, 200);
+
   final Map<Instance, Outcome> verdicts = new HashMap<>();
   final List<String> rejected = new ArrayList<>();
   Consumer<byte[]> onCommand = _ -> {};
@@ -54,11 +59,16 @@ final class Log {
   /** It has so much room for pending sets, until it is restored. */
   Log(Rulebook rulebook, long roomBytes) {
     this.rulebook = rulebook;
-    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook, roomBytes);
+    stateMachine =
+        new VerdictStateMachine(Samples.LAYOUT, 0, rulebook, roomBytes).withShelfSizes(SIZES);
   }
 
   Rulebook rulebook() {
     return stateMachine.rulebook();
+  }
+
+  ShelfManifest shelfManifest() {
+    return stateMachine.shelfManifest();
   }
 
   byte[] apply(byte[] command) {
@@ -89,7 +99,7 @@ final class Log {
   }
 
   void restore(byte[] snapshot) {
-    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook).withShelfSizes(SIZES);
     try {
       stateMachine.load(new ByteArrayInputStream(snapshot));
     } catch (IOException e) {

@@ -67,12 +67,15 @@ final class Copier {
   }
 
   private List<Event> events() {
-    SavedEpochs journal = context.journal();
-    if (events == null && next < journal.first()) {
-      throw new BadInput(
-          "neither the state store nor the journal has the open instances of epoch " + next);
-    }
-    events = events == null ? journal.read(next).events() : events;
+    events = events == null ? eventsOf(next, context.journal()) : events;
     return events;
+  }
+
+  static List<Event> eventsOf(long epoch, SavedEpochs journal) {
+    if (epoch < journal.first()) {
+      throw new BadInput(
+          "neither the state store nor the journal has the open instances of epoch " + epoch);
+    }
+    return journal.read(epoch).events();
   }
 }

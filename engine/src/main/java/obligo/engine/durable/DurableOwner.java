@@ -5,7 +5,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
 import obligo.engine.owner.Waits;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -14,8 +13,11 @@ import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
+import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelvedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the stored instances that have news, and gives them their verdicts. */
@@ -27,9 +29,9 @@ final class DurableOwner {
 
   private final DurableContext context;
   private final PendingInstances pending;
+  private final ShelvedSet shelved;
   private final InstanceTable instances;
   private final AskedNodes nodes;
-  private final LongConsumer whenUnpacked;
   private final Deadlines deadlines;
   private final Judge judge;
   private final Review review;
@@ -40,18 +42,13 @@ final class DurableOwner {
    */
   private final NavigableMap<InstanceId, Matches> arriving = new TreeMap<>();
 
-  /** {@code whenUnpacked} is told of each pending epoch that a verdict has needed. */
   DurableOwner(
-      DurableContext context,
-      PendingInstances pending,
-      InstanceTable instances,
-      AskedNodes nodes,
-      LongConsumer whenUnpacked) {
+      DurableContext context, VerdictProducer producer, InstanceTable instances, AskedNodes nodes) {
     this.context = context;
-    this.pending = pending;
+    pending = producer.pending();
+    shelved = producer.shelved();
     this.instances = instances;
     this.nodes = nodes;
-    this.whenUnpacked = whenUnpacked;
     deadlines = new Deadlines(context.tables());
     judge = new Judge(context, nodes, deadlines);
     review = new Review(context.tables(), instances);
@@ -203,19 +200,13 @@ final class DurableOwner {
   /** Another path, or an earlier monitor, may have been first. */
   private void decide(StoredInstance instance, Judge.Decision decision) {
     InstanceId id = instance.id;
+    var evidence = new Evidence(instance.trigger, decision.reason());
     EpochInstances open = pending.epochInstances(id.epoch());
-    if (open == null) {
-      return;
-    }
-    whenUnpacked.accept(id.epoch());
-    int slot = open.slotOf(id.entry(), id.rule());
-    if (slot >= 0 && open.isOpen(id.entry(), slot)) {
-      pending.decide(
-          open,
-          id.entry(),
-          slot,
-          decision.verdict(),
-          new Evidence(instance.trigger, decision.reason()));
+    int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
+    if (open != null && slot >= 0 && open.isOpen(id.entry(), slot)) {
+      pending.decide(open, id.entry(), slot, decision.verdict(), evidence);
+    } else {
+      shelved.decide(new ShelfKey(id.epoch(), id.entry(), id.rule()), decision.verdict(), evidence);
     }
   }
 }

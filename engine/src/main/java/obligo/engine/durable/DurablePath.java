@@ -1,7 +1,5 @@
 package obligo.engine.durable;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import obligo.engine.owner.Handover;
@@ -13,8 +11,8 @@ import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
 import obligo.verdicts.VerdictProducer;
-import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.ShelvedSet;
 
 /**
  * One node's durable path. An epoch's lasting instances pass through these stages, in order of
@@ -24,6 +22,7 @@ import obligo.verdicts.pending.PendingInstances;
  * copied        they are old enough, and have rows
  * saved         the store has the rows, so their obligations may be sent
  * handed over   those have had time to be answered, so the other paths let go
+ * shelved       with the next record they leave the pending set, here and in the log
  * </pre>
  *
  * <p><b>The store is never ahead of the log.</b> A cut is committed only once the log has every
@@ -50,13 +49,12 @@ public final class DurablePath implements Handover {
   private final LastingRules rules;
   private final AskedNodes nodes;
   private final Copier copier;
+  private final Recopier recopier;
   private final DurableOwner owner;
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
-  private final LongSet unpacked = new LongOpenHashSet();
   private long saved;
   private long handedOver;
-  private long packed;
   private long lowWatermark;
   private long stampOfTheCut = NO_CUT;
   private long cutAtMs;
@@ -79,12 +77,12 @@ public final class DurablePath implements Handover {
     rules = new LastingRules(context.plans(), context.durability().ageEpochs());
     var instances = new InstanceTable(tables, context.plans());
     nodes = new AskedNodes(context, instances);
-    owner = new DurableOwner(context, pending, instances, nodes, unpacked::add);
+    owner = new DurableOwner(context, producer, instances, nodes);
     copier = new Copier(context, pending, rules, owner);
+    recopier = new Recopier(context.journal(), producer, owner, copier.next());
     settler = new DurableSettler(context, ordinary, nonce);
     saved = copier.next();
     handedOver = saved;
-    packed = saved;
     lowWatermark = nodes.firstOwedEpoch();
   }
 
@@ -123,12 +121,12 @@ public final class DurablePath implements Handover {
    */
   public long step(boolean mayCopy, long timeMs) {
     nowMs = timeMs;
-    pack();
     boolean isLeft = settler.step(ROWS_A_STEP);
     if (tables.hasRoom() && !producer.congested()) {
       long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
       int work = owner.step(ROWS_A_STEP);
-      work += mayCopy ? copier.copyUpTo(oldEnough, ROWS_A_STEP) : 0;
+      work += recopier.step(ROWS_A_STEP);
+      work += mayCopy ? copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP) : 0;
       work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
       isLeft |= work >= ROWS_A_STEP;
       workDone += work;
@@ -137,13 +135,20 @@ public final class DurablePath implements Handover {
       isLeft = true;
     }
     long dueMs = Math.min(commit(), handOver());
+    producer.shelved().shelveBefore(handedOver, epoch -> rule -> rules.isLasting(epoch, rule));
     return isLeft ? nowMs : dueMs;
   }
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */
   public long lowWatermark() {
-    long oldest = pending.firstPendingFrom(0);
-    return context.durability().isReplicated() || oldest == Epochs.FOREVER
+    ShelvedSet shelved = producer.shelved();
+    long oldest = Math.min(pending.firstPendingFrom(0), shelved.firstEpoch());
+    if (context.durability().isReplicated()) {
+      // No other path holds the journals back for what is being copied again.
+      oldest =
+          handedOver < shelved.end() ? Math.max(handedOver, shelved.firstEpoch()) : Epochs.FOREVER;
+    }
+    return oldest == Epochs.FOREVER
         ? lowWatermark
         : Math.min(lowWatermark, context.plans().firstReadFrom(oldest));
   }
@@ -192,26 +197,5 @@ public final class DurablePath implements Handover {
       handedOver = Math.max(handedOver, overlapping.remove().before());
     }
     return overlapping.isEmpty() ? Long.MAX_VALUE : overlapping.getFirst().handOverAtMs();
-  }
-
-  /** Packs the pending epochs that are handed over, just after a record, when none needs them. */
-  private void pack() {
-    if (pending.changes().hasDecisions() || nodes.all().isEmpty()) {
-      return;
-    }
-    for (long epoch = pending.firstPendingFrom(packed);
-        epoch < handedOver;
-        epoch = pending.firstPendingFrom(epoch + 1)) {
-      unpacked.add(epoch);
-    }
-    packed = handedOver;
-    unpacked.forEach(
-        epoch -> {
-          EpochInstances open = pending.epochInstances(epoch);
-          if (open != null && epoch < handedOver) {
-            pending.pack(open);
-          }
-        });
-    unpacked.clear();
   }
 }

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
+import obligo.verdicts.shelf.ShelfManifest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  * snapshot               where the log begins
  * archive/FIRST.chunk    a partition's verdicts
  * archive/LAST.listN     the catalog's lists of level N
+ * shelf/N-CRC.shelf      a partition's old open instances
  * raft/ID/current/       Ratis's log and its term
  * sealed/                the older files of a long log, which Ratis no longer has
  * held/                  second links to Ratis's files, while it starts
@@ -44,6 +46,7 @@ public final class Disk {
   private final Path sealedLog;
   private final Path log;
   private final Path held;
+  private final ShelfFolder shelf;
   private final FileSyncs syncs = new FileSyncs(DurableFiles::sync);
   private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
@@ -56,6 +59,7 @@ public final class Disk {
     this.sealedLog = root.resolve("sealed");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
     this.held = root.resolve("held");
+    this.shelf = new ShelfFolder(root, incoming);
   }
 
   public Path root() {
@@ -89,6 +93,10 @@ public final class Disk {
 
   public List<ArchiveFile> filesListedIn(ArchiveFile file) throws IOException {
     return file.filesListedIn(pathOf(file));
+  }
+
+  public ShelfFolder shelf() {
+    return shelf;
   }
 
   public Path incomingSnapshot() {
@@ -129,6 +137,15 @@ public final class Disk {
 
   /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
   public Snapshot recover() throws IOException {
+    return recover(/* trustsTheSnapshot= */ true);
+  }
+
+  /** The same for a snapshot that lacks a file for good. It is set aside as a damaged one is. */
+  public Snapshot recoverWithoutSnapshot() throws IOException {
+    return recover(/* trustsTheSnapshot= */ false);
+  }
+
+  private Snapshot recover(boolean trustsTheSnapshot) throws IOException {
     for (Path directory : List.of(archive, incoming, sealedLog, log, held)) {
       Files.createDirectories(directory);
     }
@@ -138,12 +155,13 @@ public final class Disk {
     }
     new HeldLog(held, log).putBack();
     Damaged damaged = new Damaged();
-    Snapshot loaded = load(damaged);
+    Snapshot loaded = load(damaged, trustsTheSnapshot);
     snapshot = loaded.withoutState();
     // The snapshot's name may not be durable yet, and the log that it replaces is about to go.
     DurableFiles.sync(root);
     recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged, syncs).run();
     keepInArchive(snapshot.catalog()::keeps);
+    shelf.keepOnly(snapshot.shelf());
     for (Path directory :
         List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
@@ -180,15 +198,19 @@ public final class Disk {
     return new SealedLog(sealedLog, log);
   }
 
-  private Snapshot load(Damaged damaged) throws IOException {
+  private Snapshot load(Damaged damaged, boolean isTrusted) throws IOException {
     if (!DurableFiles.exists(snapshotFile())) {
       return Snapshot.NONE;
     }
-    Optional<Snapshot> intact = Snapshot.decode(Files.readAllBytes(snapshotFile()));
+    Optional<Snapshot> intact =
+        Snapshot.decode(Files.readAllBytes(snapshotFile())).filter(_ -> isTrusted);
     if (intact.isEmpty()) {
       damaged.setAside(snapshotFile());
       damaged.setAside(archive);
       Files.createDirectories(archive);
+      if (DurableFiles.exists(shelf.folder())) {
+        damaged.setAside(shelf.folder());
+      }
     }
     return intact.orElse(Snapshot.NONE);
   }
@@ -196,15 +218,19 @@ public final class Disk {
   /** Makes a snapshot durable with its archive, and deletes the files that it has dropped. */
   public void save(Snapshot next) throws IOException {
     next.catalog().walk(this::syncIfNew);
+    shelf.syncAll(next.shelf(), snapshot.shelf());
     replaceSnapshot(next);
   }
 
   /** The content of its archive's files must be durable already. */
   private void replaceSnapshot(Snapshot next) throws IOException {
     Catalog catalog = next.catalog();
+    ShelfManifest before = snapshot.shelf();
     DurableFiles.sync(archive);
+    shelf.syncNames();
     DurableFiles.replace(snapshotFile(), next.encode());
     snapshot = next.withoutState();
+    shelf.deleteOutlived(next.shelf(), before);
     if (catalog.first().count() > 0) {
       keepInArchive(verdict -> verdict >= catalog.first().count());
     }
@@ -232,8 +258,7 @@ public final class Disk {
   }
 
   /** One at a time, since the names of a whole archive need not fit in the heap. */
-  private static void deleteFrom(Path directory, DirectoryStream.Filter<Path> unwanted)
-      throws IOException {
+  static void deleteFrom(Path directory, DirectoryStream.Filter<Path> unwanted) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, unwanted)) {
       for (Path file : files) {
         Files.delete(file);
@@ -250,6 +275,7 @@ public final class Disk {
       DurableFiles.sync(directory);
     }
     fetched.catalog().walk(this::adoptIfFetched);
+    shelf.adoptAll(fetched.shelf(), snapshot.shelf());
     replaceSnapshot(fetched);
     deleteFrom(incoming, _ -> true);
   }
@@ -266,10 +292,13 @@ public final class Disk {
 
   /** Moves a fetched file into the archive, or deletes it: a second sync would prove nothing. */
   public void adopt(ArchiveFile file) throws IOException {
-    Path copy = incomingPathOf(file);
+    adopt(incomingPathOf(file), pathOf(file));
+  }
+
+  static void adopt(Path copy, Path place) throws IOException {
     try {
       DurableFiles.sync(copy);
-      Files.move(copy, pathOf(file), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(copy, place, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(copy);
     }

@@ -13,18 +13,20 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
+import obligo.verdicts.shelf.ShelfManifest;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * A machine as it was after one entry. It names its archive and does not hold it.
+ * A machine as it was after one entry. It names the files of its archive and shelves, and does not
+ * hold them.
  *
  * <pre>
- * file = checksum (8 bytes) header term (index + 1) catalog length state
+ * file = checksum (8 bytes) header term (index + 1) catalog length state [shelves]
  * </pre>
  *
  * The checksum stays as it is in every version, so that damage is never taken for another format.
  */
-public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
+public record Snapshot(TermIndex last, Catalog catalog, ByteRope state, ShelfManifest shelf) {
   /** Before the first entry. */
   public static final Snapshot NONE =
       new Snapshot(TermIndex.INITIAL_VALUE, Catalog.EMPTY, new byte[0]);
@@ -33,16 +35,23 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
     this(last, catalog, ByteRope.of(state));
   }
 
+  public Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
+    this(last, catalog, state, ShelfManifest.NONE);
+  }
+
   public boolean isNone() {
     return last.getIndex() < 0;
   }
 
   Snapshot withoutState() {
-    return new Snapshot(last, catalog, NONE.state);
+    return new Snapshot(last, catalog, NONE.state, shelf);
   }
 
   ByteRope encode() {
     ByteRope body = new ByteRope().write(this::writeHead).addWithLength(state);
+    if (!shelf.equals(ShelfManifest.NONE)) {
+      body.write(shelf::write);
+    }
     CRC32C crc = new CRC32C();
     body.update(crc);
     return new ByteRope().write(out -> out.writeLong(crc.getValue())).add(body);
@@ -84,7 +93,11 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
 
   private static Snapshot read(ByteReader in) {
     Format.SNAPSHOT.readHeader(in);
-    return new Snapshot(TermIndexes.read(in), Catalog.read(in), in.readRope());
+    return new Snapshot(
+        TermIndexes.read(in),
+        Catalog.read(in),
+        in.readRope(),
+        in.hasMore() ? ShelfManifest.read(in) : ShelfManifest.NONE);
   }
 
   private static long checksum(byte[] bytes, int from) {

@@ -7,6 +7,8 @@ import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
 import obligo.verdicts.VerdictStateMachine;
+import obligo.verdicts.shelf.ShelfFiles;
+import obligo.verdicts.shelf.ShelfManifest;
 
 /**
  * What a partition needs of its {@link VerdictStateMachine}, whose commands it does not look into.
@@ -19,6 +21,14 @@ public interface Clerk {
   ByteRope save();
 
   void load(ByteRope state) throws IOException;
+
+  /** Comes before anything else. */
+  default void keepShelvesIn(ShelfFiles files) {}
+
+  /** The files that belong to what {@link #save} returns. */
+  default ShelfManifest shelfManifest() {
+    return ShelfManifest.NONE;
+  }
 
   /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
@@ -34,6 +44,16 @@ public interface Clerk {
       @Override
       public ByteRope save() {
         return stateMachine.snapshot();
+      }
+
+      @Override
+      public void keepShelvesIn(ShelfFiles files) {
+        stateMachine.keepShelvesIn(files);
+      }
+
+      @Override
+      public ShelfManifest shelfManifest() {
+        return stateMachine.shelfManifest();
       }
 
       @Override

@@ -18,6 +18,7 @@ import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Disk;
+import obligo.storage.disk.OpenShelfFiles;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
@@ -46,6 +47,7 @@ final class PartitionMachine implements Machine {
   private final Clerk clerk;
   private final OutputChecksum output;
   private final Archive archive;
+  private final OpenShelfFiles shelfFiles;
   private final Runnable onVerdicts;
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
@@ -65,6 +67,8 @@ final class PartitionMachine implements Machine {
       throws IOException {
     this.settings = settings;
     this.clerk = clerk;
+    shelfFiles = new OpenShelfFiles(disk.shelf());
+    clerk.keepShelvesIn(shelfFiles);
     if (snapshot.isNone()) {
       output = new OutputChecksum();
     } else {
@@ -171,7 +175,8 @@ final class PartitionMachine implements Machine {
     if (logBytes >= SEGMENTS_TO_REPLAY * segment
         || archive.unsealedBytes() >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
-      Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), state());
+      Snapshot snapshot =
+          new Snapshot(last, archive.seal(settings.verdictBytes()), state(), clerk.shelfManifest());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
       due.set(new Cut(snapshot, snapshotIndex));
       snapshotIndex = span.last();
@@ -193,6 +198,8 @@ final class PartitionMachine implements Machine {
 
   @Override
   public void close() throws IOException {
-    archive.close();
+    try (shelfFiles) {
+      archive.close();
+    }
   }
 }

@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.disk.ArchiveFile;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Disk;
+import obligo.storage.disk.ShelfFolder;
 import obligo.storage.disk.Snapshot;
+import obligo.verdicts.shelf.ShelfFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +44,7 @@ public final class Fetcher {
     }
   }
 
-  /** Gets a seat's snapshot, and those files of its archive that are not here yet. */
+  /** Gets a seat's snapshot, and those files of its archive and shelves that are not here yet. */
   Snapshot fetch(int seat) throws IOException {
     preferredSeat = seat;
     // In memory it would take three times its size while it grew, beside the state it replaces.
@@ -52,6 +55,12 @@ public final class Fetcher {
         Snapshot.decode(Files.readAllBytes(disk.incomingSnapshot()))
             .orElseThrow(
                 () -> new IOException("the snapshot was replaced on the way, or is damaged"));
+    // These go first, since the seat deletes them as it moves on.
+    for (ShelfFile file : snapshot.shelf().filesNotIn(disk.snapshot().shelf())) {
+      if (!ShelfFolder.isIntactIn(file, disk.shelf().incomingPathOf(file))) {
+        fetchFile(file);
+      }
+    }
     snapshot.catalog().walk(file -> fetchIfLacking(file, snapshot.catalog()));
     return snapshot;
   }
@@ -69,20 +78,33 @@ public final class Fetcher {
 
   /** Leaves an intact copy among the incoming files, or throws. */
   void fetchFile(ArchiveFile file) throws IOException {
-    Path copy = disk.incomingPathOf(file);
     Consumer<ByteWriter> name =
         request -> {
           request.writeVarint(file.level());
           request.writeVarint(file.namedAfter());
         };
+    fetchFile(Peers.Call.CHUNK, name, disk.incomingPathOf(file), file::isIntactIn);
+  }
+
+  void fetchFile(ShelfFile file) throws IOException {
+    fetchFile(
+        Peers.Call.SHELF,
+        file::write,
+        disk.shelf().incomingPathOf(file),
+        copy -> ShelfFolder.isIntactIn(file, copy));
+  }
+
+  private void fetchFile(
+      Peers.Call call, Consumer<ByteWriter> name, Path copy, Predicate<Path> isIntact)
+      throws IOException {
     List<Integer> seats = peers.others();
     for (int seat : seats.indexOf(preferredSeat) > 0 ? seats.reversed() : seats) {
       try (OutputStream out = Files.newOutputStream(copy)) {
-        download(seat, Peers.Call.CHUNK, name, out);
+        download(seat, call, name, out);
       } catch (IOException e) {
-        LOG.debug("seat {} did not send {}", seat, file, e);
+        LOG.debug("seat {} did not send {}", seat, copy.getFileName(), e);
       }
-      if (file.isIntactIn(copy)) {
+      if (isIntact.test(copy)) {
         return;
       }
     }

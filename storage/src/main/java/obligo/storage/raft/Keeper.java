@@ -42,6 +42,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Supplier<Optional<Duration>> slowSync;
   private final Fetcher fetcher;
   private final Scrubber scrubber;
+  private final ShelfMender shelfMender;
   private final Succession succession;
   private final Vigil vigil;
   private final Absences absences;
@@ -61,6 +62,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.disk = disk;
     this.fetcher = new Fetcher(peers, disk, this::isClosing);
     this.scrubber = new Scrubber(disk, fetcher);
+    this.shelfMender = new ShelfMender(peers, disk, fetcher);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
     this.vigil = new Vigil(peers, settings.electionTimeout());
@@ -190,6 +192,9 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
 
   private Member create(Members members, Gate gate) throws IOException {
     Snapshot snapshot = disk.recover();
+    if (!shelfMender.mendAll()) {
+      snapshot = disk.recoverWithoutSnapshot();
+    }
     disk.holdLog();
     return members.create(snapshot, gate);
   }
@@ -212,6 +217,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         return fetched;
       }
       scrubber.scrub();
+      shelfMender.scrub();
       running.setLacksAFile(scrubber.lacksAFile());
       keepVigil(running, roundNanos());
     }

@@ -46,7 +46,10 @@ public final class Peers {
     FRONTIER,
 
     /** A step in the copying of a journal's state store. */
-    STORE
+    STORE,
+
+    /** A file of a shelf. Even a replica that cannot start answers this. */
+    SHELF
   }
 
   private static final int PATIENCE_IN_ELECTION_TIMEOUTS = 5;

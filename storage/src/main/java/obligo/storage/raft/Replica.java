@@ -20,6 +20,7 @@ import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import obligo.storage.Settings;
 import obligo.storage.disk.Disk;
+import obligo.verdicts.shelf.ShelfFile;
 
 /** One seat of a group: what stays the same while its members come and go. */
 public final class Replica implements AutoCloseable {
@@ -130,6 +131,9 @@ public final class Replica implements AutoCloseable {
     if (sender < 0 || sender == peers.seat()) {
       throw new IOException(process + " is no other member of " + peers.group());
     }
+    if (call == Peers.Call.SHELF) {
+      return serveShelf(request);
+    }
     Member member = keeper.member().orElseThrow(this::down);
     if (call == Peers.Call.BARRIER) {
       return serveBarrier(member, sender);
@@ -174,10 +178,26 @@ public final class Replica implements AutoCloseable {
         keeper.refetch(verdict);
         Fetcher.serve(disk.archiveFile(level, verdict), in, out);
       }
-      case BARRIER, FRONTIER, STORE ->
+      case BARRIER, FRONTIER, STORE, SHELF ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }
     return out.toByteArray();
+  }
+
+  /** It needs no member, or replicas that each lack another file could never mend each other. */
+  private CompletableFuture<byte[]> serveShelf(ByteReader request) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    receiving.execute(
+        () -> {
+          try {
+            ByteWriter out = new ByteWriter();
+            Fetcher.serve(disk.shelf().pathOf(ShelfFile.read(request)), request, out);
+            reply.complete(out.toByteArray());
+          } catch (IOException | RuntimeException e) {
+            reply.completeExceptionally(e);
+          }
+        });
+    return reply;
   }
 
   private CompletableFuture<byte[]> serveBarrier(Member member, int follower) throws IOException {

@@ -12,13 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjLongConsumer;
-import obligo.formats.EvidenceTexts;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -34,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  * the log's state machine follows on its own copy, one {@link Report} at a time.
  */
 public final class PendingInstances {
+  /** Why an instance is undecided if its epoch, as it was sent again, lacks its trigger. */
+  public static final String TRIGGER_LOST = "the triggering event was lost with a disk";
+
   private static final int EPOCHS_BETWEEN_COMPACTIONS = 32;
-  private static final int MAX_SHARED_REASONS = 1024;
 
   /** A hub keeps the epochs that are older than this in {@link EpochRuns}. */
   private static final int EPOCHS_BEFORE_RUNS = 128;
@@ -53,9 +53,7 @@ public final class PendingInstances {
   private final UnreportedChanges changes = new UnreportedChanges();
   private final EpochInstances.Builder nextEpochInstances = new EpochInstances.Builder();
 
-  /** Millions of failures may wait for one record, and most give the same few reasons. */
-  private final Map<String, String> reasons = new HashMap<>();
-
+  private final BoundedEvidence bounded = new BoundedEvidence();
   private final PostponedEpochs postponed = new PostponedEpochs();
   private final PendingWeight weight = new PendingWeight();
   private final EpochRuns runs = new EpochRuns(weight);
@@ -69,11 +67,6 @@ public final class PendingInstances {
   private int started;
   private long openInstances;
   private long openEntries;
-
-  /** An event's rules are mostly decided in a row, and then its long texts are hashed only once. */
-  private Event lastTrigger = Event.UNDECLARED;
-
-  private Event lastTriggerCut = Event.UNDECLARED;
 
   public PendingInstances(Layout layout, int owner, Rulebook rulebook) {
     this.layout = layout;
@@ -270,6 +263,10 @@ public final class PendingInstances {
         .allMatch(rule -> Arrays.binarySearch(triggered, rule) >= 0);
   }
 
+  public boolean triggers(long epoch, int rule, Event event) {
+    return Arrays.binarySearch(triggersAt(epoch).rulesOf(event), rule) >= 0;
+  }
+
   /**
    * What {@link #declare} or {@link #declareGlobal} returned for an epoch, while any of it is open.
    * An old epoch of a hub is taken out of its run, and must be asked for again after a {@link
@@ -361,7 +358,7 @@ public final class PendingInstances {
     Decisions decisions = changes.about(epochInstances);
     decisions.add(entry, instance);
     if (verdict != Verdict.MET) {
-      decisions.failures.add(new Decisions.Failure(instance, verdict, bounded(evidence)));
+      decisions.failures.add(new Decisions.Failure(instance, verdict, bounded.of(evidence)));
     }
     openInstances--;
     if (epochInstances.close(entry, instance)) {
@@ -386,6 +383,19 @@ public final class PendingInstances {
     openInstances -= Long.bitCount(slots);
     if (epochInstances.retireIfClosed(entry)) {
       retired(epochInstances);
+    }
+  }
+
+  /**
+   * Takes out an open instance with no verdict, since it is shelved. Both ends do so between two
+   * reports.
+   */
+  public void remove(long epoch, int entry, int rule) {
+    EpochInstances open = Objects.requireNonNull(unpack(epoch));
+    open.entries().summaries()[entry] = 0;
+    openInstances--;
+    if (open.close(entry, open.instance(entry, open.slotOf(entry, rule)))) {
+      retired(open);
     }
   }
 
@@ -593,27 +603,9 @@ public final class PendingInstances {
   }
 
   /** The first later epoch that has another version. */
-  long endOfVersionAt(long epoch) {
+  public long endOfVersionAt(long epoch) {
     int number = rulebook.inForceAt(epoch).number();
     return number == rulebook.version() ? Epochs.FOREVER : rulebook.version(number + 1).start();
-  }
-
-  @SuppressWarnings("ReferenceEquality") // To compare long texts would cost as much as to cut them.
-  private @Nullable Evidence bounded(@Nullable Evidence evidence) {
-    if (evidence == null) {
-      return null;
-    }
-    Event trigger = evidence.trigger();
-    if (trigger != null && trigger != lastTrigger) {
-      lastTrigger = trigger;
-      lastTriggerCut = EvidenceTexts.cut(trigger);
-    }
-    if (reasons.size() > MAX_SHARED_REASONS) {
-      reasons.clear();
-    }
-    return new Evidence(
-        trigger == null ? null : lastTriggerCut,
-        reasons.computeIfAbsent(evidence.reason(), same -> same));
   }
 
   /** Returns whether it was time to. */

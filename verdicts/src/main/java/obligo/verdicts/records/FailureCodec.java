@@ -97,20 +97,22 @@ final class FailureCodec {
       Count kind = i == 0 ? Count.FIRST_INSTANCE : Count.NEXT_INSTANCE;
       int instance =
           from + count(coder, kind, epochInstances.instances() - from - 1, given.instance() - from);
-      boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
-      Evidence evidence =
-          flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
-              ? evidence(
-                  coder,
-                  Objects.requireNonNullElse(given.evidence(), BLANK),
-                  epochInstances.epoch(),
-                  schema)
-              : null;
+      Failure coded = code(coder, given, epochInstances.epoch(), schema);
       if (coder.reading()) {
-        failures.add(new Failure(instance, broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence));
+        failures.add(new Failure(instance, coded.verdict(), coded.evidence()));
       }
       from = instance + 1;
     }
+  }
+
+  /** The verdict and evidence of one failure, without its place. */
+  Failure code(Coder coder, Failure given, long epoch, Schema schema) {
+    boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
+    Evidence evidence =
+        flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
+            ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), epoch, schema)
+            : null;
+    return new Failure(given.instance(), broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence);
   }
 
   void save(ByteWriter out) {

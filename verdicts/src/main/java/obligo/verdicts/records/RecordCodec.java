@@ -185,6 +185,10 @@ public final class RecordCodec {
     failureCodec.load(in);
   }
 
+  FailureCodec failureCodec() {
+    return failureCodec;
+  }
+
   private long firstIncomplete() {
     return restFrom > 0 ? next - 1 : next;
   }

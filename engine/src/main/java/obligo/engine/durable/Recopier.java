@@ -1,0 +1,85 @@
+package obligo.engine.durable;
+
+import java.util.List;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.SavedEpochs;
+import obligo.model.Verdict;
+import obligo.protocol.InstanceId;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a store that was lost or is old the shelved instances that it lacks. The log says which are
+ * open, a page at a time, and the journal has their triggers.
+ */
+final class Recopier {
+  private final SavedEpochs journal;
+  private final VerdictProducer producer;
+  private final DurableOwner owner;
+  private ShelfKey next;
+  private @Nullable InstanceList page;
+  private int place;
+  private long epochRead = -1;
+  private List<Event> events = List.of();
+
+  /** The store has the open instances of the epochs before {@code copied}. */
+  Recopier(SavedEpochs journal, VerdictProducer producer, DurableOwner owner, long copied) {
+    this.journal = journal;
+    this.producer = producer;
+    this.owner = owner;
+    long first = Math.max(copied, producer.shelved().firstEpoch());
+    next = ShelfKey.firstOf(first < producer.shelved().end() ? first : Epochs.FOREVER);
+  }
+
+  /** The first epoch of which the store may lack a shelved instance, or {@link Epochs#FOREVER}. */
+  long next() {
+    return next.epoch();
+  }
+
+  /** Returns the work done. */
+  int step(int budget) {
+    int work = 0;
+    for (; work < budget && next() != Epochs.FOREVER; work++) {
+      if (page == null || place == page.size()) {
+        page = producer.shelvedFrom(next);
+        place = 0;
+      }
+      if (page != null && page.size() == 0) {
+        next = ShelfKey.firstOf(Epochs.FOREVER);
+        events = List.of();
+      } else if (page != null && (journal.closed() || page.epoch(place) < journal.next())) {
+        ShelfKey key = page.key(place);
+        copy(key, page.index(place++));
+        next = new ShelfKey(key.epoch(), key.entry(), key.rule() + 1);
+      } else {
+        break; // It waits for the log, or for the ledger to send the epoch again.
+      }
+    }
+    return work;
+  }
+
+  private void copy(ShelfKey key, int index) {
+    List<Event> all = eventsOf(key.epoch());
+    if (index < all.size()
+        && producer.pending().triggers(key.epoch(), key.rule(), all.get(index))) {
+      owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), all.get(index), index);
+    } else {
+      producer
+          .shelved()
+          .decide(key, Verdict.UNDECIDED, new Evidence(null, PendingInstances.TRIGGER_LOST));
+    }
+  }
+
+  private List<Event> eventsOf(long epoch) {
+    if (epoch != epochRead) {
+      events = epoch < journal.next() ? Copier.eventsOf(epoch, journal) : List.of();
+      epochRead = epoch;
+    }
+    return events;
+  }
+}

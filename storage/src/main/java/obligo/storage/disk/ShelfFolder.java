@@ -1,0 +1,125 @@
+package obligo.storage.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import obligo.formats.DurableFiles;
+import obligo.verdicts.shelf.ShelfFile;
+import obligo.verdicts.shelf.ShelfManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of a partition's shelves in one replica's directory. The state machine writes them, and
+ * the keeper syncs and deletes them as it saves snapshots. The folder is made for the first one.
+ */
+public final class ShelfFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(ShelfFolder.class);
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-\\p{XDigit}+\\.shelf");
+
+  private final Path root;
+  private final Path folder;
+  private final Path incoming;
+
+  ShelfFolder(Path root, Path incoming) {
+    this.root = root;
+    this.folder = root.resolve("shelf");
+    this.incoming = incoming;
+  }
+
+  public Path pathOf(ShelfFile file) {
+    return folder.resolve(nameOf(file));
+  }
+
+  public Path incomingPathOf(ShelfFile file) {
+    return incoming.resolve(nameOf(file));
+  }
+
+  /** One that is missing, or lies on a bad sector, is as good as damaged. */
+  public static boolean isIntactIn(ShelfFile file, Path copy) {
+    try {
+      return Files.size(copy) == file.bytes() && file.hasContent(Files.readAllBytes(copy));
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      LOG.debug("{} cannot be read", copy, e);
+      return false;
+    }
+  }
+
+  /** Puts a fetched file in its place, durably. */
+  public void adopt(ShelfFile file) throws IOException {
+    create();
+    Disk.adopt(incomingPathOf(file), pathOf(file));
+    syncNames();
+  }
+
+  void create() throws IOException {
+    Files.createDirectories(folder);
+  }
+
+  /** Takes the files of a fetched snapshot that the saved one lacks. */
+  void adoptAll(ShelfManifest fetched, ShelfManifest saved) throws IOException {
+    for (ShelfFile file : fetched.filesNotIn(saved)) {
+      create();
+      Disk.adopt(incomingPathOf(file), pathOf(file));
+    }
+  }
+
+  void syncAll(ShelfManifest next, ShelfManifest saved) throws IOException {
+    for (ShelfFile file : next.filesNotIn(saved)) {
+      DurableFiles.sync(pathOf(file));
+    }
+  }
+
+  void syncNames() throws IOException {
+    if (DurableFiles.exists(folder)) {
+      DurableFiles.sync(folder);
+      DurableFiles.sync(root);
+    }
+  }
+
+  /**
+   * Deletes the files that a new snapshot has outlived. Those of the one before stay, for a
+   * follower that is fetching it.
+   */
+  void deleteOutlived(ShelfManifest newest, ShelfManifest before) throws IOException {
+    deleteBelow(newest.next(), newest, before);
+  }
+
+  /** At a start: a sync of any other may have failed, and the log makes them again. */
+  void keepOnly(ShelfManifest saved) throws IOException {
+    deleteBelow(Long.MAX_VALUE, saved);
+  }
+
+  private void deleteBelow(long number, ShelfManifest... needed) throws IOException {
+    if (!DurableFiles.exists(folder)) {
+      return;
+    }
+    Set<String> kept = new HashSet<>();
+    for (ShelfManifest manifest : needed) {
+      manifest.files().forEach(file -> kept.add(nameOf(file)));
+    }
+    Disk.deleteFrom(
+        folder,
+        path -> {
+          Matcher name = NAME.matcher(path.getFileName().toString());
+          return name.matches()
+              && Long.parseLong(name.group(1)) < number
+              && !kept.contains(name.group());
+        });
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  private static String nameOf(ShelfFile file) {
+    return file.number() + "-" + Long.toHexString(file.checksum()) + ".shelf";
+  }
+}

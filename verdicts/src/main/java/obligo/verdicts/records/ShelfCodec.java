@@ -1,0 +1,197 @@
+package obligo.verdicts.records;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.RuleSet;
+import obligo.model.BadInput;
+import obligo.model.Verdict;
+import obligo.verdicts.coding.BitModel;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.pending.Decisions.Failure;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelfMoves;
+import obligo.verdicts.shelf.ShelfReport;
+import obligo.verdicts.shelf.ShelfReport.Decision;
+import obligo.verdicts.shelf.ShelfReport.Move;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the reports about one lease's shelf into records, or back. They lie among those of its
+ * {@link RecordCodec}, and share what that has learnt of evidence.
+ *
+ * <pre>
+ * record   = count [from epochs rule-step...] count decision... check
+ * decision = epoch-step entry rule is-met [{@link FailureCodec failure}]
+ * </pre>
+ *
+ * Within an epoch, an entry too is a step from the last.
+ */
+public final class ShelfCodec {
+  private static final int CHECK_BITS = 16;
+  private static final int MAX_COUNT = 1 << 20;
+  private static final Decision BLANK = new Decision(ShelfKey.firstOf(0), Verdict.MET, null);
+
+  private enum Count {
+    MOVED_RULES,
+    MOVED_AGE,
+    MOVED_EPOCHS,
+    RULE_STEP,
+    DECIDED,
+    OLDEST_AGE,
+    EPOCH_STEP,
+    ENTRY,
+    ENTRY_STEP,
+    RULE,
+    IS_MET
+  }
+
+  private final PendingInstances pending;
+  private final RecordCodec others;
+  private final BitModel counts = new BitModel(Count.values().length * Coder.NUMBER_CONTEXTS);
+
+  public ShelfCodec(PendingInstances pending, RecordCodec others) {
+    this.pending = pending;
+    this.others = others;
+  }
+
+  public byte[] encode(ShelfReport report) {
+    Coder coder = Coder.writer();
+    writeMove(coder, report.move());
+    count(coder, Count.DECIDED, MAX_COUNT, report.decided().size());
+    ShelfKey last = null;
+    for (Decision decision : report.decided()) {
+      last = code(coder, last, decision).key();
+    }
+    coder.raw(CHECK_BITS, check(report));
+    return coder.finish();
+  }
+
+  /**
+   * Reads a record without changing the pending set.
+   *
+   * @param shelved the epoch after the last that has been shelved
+   * @throws BadInput if it is malformed, after which this codec is of no more use
+   */
+  public ShelfReport decode(byte[] record, long shelved) {
+    Coder coder = Coder.reader(record);
+    Move move = readMove(coder);
+    if (move != null && move.from() < shelved) {
+      throw new BadInput("it shelves an epoch again");
+    }
+    List<Decision> decided = new ArrayList<>();
+    for (long left = count(coder, Count.DECIDED, MAX_COUNT, 0); left > 0; left--) {
+      decided.add(code(coder, decided.isEmpty() ? null : decided.getLast().key(), BLANK));
+    }
+    if (decided.isEmpty() ? move == null : decided.getLast().key().epoch() >= shelved) {
+      throw new BadInput("it decides no shelved epoch");
+    }
+    var report = new ShelfReport(move, decided);
+    if (coder.raw(CHECK_BITS, 0) != check(report)) {
+      throw new BadInput("it fails its check");
+    }
+    coder.expectEnd();
+    return report;
+  }
+
+  public void save(ByteWriter out) {
+    counts.save(out);
+  }
+
+  public void load(ByteReader in) {
+    counts.load(in);
+  }
+
+  private void writeMove(Coder coder, @Nullable Move move) {
+    count(coder, Count.MOVED_RULES, MAX_COUNT, move == null ? 0 : move.rules().size());
+    if (move != null) {
+      long age = count(coder, Count.MOVED_AGE, pending.next(), pending.next() - move.from());
+      count(coder, Count.MOVED_EPOCHS, age, move.end() - move.from());
+      int least = 0;
+      for (int rule : move.rules()) {
+        count(coder, Count.RULE_STEP, lastRuleAt(move.from()) - least, rule - least);
+        least = rule + 1;
+      }
+    }
+  }
+
+  private @Nullable Move readMove(Coder coder) {
+    long ruleCount = count(coder, Count.MOVED_RULES, MAX_COUNT, 0);
+    if (ruleCount == 0) {
+      return null;
+    }
+    long age = count(coder, Count.MOVED_AGE, pending.next(), 0);
+    long from = pending.next() - age;
+    long end = from + count(coder, Count.MOVED_EPOCHS, age, 0);
+    var rules = new IntArrayList();
+    for (int least = 0; rules.size() < ruleCount; least = rules.topInt() + 1) {
+      rules.add(least + (int) count(coder, Count.RULE_STEP, lastRuleAt(from) - least, 0));
+    }
+    return ShelfMoves.read(pending, from, end, rules);
+  }
+
+  /** The same code writes and reads, and a reader passes a placeholder. */
+  private Decision code(Coder coder, @Nullable ShelfKey last, Decision given) {
+    ShelfKey key = key(coder, last, given.key());
+    if (count(coder, Count.IS_MET, 1, given.verdict() == Verdict.MET ? 1 : 0) == 1) {
+      return new Decision(key, Verdict.MET, null);
+    }
+    Failure failure =
+        others
+            .failureCodec()
+            .code(
+                coder,
+                new Failure(0, given.verdict(), given.evidence()),
+                key.epoch(),
+                rulesAt(key.epoch()).schema());
+    return new Decision(key, failure.verdict(), failure.evidence());
+  }
+
+  private ShelfKey key(Coder coder, @Nullable ShelfKey last, ShelfKey given) {
+    long newest = pending.next() - 1;
+    long epoch =
+        last == null
+            ? newest - count(coder, Count.OLDEST_AGE, newest, newest - given.epoch())
+            : last.epoch()
+                + count(
+                    coder, Count.EPOCH_STEP, newest - last.epoch(), given.epoch() - last.epoch());
+    boolean follows = last != null && epoch == last.epoch();
+    int least = last != null && follows ? last.entry() : 0;
+    Count kind = follows ? Count.ENTRY_STEP : Count.ENTRY;
+    long entry = least + count(coder, kind, Integer.MAX_VALUE - least, given.entry() - least);
+    return new ShelfKey(
+        epoch, (int) entry, (int) count(coder, Count.RULE, lastRuleAt(epoch), given.rule()));
+  }
+
+  private int lastRuleAt(long epoch) {
+    return rulesAt(epoch).rules().size() - 1;
+  }
+
+  private RuleSet rulesAt(long epoch) {
+    return pending.rulebook().inForceAt(epoch).ruleSet();
+  }
+
+  private long count(Coder coder, Count count, long max, long value) {
+    return coder.number(counts, count.ordinal(), max, value);
+  }
+
+  /** A hash of what the record means, so it covers the instances that a move comes to. */
+  private static long check(ShelfReport report) {
+    Move move = report.move();
+    long hash = move == null ? 0 : mix(mix(move.from(), move.end()), move.instances().digest());
+    for (Decision decision : report.decided()) {
+      ShelfKey key = decision.key();
+      hash = mix(mix(hash, key.epoch()), (long) key.entry() << Integer.SIZE | key.rule());
+      hash = mix(hash, decision.verdict().ordinal());
+    }
+    return hash >>> (Long.SIZE - CHECK_BITS);
+  }
+
+  private static long mix(long hash, long value) {
+    return HashCommon.mix(hash + value + 1);
+  }
+}

@@ -1,0 +1,87 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.golden.Golden;
+import obligo.language.Rulebook;
+import obligo.model.Verdict;
+import obligo.verdicts.shelf.InstanceList;
+import obligo.verdicts.shelf.ShelfKey;
+import org.junit.jupiter.api.Test;
+
+/** Pins the records about a shelf, and a snapshot with files, marks and a tail. */
+class GoldenShelfTest {
+  private static final Golden GOLDEN = Golden.of(Format.SHELF.id());
+  private static final int COMMANDS_IN_SNAPSHOT = 30;
+
+  private final Rulebook rulebook =
+      Rulebook.of(
+          Samples.compile(
+              """
+              rule long on h: hold at all expect eventually[0,9000] ping at b
+              rule short on h: hold at all expect eventually[0,5] ping at b
+              rule large on h: hold(amount > 20) at all expect always[0,9000] not ping at c
+              """));
+
+  @Test
+  void ownersSendTheSameBytes() {
+    GOLDEN.pin("commands", record());
+  }
+
+  @Test
+  void theStoredLogAndSnapshotGiveTheSameVerdicts() {
+    List<byte[]> commands = new ArrayList<>();
+    for (var in = new ByteReader(GOLDEN.sample("commands", this::record)); in.hasMore(); ) {
+      commands.add(in.readBytes());
+    }
+    var log = new Log(rulebook);
+    commands.subList(0, COMMANDS_IN_SNAPSHOT).forEach(log::apply);
+    assertThat(log.shelfManifest().files()).hasSizeGreaterThan(2);
+    GOLDEN.pin("snapshot", log.snapshot());
+    var manifest = new ByteWriter();
+    log.shelfManifest().write(manifest);
+    GOLDEN.pin("manifest", manifest.toByteArray());
+
+    log.restore(GOLDEN.sample("snapshot", log::snapshot));
+    commands.subList(COMMANDS_IN_SNAPSHOT, commands.size()).forEach(log::apply);
+
+    assertThat(log.rejected).isEmpty();
+    GOLDEN.pin(
+        "verdicts.txt",
+        log.verdicts.entrySet().stream()
+            .map(each -> each.getKey() + " " + each.getValue().verdict() + "\n")
+            .sorted()
+            .collect(Collectors.joining()));
+  }
+
+  private byte[] record() {
+    var random = new Random(1);
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    log.begin();
+    VerdictProducer producer = log.lease(0, 1, 1);
+    for (int epoch = 0; epoch < 40; epoch++) {
+      producer.pending().declare(epoch, Samples.events(random, 6));
+      producer.shelved().shelveBefore(epoch - 3, _ -> rule -> rule != 1);
+      var from = ShelfKey.firstOf(random.nextInt(epoch + 1));
+      InstanceList page = producer.shelvedFrom(from);
+      for (; page == null; page = producer.shelvedFrom(from)) {
+        log.serve(0, producer);
+      }
+      for (int place = 0; place < Math.min(5, page.size()); place += 2) {
+        Verdict verdict = Verdict.values()[random.nextInt(3)];
+        producer.shelved().decide(page.key(place), verdict, Samples.evidence(random));
+      }
+    }
+    log.serve(0, producer);
+    return commands.toByteArray();
+  }
+}
