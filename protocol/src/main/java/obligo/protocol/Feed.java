@@ -1,13 +1,10 @@
 package obligo.protocol;
 
-import java.util.Comparator;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.planner.Need;
-import obligo.planner.Projection;
 import obligo.planner.Query;
 import obligo.planner.Values;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's request for all that a node has under the hub's keys, of one index or one state. It is
@@ -15,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * covered and resumed like any other. Each of its {@link Matches} has a key:
  *
  * <ul>
- *   <li>For an index, the value is a count. If the feed has {@link #fields}, it is instead the
- *       position of one event, and the report has those fields.
+ *   <li>For an index, the value is how many events of its epoch have the key.
  *   <li>For a state, it is the key's new value, or {@link #RESET} plus the new value of all keys.
  *       They come in order of epochs, and a reset comes first in its epoch. Each session's first
  *       answer begins with a reset, and then has the keys that differ.
  * </ul>
  *
- * @param queries one state's, or some of one index, which between them read all the fields wanted
+ * @param queries the state's, or any of the index
  */
 public record Feed(List<Query> queries, int partition, int partitions) {
   public static final int RESET = 3;
@@ -48,21 +44,5 @@ public record Feed(List<Query> queries, int partition, int partitions) {
 
   public boolean has(long keyHigh) {
     return KeyDigest.partition(keyHigh, partitions) == partition;
-  }
-
-  /** What is sent of each event, or null if counts will do. */
-  public @Nullable Projection fields() {
-    List<Query.Events> readers =
-        queries.stream()
-            .map(Query.Events.class::cast)
-            .filter(query -> query.reportsEvents() || !query.filter().isEmpty())
-            .toList();
-    return readers.stream()
-        .map(query -> query.index().type())
-        .max(Comparator.comparingInt(type -> type.fields().size()))
-        .map(
-            type ->
-                Projection.of(type, readers.stream().flatMap(each -> each.fieldsRead().stream())))
-        .orElse(null);
   }
 }

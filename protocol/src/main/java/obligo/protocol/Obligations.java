@@ -31,6 +31,7 @@ public final class Obligations {
   private final List<Values> arguments;
   private final BitSet dueAtEnd;
   private int @Nullable [] nodes;
+  private boolean isPaced;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
@@ -50,21 +51,6 @@ public final class Obligations {
     words = new LongArrayList();
     arguments = new ArrayList<>();
     dueAtEnd = new BitSet();
-  }
-
-  private Obligations(int node, Obligations rows) {
-    nodes = new int[] {node};
-    places = null;
-    questions = rows.questions;
-    questionNumbers = rows.questionNumbers;
-    words = rows.words;
-    arguments = rows.arguments;
-    dueAtEnd = rows.dueAtEnd;
-  }
-
-  /** The same rows, which it shares, about one member of the place. */
-  public Obligations about(int node) {
-    return new Obligations(node, this);
   }
 
   /** The number of a question in this batch. It is added if it is new. */
@@ -116,6 +102,15 @@ public final class Obligations {
     }
     places.add(place);
     nodes = null;
+  }
+
+  /** Makes an answer due in each epoch from the batch's first to its last, whatever its rows. */
+  public void setPaced() {
+    isPaced = true;
+  }
+
+  public boolean isPaced() {
+    return isPaced;
   }
 
   public boolean isMixed() {

@@ -16,7 +16,7 @@ import obligo.planner.QueryName;
  * expected to lie as far from the batch's anchor as that shape's last did.
  *
  * <pre>
- * batch    = 1: mixed | 0, place; count, questions that the rows do not imply, step of the anchor,
+ * batch    = 1: mixed | 0, place; is paced, count, questions that the rows do not imply, step of the anchor,
  *            count, rows
  * row      = shape, error of the expected first epoch, [place], key, arguments
  * shape    = question, length of the window, is due at its end
@@ -46,6 +46,7 @@ final class ObligationsCodec {
     if (!out.flag(batch.isMixed())) {
       places.write(out, batch.nodes());
     }
+    var _ = out.flag(batch.isPaced());
     int listed = rowsImplyQuestions(batch) ? 0 : batch.questions().size();
     out.number(listed);
     batch.questions().subList(0, listed).forEach(question -> write(out, question));
@@ -77,6 +78,9 @@ final class ObligationsCodec {
 
   Obligations read(MessageReader in) {
     var batch = in.flag() ? new Obligations() : new Obligations(places.read(in));
+    if (in.flag()) {
+      batch.setPaced();
+    }
     for (long left = in.number(); left > 0; left--) {
       var _ = batch.number(readQuestion(in));
     }

@@ -5,13 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.join.Run;
 import obligo.planner.Index;
-import obligo.planner.Projection;
-import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Matches;
-import org.jspecify.annotations.Nullable;
+import obligo.protocol.Obligations;
 
-/** The events that members have fed of one index, as runs in the order in which they came. */
+/**
+ * The keys that members have fed of one index, as runs in the order in which they came. In a run, a
+ * row's position is its count. No field is fed, since few obligations read any: one that does is
+ * forwarded to just the members that have its key.
+ */
 final class FedEvents implements Rendezvous.Store {
   /** No merge makes a run of more rows or epochs, so that little is moved or dropped at a time. */
   private static final int MOST_ROWS = 1 << 16;
@@ -19,13 +21,13 @@ final class FedEvents implements Rendezvous.Store {
   private static final int MOST_EPOCHS = 128;
 
   private final Index index;
-  private final @Nullable Projection fields;
+  private final Agenda agenda;
   private final List<Run> runs = new ArrayList<>();
   private long bytes;
 
-  FedEvents(Index index, @Nullable Projection fields) {
+  FedEvents(Index index, Agenda agenda) {
     this.index = index;
-    this.fields = fields;
+    this.agenda = agenda;
   }
 
   @Override
@@ -34,20 +36,8 @@ final class FedEvents implements Rendezvous.Store {
     for (int at = 0; at < matches.size(); at++) {
       long high = filedHigh(matches.keyHigh(at));
       long low = Run.filedLow(matches.keyLow(at), index);
-      int value = Math.toIntExact(matches.value(at));
-      if (fields != null) {
-        rows.add(
-            high,
-            low,
-            matches.epoch(at),
-            matches.node(at),
-            value,
-            fields.unpack(matches.report(at)));
-      } else {
-        for (int copy = 0; copy < value; copy++) {
-          rows.add(high, low, matches.epoch(at), matches.node(at), copy, null);
-        }
-      }
+      int count = (int) Math.min(matches.value(at), Integer.MAX_VALUE);
+      rows.add(high, low, matches.epoch(at), matches.node(at), count, null);
     }
   }
 
@@ -63,7 +53,24 @@ final class FedEvents implements Rendezvous.Store {
 
   @Override
   public void meet(RoutedBatch batch, int row, Run run) {
-    batch.findings().search(row, (Query.Events) batch.queryOf(row), run, 0);
+    Obligations rows = batch.rows();
+    if (rows.from(row) > run.span().to() || rows.to(row) < run.span().from()) {
+      return;
+    }
+    long high = filedHigh(rows.keyHigh(row));
+    long low = Run.filedLow(rows.keyLow(row), index);
+    for (int at = run.find(high, low, rows.from(row));
+        at >= 0 && run.has(at, high, low) && batch.findings().wants(row, run.epoch(at));
+        at++) {
+      if (!batch.isAbout(row, run.node(at))) {
+        continue;
+      }
+      if (batch.needsEvents(row)) {
+        agenda.forwardOnce(batch, row, run.node(at));
+      } else {
+        batch.count(row, run.node(at), run.epoch(at), run.position(at));
+      }
+    }
   }
 
   @Override

@@ -170,7 +170,7 @@ final class FedStates implements Rendezvous.Store {
   }
 
   private static void tell(RoutedBatch batch, int row, Change change) {
-    if (change.epoch <= batch.rows().to(row) && batch.findings().isAbout(change.node)) {
+    if (change.epoch <= batch.rows().to(row) && batch.isAbout(row, change.node)) {
       batch.findings().add(row, change.node, change.epoch, change.value, Values.NONE);
     }
   }

@@ -2,13 +2,10 @@ package obligo.engine.hub;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import obligo.engine.join.Run;
+import obligo.engine.rules.UrgentQueries;
 import obligo.language.Place;
-import obligo.model.Field;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.Query;
@@ -33,6 +30,7 @@ final class FeedCatalogue {
   private final int partition;
   private final int partitions;
   private final Map<QueryName, Query> queries = new HashMap<>();
+  private final UrgentQueries urgent = new UrgentQueries();
   private final Map<QueryName, Entry> entries = new HashMap<>();
 
   FeedCatalogue(int partition, int partitions) {
@@ -44,12 +42,17 @@ final class FeedCatalogue {
     return queries.get(name);
   }
 
+  UrgentQueries urgent() {
+    return urgent;
+  }
+
   @Nullable Entry entryOf(QueryName query) {
     return entries.get(query);
   }
 
   /** Queries that an earlier version had keep their feeds. */
   void add(Plan plan) {
+    urgent.addPlan(plan);
     Map<QueryName, List<Lookup>> bySubject = new HashMap<>();
     for (RulePlan rule : plan.rules()) {
       for (Lookup lookup : rule.lookups()) {
@@ -67,24 +70,17 @@ final class FeedCatalogue {
 
   private void add(List<Lookup> lookups) {
     long longestPast = lookups.stream().mapToLong(lookup -> -lookup.first()).reduce(0, Math::max);
-    var entry = new Entry(new Feed(representatives(lookups), partition, partitions), longestPast);
+    // Members do not let a feed wait for their rounds if it is asked by an urgent query.
+    Query named =
+        lookups.stream()
+            .map(Lookup::query)
+            .filter(query -> urgent.has(query.name()))
+            .findFirst()
+            .orElse(lookups.getFirst().query());
+    var entry = new Entry(new Feed(List.of(named), partition, partitions), longestPast);
     for (Lookup lookup : lookups) {
       queries.putIfAbsent(lookup.query().name(), lookup.query());
       entries.putIfAbsent(lookup.query().name(), entry);
     }
-  }
-
-  /** A few of the queries, which read all that any of them does. */
-  private static List<Query> representatives(List<Lookup> lookups) {
-    List<Query> chosen = new ArrayList<>();
-    Set<Field> read = new HashSet<>();
-    for (Lookup lookup : lookups) {
-      if (lookup.query() instanceof Query.Events query
-          && Run.needsEvents(query)
-          && (read.addAll(query.fieldsRead()) || chosen.isEmpty())) {
-        chosen.add(query);
-      }
-    }
-    return chosen.isEmpty() ? List.of(lookups.getFirst().query()) : chosen;
   }
 }

@@ -59,8 +59,8 @@ final class Flow {
     this.opener = opener;
   }
 
-  /** Gives these rows of a batch to a rendezvous, or adds them to those that are forwarded. */
-  void route(RoutedBatch batch, IntList ofFlow, IntList forwarded) {
+  /** Gives these rows of a batch, which have one place, to a rendezvous, or has them forwarded. */
+  void route(RoutedBatch batch, IntList ofFlow) {
     // Nodes may have had nothing to say for a while, and a window may begin far in the future.
     long newest = agenda.newestEpoch();
     long asked = Math.max(present, firstEpoch(batch.rows(), ofFlow));
@@ -73,7 +73,7 @@ final class Flow {
       saved = 0;
       rest = offer(batch, rest, 0);
     }
-    forwarded.addAll(rest);
+    rest.forEach(row -> agenda.forward(batch, row));
   }
 
   long bytes() {
@@ -114,7 +114,8 @@ final class Flow {
     // New feeds begin earlier than need be, since obligations that read further back will follow.
     long margin = START_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
     long start = Math.max(earliest, Math.min(from, present) - margin);
-    Group group = current.groupOf(rows.nodes(), Math.max(0, start));
+    int[] members = rows.nodesOf(offered.getInt(0));
+    Group group = current.groupOf(members, Math.max(0, start));
     IntList served = new IntArrayList(offered.size());
     IntList rest = new IntArrayList();
     for (int i = 0; i < offered.size(); i++) {
@@ -123,16 +124,17 @@ final class Flow {
     }
     if (!served.isEmpty()) {
       current.add(batch, group, served);
-      saved += (long) served.size() * rows.nodes().length;
+      saved += (long) served.size() * members.length;
     }
     return rest;
   }
 
   private boolean isWorthFeeding(Obligations rows, IntList unserved) {
-    double rate = Math.max(feedRate, rows.nodes().length);
+    int members = rows.nodesOf(unserved.getInt(0)).length;
+    double rate = Math.max(feedRate, members);
     wasted = Math.max(0, wasted - rate * (double) Math.max(0, present - wastedAt));
     wastedAt = present;
-    wasted += (double) unserved.size() * rows.nodes().length;
+    wasted += (double) unserved.size() * members;
     long age = Math.max(0, present - firstEpoch(rows, unserved));
     return wasted >= rate * (double) (START_EPOCHS + age)
         && (current == null || !current.isCramped());

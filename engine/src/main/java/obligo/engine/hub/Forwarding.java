@@ -2,180 +2,133 @@ package obligo.engine.hub;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.engine.join.DueEpochs;
-import obligo.model.Epochs;
-import obligo.planner.Need;
-import obligo.planner.Values;
+import obligo.protocol.Answers;
 import obligo.protocol.Matches;
-import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
-import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The obligations of several owners, gathered into one batch that every member is asked. Equal ones
- * become one row, whose matches go to each owner.
+ * What several owners ask in one round, gathered into one batch for each node. So a node hears from
+ * a hub once in a round, however many owners have something to ask it.
  */
 final class Forwarding {
-  private record Row(
-      Question question,
-      long keyHigh,
-      long keyLow,
-      Values arguments,
-      long from,
-      long to,
-      boolean isDueAtEnd) {}
-
-  private record Reader(RoutedBatch batch, IntList rows) {}
-
-  private static final int NONE = -1;
+  /** The rows of one owner's batch that are forwarded, and the nodes that are asked about them. */
+  private record Reader(int number, RoutedBatch batch, IntList rows, BitSet nodes) {}
 
   private final Agenda agenda;
-  private final Obligations merged;
-  private final Map<Row, Integer> rowNumbers = new HashMap<>();
+  private final Int2ObjectMap<MergedBatch> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<RoutedBatch, Reader> readerOf = new IdentityHashMap<>();
 
   /** A reader that needs no more leaves an empty place. */
   private final List<@Nullable Reader> readers = new ArrayList<>();
 
-  /** Each merged row has a chain of uses: a reader, that reader's row, and the next use. */
-  private final IntArrayList firstUse = new IntArrayList();
-
-  private final IntArrayList uses = new IntArrayList();
-
-  Forwarding(int[] members, Agenda agenda) {
+  Forwarding(Agenda agenda) {
     this.agenda = agenda;
-    merged = new Obligations(members);
   }
 
-  void add(RoutedBatch batch, IntList forwarded) {
-    Obligations rows = batch.rows();
-    for (int i = 0; i < forwarded.size(); i++) {
-      int row = forwarded.getInt(i);
-      int shared =
-          numberOf(
-              new Row(
-                  rows.questions().get(rows.question(row)),
-                  rows.keyHigh(row),
-                  rows.keyLow(row),
-                  rows.arguments(row),
-                  rows.from(row),
-                  rows.to(row),
-                  rows.isDueAtEnd(row)));
-      int earlier = firstUse.set(shared, uses.size());
-      uses.add(readers.size());
-      uses.add(row);
-      uses.add(earlier);
+  /** Has these nodes asked about a row. It is an error to ask one of them about it twice. */
+  void add(RoutedBatch batch, int row, int... nodes) {
+    Reader reader = readerOf.computeIfAbsent(batch, this::newReader);
+    reader.rows.add(row);
+    for (int node : nodes) {
+      reader.nodes.set(node);
+      byNode.computeIfAbsent(node, MergedBatch::new).add(batch.rows(), row, reader.number);
     }
-    if (forwarded.size() < rows.size()) {
-      keepPace(batch, forwarded.getInt(0));
-    }
-    readers.add(new Reader(batch, forwarded));
+    agenda.charge(nodes.length);
   }
 
-  /**
-   * A batch is covered only as far as this leg is, and members speak only when a row is due. So
-   * each range in which the batch is due gets a row that nobody reads, about a key of no event.
-   */
-  private void keepPace(RoutedBatch batch, int model) {
-    Obligations rows = batch.rows();
-    DueEpochs due = batch.dueEpochs();
-    var question = new Question(rows.questions().get(rows.question(model)).query(), Need.NODES);
-    for (int range = 0; range < due.ranges(); range++) {
-      if (due.first(range) <= Epochs.MAX) {
-        var _ =
-            numberOf(
-                new Row(
-                    question,
-                    0,
-                    0,
-                    rows.arguments(model),
-                    due.first(range),
-                    due.last(range),
-                    false));
-      }
-    }
+  private Reader newReader(RoutedBatch batch) {
+    readers.add(new Reader(readers.size(), batch, new IntArrayList(), new BitSet()));
+    return requireNonNull(readers.getLast());
   }
 
-  private int numberOf(Row row) {
-    return rowNumbers.computeIfAbsent(
-        row,
-        _ -> {
-          firstUse.add(NONE);
-          int number =
-              merged.add(
-                  merged.number(row.question),
-                  row.keyHigh,
-                  row.keyLow,
-                  row.arguments,
-                  row.from,
-                  row.to);
-          merged.setDueAtEnd(number, row.isDueAtEnd);
-          return number;
-        });
-  }
-
-  /** Asks the members. Nothing may be added afterwards. */
+  /** Asks the nodes. Nothing may be added afterwards. */
   void send(Peers peers) {
-    rowNumbers.clear();
-    var group = new Group(agenda, merged.nodes(), merged.firstEpoch());
-    List<Peers.Inquiry> inquiries = askMembers(peers, group);
+    int[] members = byNode.keySet().intStream().sorted().toArray();
+    long[] firstEpochs = new long[members.length];
+    for (int member = 0; member < members.length; member++) {
+      firstEpochs[member] = byNode.get(members[member]).firstEpoch();
+    }
+    var group = new Group(agenda, members, firstEpochs);
+    List<Peers.Inquiry> inquiries = new ArrayList<>();
+    for (int member = 0; member < members.length; member++) {
+      MergedBatch batch = byNode.get(members[member]);
+      var listener = new Member(group, member, batch, agenda.expectReply(batch));
+      inquiries.add(peers.ask(members[member], batch.finish(), listener));
+    }
     for (int i = 0; i < readers.size(); i++) {
-      int place = i;
-      Reader reader = requireNonNull(readers.get(place));
+      int number = i;
+      Reader reader = requireNonNull(readers.get(number));
       reader.batch.addLeg(
           group,
           reader.rows,
+          reader.nodes::get,
           () -> {
-            readers.set(place, null);
+            readers.set(number, null);
             if (!group.hasReaders()) {
               inquiries.forEach(Peers.Inquiry::cancel);
             }
           });
     }
+    readerOf.clear();
   }
 
-  private List<Peers.Inquiry> askMembers(Peers peers, Group group) {
-    var due = new DueEpochs(merged);
-    List<Peers.Inquiry> inquiries = new ArrayList<>();
-    for (int node : merged.nodes()) {
-      int member = inquiries.size();
-      NodeListener listener =
-          answers -> {
-            distribute(answers.matches());
-            answers.gaps().forEach(group::add);
-            group.advance(
-                member, answers.coverage().through(), due.lastThrough(Group.reachOf(answers)));
-          };
-      inquiries.add(peers.ask(node, merged.about(node), listener));
-      agenda.charge(merged.size());
+  /** Passes one node's answers on to the owners who asked. */
+  private final class Member implements NodeListener {
+    private final Group group;
+    private final int member;
+    private final MergedBatch batch;
+    private @Nullable Runnable onFirstAnswer;
+
+    Member(Group group, int member, MergedBatch batch, Runnable onFirstAnswer) {
+      this.group = group;
+      this.member = member;
+      this.batch = batch;
+      this.onFirstAnswer = onFirstAnswer;
     }
-    return inquiries;
-  }
 
-  private void distribute(Matches matches) {
-    agenda.charge(1L + matches.size());
-    for (int match = 0; match < matches.size(); match++) {
-      for (int use = firstUse.getInt(matches.obligation(match));
-          use != NONE;
-          use = uses.getInt(use + 2)) {
-        Reader reader = readers.get(uses.getInt(use));
-        if (reader != null) {
-          reader
-              .batch
-              .findings()
-              .add(
-                  uses.getInt(use + 1),
-                  matches.node(match),
-                  matches.epoch(match),
-                  matches.value(match),
-                  matches.report(match));
-          agenda.wake(reader.batch);
+    @Override
+    public void answered(Answers answers) {
+      if (onFirstAnswer != null) {
+        onFirstAnswer.run();
+        onFirstAnswer = null;
+      }
+      distribute(answers.matches());
+      answers.gaps().forEach(group::add);
+      long through = answers.coverage().through();
+      boolean isSatisfied = batch.isSatisfiedBy(answers);
+      agenda.noteEpoch(isSatisfied ? -1 : Math.min(Group.reachOf(answers), batch.lastEpoch()));
+      group.advance(member, through, isSatisfied ? -1 : Math.min(through, batch.lastEpoch()));
+    }
+
+    private void distribute(Matches matches) {
+      agenda.charge(1L + matches.size());
+      for (int match = 0; match < matches.size(); match++) {
+        for (int use = batch.firstUse(matches.obligation(match));
+            use != MergedBatch.NONE;
+            use = batch.nextUse(use)) {
+          Reader reader = readers.get(batch.readerOf(use));
+          if (reader != null) {
+            reader
+                .batch
+                .findings()
+                .add(
+                    batch.rowOf(use),
+                    matches.node(match),
+                    matches.epoch(match),
+                    matches.value(match),
+                    matches.report(match));
+            agenda.wake(reader.batch);
+          }
         }
       }
     }

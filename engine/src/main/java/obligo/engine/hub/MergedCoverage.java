@@ -3,6 +3,8 @@ package obligo.engine.hub;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
 
@@ -11,17 +13,20 @@ import obligo.protocol.Coverage;
  *
  * <p>Members never answer at the same moment, and to name all that the first one leaves behind
  * would cost members squared. So the common epoch waits for every member that has kept up so far,
- * but only for a while. One that misses it is late, and is not waited for until it has caught up.
+ * but only for a while. One that misses it is late, and is not waited for until it has caught up,
+ * neither here nor in later groups.
  */
 final class MergedCoverage {
   /** How long the common epoch waits for the rest once some member is beyond it. */
-  static final long PATIENCE_MS = 100;
-
-  /** A longer list of late members is published only once in each such wait. */
-  private static final int FEW = 8;
+  static final long PATIENCE_MS = 80;
 
   private final int[] members;
   private final long[] reached;
+
+  /** Members that were late elsewhere, and have yet to answer here. */
+  private final boolean[] isExcused;
+
+  private final Agenda agenda;
   private Coverage published;
   private long common;
 
@@ -32,21 +37,23 @@ final class MergedCoverage {
   private long lead;
 
   private boolean hasChanged;
-  private boolean isWithheld;
   private long deadlineMs = Long.MAX_VALUE;
   private long leadAtDeadline;
 
-  /**
-   * Nothing is asked about the epochs through {@code start}, so all members have answered those.
-   */
-  MergedCoverage(int[] members, long start) {
+  /** Nothing is asked about a member's epochs before its first, so it has answered those. */
+  MergedCoverage(int[] members, long[] firstEpochs, Agenda agenda) {
     this.members = members;
+    this.agenda = agenda;
+    common = Arrays.stream(firstEpochs).min().orElse(0) - 1;
+    published = Coverage.of(common);
+    lead = common;
     reached = new long[members.length];
-    Arrays.fill(reached, start);
-    published = Coverage.of(start);
-    common = start;
-    lead = start;
-    awaited = members.length;
+    isExcused = new boolean[members.length];
+    for (int member = 0; member < members.length; member++) {
+      reached[member] = firstEpochs[member] - 1;
+      isExcused[member] = agenda.rounds().isLate(members[member]);
+      awaited += reached[member] == common && !isExcused[member] ? 1 : 0;
+    }
   }
 
   Coverage published() {
@@ -64,51 +71,82 @@ final class MergedCoverage {
    */
   void advance(int member, long through, long telling) {
     if (through > reached[member]) {
-      awaited -= reached[member] == common ? 1 : 0;
+      awaited -= reached[member] == common && !isExcused[member] ? 1 : 0;
+      isExcused[member] = false;
       hasChanged |= reached[member] < common || awaited == 0;
       reached[member] = through;
       lead = Math.max(lead, telling);
     }
   }
 
-  /** Brings {@link #published} up to date, if it is time to. True if that has changed it. */
-  boolean publish(long nowMs) {
+  /** Whether these members have nothing more to say. */
+  boolean hasEnded(IntPredicate isAsked) {
+    return IntStream.range(0, members.length)
+        .allMatch(member -> reached[member] == Epochs.FOREVER || !isAsked.test(members[member]));
+  }
+
+  long lead() {
+    return lead;
+  }
+
+  /** Notes that somebody waits for the members to pass an epoch. False if that is no news. */
+  boolean urge(long epoch) {
+    boolean isNews = epoch > Math.max(lead, common);
+    lead = Math.max(lead, epoch);
+    return isNews;
+  }
+
+  /** Whether some member is beyond the common epoch, so that the others may yet become late. */
+  boolean isLed() {
+    return lead > common;
+  }
+
+  /**
+   * Brings {@link #published} up to date, if it is time to. True if that has changed it.
+   *
+   * @param horizon see {@link Agenda#horizon}
+   */
+  boolean publish(long nowMs, long horizon) {
+    long present = Math.min(lead, horizon);
     boolean isOverdue = nowMs >= deadlineMs;
     Coverage before = published;
     if (isOverdue) {
       common = Math.max(common, leadAtDeadline);
     }
-    if (hasChanged || isOverdue) {
+    if (hasChanged || isOverdue || (awaited == 0 && present > common)) {
       hasChanged = false;
-      Coverage current = merge();
-      isWithheld = !isOverdue && current.late().size() > FEW;
-      published = isWithheld ? published : current;
+      published = merge(present);
     }
-    if (!isWithheld && common >= leadAtDeadline) {
+    if (common >= leadAtDeadline) {
       deadlineMs = Long.MAX_VALUE;
     }
-    if (deadlineMs == Long.MAX_VALUE && (isWithheld || lead > common)) {
+    if (deadlineMs == Long.MAX_VALUE && present > common) {
       deadlineMs = nowMs + PATIENCE_MS;
-      leadAtDeadline = lead;
+      leadAtDeadline = present;
     }
     return !published.equals(before);
   }
 
-  private Coverage merge() {
+  private Coverage merge(long present) {
     long least = Epochs.FOREVER;
-    List<Coverage.Late> late = new ArrayList<>();
     for (int member = 0; member < members.length; member++) {
-      if (reached[member] < common) {
-        late.add(new Coverage.Late(members[member], reached[member]));
-      } else {
+      if (reached[member] >= common && !isExcused[member]) {
         least = Math.min(least, reached[member]);
       }
     }
     // Members that have ended must not make all the others late for ever.
-    common = least < Epochs.FOREVER || late.isEmpty() ? least : Math.max(common, lead);
+    boolean hasAllEnded = Arrays.stream(reached).allMatch(epoch -> epoch == Epochs.FOREVER);
+    common = least < Epochs.FOREVER || hasAllEnded ? least : Math.max(common, present);
     awaited = 0;
-    for (long epoch : reached) {
-      awaited += epoch == common ? 1 : 0;
+    List<Coverage.Late> late = new ArrayList<>();
+    for (int member = 0; member < members.length; member++) {
+      awaited += reached[member] == common && !isExcused[member] ? 1 : 0;
+      if (reached[member] < common) {
+        late.add(new Coverage.Late(members[member], reached[member]));
+      }
+      if (reached[member] < Math.min(common, agenda.newestEpoch())) {
+        agenda.rounds().noteLate(members[member]);
+      }
     }
     return new Coverage(common, List.copyOf(late));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,11 +90,10 @@ final class Rendezvous {
           for (int node : members) {
             ofGroup.add(feeders.computeIfAbsent(node, _ -> new Feeder(node, from)));
           }
-          var group =
-              new Group(
-                  agenda,
-                  members,
-                  ofGroup.stream().mapToLong(each -> each.from).max().orElseThrow());
+          long[] firstEpochs = new long[members.length];
+          Arrays.fill(
+              firstEpochs, ofGroup.stream().mapToLong(each -> each.from).max().orElse(from));
+          var group = new Group(agenda, members, firstEpochs);
           for (int member = 0; member < members.length; member++) {
             ofGroup.get(member).enrol(group, member);
           }
@@ -139,12 +139,7 @@ final class Rendezvous {
 
   void add(RoutedBatch batch, Group group, IntList rows) {
     store.lookUp(batch, rows);
-    gaps.forEach(
-        gap -> {
-          if (batch.findings().isAbout(gap.node())) {
-            batch.add(gap);
-          }
-        });
+    gaps.forEach(batch::add);
     var reader = new Reader(batch, group);
     readers++;
     for (int i = 0; i < rows.size(); i++) {
@@ -156,6 +151,7 @@ final class Rendezvous {
     batch.addLeg(
         group,
         rows,
+        _ -> true,
         () -> {
           reader.batch = null;
           readers--;
@@ -217,6 +213,7 @@ final class Rendezvous {
       epochsFed += Group.reachOf(fed) - reach;
       through = fed.coverage().through();
       reach = Group.reachOf(fed);
+      agenda.noteEpoch(reach);
       for (int i = 0; i < ownGroups.size(); i++) {
         ownGroups.get(i).advance(places.getInt(i), through, reach);
       }

@@ -17,31 +17,18 @@ import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers obligations about groups. Each {@link Flow} of them is either {@linkplain Forwarding
- * forwarded} to every member, or joined with the members' feeds at a {@link Rendezvous}.
- *
- * <p>It works in <b>rounds</b>, so that what arrives close together shares its messages. A round
- * takes whatever has come, and waits for nobody.
+ * Answers obligations about groups, and thin flows of them about single nodes. Each {@link Flow} is
+ * either {@linkplain Forwarding forwarded} to the nodes, or joined with their feeds at a {@link
+ * Rendezvous}. It works in {@link Rounds}, so that what arrives close together shares its messages.
  */
 public final class Router implements Answerer {
-  /** The least time between two rounds. */
-  static final long ROUND_MS = 20;
-
   private static final long DEFAULT_FED_BYTES = 256L << 20;
-
-  /** Batches that begin so many epochs apart are not merged, lest an old one delay a new one. */
-  private static final int ERA_EPOCHS = 256;
 
   private record Arrival(Obligations batch, Reply reply) {}
 
-  /** What batches have in common if they are forwarded together. */
-  private record Destination(IntList members, long era, boolean lastsLong) {
-    static Destination of(Obligations batch) {
-      long first = batch.firstEpoch();
-      return new Destination(
-          IntList.of(batch.nodes()), first / ERA_EPOCHS, batch.lastEpoch() - first > ERA_EPOCHS);
-    }
-  }
+  /** The rows of a batch that are routed together. Places are told apart by their arrays. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Route(Flow flow, int[] place) {}
 
   private final Peers peers;
   private final int partition;
@@ -52,7 +39,8 @@ public final class Router implements Answerer {
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
 
-  private long nextRoundMs = Long.MIN_VALUE;
+  /** Whether a round has more arrivals than one step could route. */
+  private boolean isRouting;
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
@@ -77,21 +65,36 @@ public final class Router implements Answerer {
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
     arrivals.add(new Arrival(batch, reply));
+    if (feeds.urgent().hasAnyOf(batch)) {
+      agenda.rounds().hurry();
+    }
   }
 
   /**
-   * Runs a round if one is due, which routes about so many new obligations at most.
+   * Does what is due of a round, and routes about so many new obligations at most.
    *
    * @return when to call again if nothing arrives: {@code nowMs} if work is left
    */
   public long step(long nowMs, int budget) {
-    if (nowMs >= dueMs()) {
-      tendFlows();
-      routeArrivals(budget);
-      agenda.answer(nowMs);
-      nextRoundMs = arrivals.isEmpty() ? nowMs + ROUND_MS : nowMs;
+    Rounds rounds = agenda.rounds();
+    if (isRouting) {
+      isRouting = !askNodes(budget);
     }
-    return dueMs();
+    while (!isRouting) {
+      switch (rounds.advance(nowMs, newsAtMs())) {
+        case ASK -> isRouting = !askNodes(budget);
+        case ANSWER -> {
+          // Feeds have gone on meanwhile, and must be joined before their coverage is told.
+          tendFlows();
+          agenda.askNodes(peers);
+          agenda.answer(nowMs);
+        }
+        case WAIT -> {
+          return rounds.dueMs(newsAtMs());
+        }
+      }
+    }
+    return nowMs;
   }
 
   /** A running count: about one unit for each obligation, match and answer. */
@@ -99,8 +102,8 @@ public final class Router implements Answerer {
     return agenda.workDone();
   }
 
-  private long dueMs() {
-    return arrivals.isEmpty() ? Math.max(nextRoundMs, agenda.dueMs()) : nextRoundMs;
+  private long newsAtMs() {
+    return arrivals.isEmpty() ? agenda.dueMs() : Long.MIN_VALUE;
   }
 
   /** If they are too large together, the largest gives way. */
@@ -111,55 +114,48 @@ public final class Router implements Answerer {
     flowsByFeed.values().forEach(flow -> flow.tend(mostBytes));
   }
 
-  private void routeArrivals(int budget) {
-    Map<Destination, Forwarding> round = new LinkedHashMap<>();
+  /** Routes what has arrived, and asks the nodes. False if some is left. */
+  private boolean askNodes(int budget) {
+    tendFlows();
     for (long routed = 0; routed < budget && !arrivals.isEmpty(); ) {
       Arrival arrival = arrivals.remove();
       if (!arrival.reply.isCancelled()) {
         routed += arrival.batch.size();
-        route(arrival.batch, arrival.reply, round);
+        route(arrival.batch, arrival.reply);
       }
     }
-    round.values().forEach(forwarding -> forwarding.send(peers));
+    agenda.askNodes(peers);
+    return arrivals.isEmpty();
   }
 
-  private void route(Obligations rows, Reply reply, Map<Destination, Forwarding> round) {
+  private void route(Obligations rows, Reply reply) {
     @Nullable Query[] queries = new Query[rows.questions().size()];
     @Nullable Flow[] flows = new Flow[queries.length];
     for (int question = 0; question < queries.length; question++) {
       QueryName name = rows.questions().get(question).query();
       FeedCatalogue.Entry entry = feeds.entryOf(name);
-      if (entry != null && rows.nodes().length > 1) {
+      if (entry != null) {
         queries[question] = feeds.query(name);
         flows[question] = flowsByFeed.computeIfAbsent(entry, this::newFlow);
       }
     }
-    var batch = new RoutedBatch(rows, queries, reply);
-    reply.onCancel(() -> agenda.wake(batch));
+    var batch = new RoutedBatch(rows, queries, feeds.urgent().hasAnyOf(rows), reply);
+    reply.onCancel(() -> agenda.drop(batch));
     agenda.wake(batch);
-    IntList forwarded = joinAtHub(batch, flows);
-    if (!forwarded.isEmpty()) {
-      round
-          .computeIfAbsent(Destination.of(rows), _ -> new Forwarding(rows.nodes(), agenda))
-          .add(batch, forwarded);
-    }
-  }
-
-  /** Gives each row to its flow's rendezvous, and returns the rows that have none. */
-  private IntList joinAtHub(RoutedBatch batch, @Nullable Flow[] flows) {
-    Obligations rows = batch.rows();
-    Map<Flow, IntList> rowsByFlow = new LinkedHashMap<>();
-    IntList rest = new IntArrayList();
+    Map<Route, IntList> rowsByRoute = new LinkedHashMap<>();
     for (int row = 0; row < rows.size(); row++) {
       Flow flow = flows[rows.question(row)];
-      if (flow != null && KeyDigest.partition(rows.keyHigh(row), partitions) == partition) {
-        rowsByFlow.computeIfAbsent(flow, _ -> new IntArrayList()).add(row);
+      if (flow != null
+          && rows.nodesOf(row).length > 1
+          && KeyDigest.partition(rows.keyHigh(row), partitions) == partition) {
+        rowsByRoute
+            .computeIfAbsent(new Route(flow, rows.nodesOf(row)), _ -> new IntArrayList())
+            .add(row);
       } else {
-        rest.add(row);
+        agenda.forward(batch, row);
       }
     }
-    rowsByFlow.forEach((flow, ofFlow) -> flow.route(batch, ofFlow, rest));
-    return rest;
+    rowsByRoute.forEach((route, ofRoute) -> route.flow.route(batch, ofRoute));
   }
 
   private Flow newFlow(FeedCatalogue.Entry entry) {
@@ -169,9 +165,9 @@ public final class Router implements Answerer {
         () -> new Rendezvous(peers, agenda, entry.feed, storeFor(entry.feed)));
   }
 
-  private static Rendezvous.Store storeFor(Feed feed) {
+  private Rendezvous.Store storeFor(Feed feed) {
     return feed.queries().getFirst() instanceof Query.Events events
-        ? new FedEvents(events.index(), feed.fields())
+        ? new FedEvents(events.index(), agenda)
         : new FedStates();
   }
 }

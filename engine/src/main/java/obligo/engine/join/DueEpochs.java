@@ -17,6 +17,11 @@ public final class DueEpochs {
   private final long[] lasts;
 
   public DueEpochs(Obligations batch) {
+    if (batch.isPaced()) {
+      firsts = new long[] {batch.firstEpoch()};
+      lasts = new long[] {batch.lastEpoch()};
+      return;
+    }
     var ranges = new Long2LongAVLTreeMap();
     ranges.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
@@ -43,24 +48,6 @@ public final class DueEpochs {
   public long after(long epoch) {
     int range = countThrough(lasts, epoch);
     return range == lasts.length ? Epochs.FOREVER : Math.max(firsts[range], epoch + 1);
-  }
-
-  /** The last one that is not after an epoch, or -1. */
-  public long lastThrough(long epoch) {
-    int range = countThrough(firsts, epoch) - 1;
-    return range < 0 ? -1 : Math.min(lasts[range], epoch);
-  }
-
-  public int ranges() {
-    return firsts.length;
-  }
-
-  public long first(int range) {
-    return firsts[range];
-  }
-
-  public long last(int range) {
-    return lasts[range];
   }
 
   private static int countThrough(long[] ascending, long epoch) {

@@ -18,6 +18,10 @@ public final class UrgentQueries {
         .forEach(lookup -> names.add(lookup.query().name()));
   }
 
+  public boolean has(QueryName query) {
+    return names.contains(query);
+  }
+
   public boolean hasAnyOf(Obligations batch) {
     return !names.isEmpty()
         && batch.questions().stream().anyMatch(question -> names.contains(question.query()));

@@ -27,8 +27,20 @@ import obligo.protocol.Question;
 final class CheckedBatch implements Peers.Listener {
   private record Told(int node, long epoch, long value, Values report) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
   private record Row(
-      long key, Query query, Need need, Values arguments, long from, long to, List<Told> told) {}
+      int[] nodes,
+      long key,
+      Query query,
+      Need need,
+      Values arguments,
+      long from,
+      long to,
+      List<Told> told) {
+    boolean isAbout(int node) {
+      return Arrays.binarySearch(nodes, node) >= 0;
+    }
+  }
 
   final Obligations obligations;
   private final List<TraceJournal> journals;
@@ -43,13 +55,21 @@ final class CheckedBatch implements Peers.Listener {
   private boolean ended;
 
   CheckedBatch(int[] nodes, List<TraceJournal> journals, boolean hasPast) {
-    obligations = new Obligations(nodes);
+    this(new Obligations(nodes), journals, hasPast);
+  }
+
+  CheckedBatch(Obligations empty, List<TraceJournal> journals, boolean hasPast) {
+    obligations = empty;
     this.journals = journals;
     lastChecked = journals.stream().mapToLong(TraceJournal::end).max().orElseThrow();
     this.hasPast = hasPast;
   }
 
   void add(Query query, Need need, long key, Values arguments, long from, long to) {
+    add(obligations.nodes(), query, need, key, arguments, from, to);
+  }
+
+  void add(int[] nodes, Query query, Need need, long key, Values arguments, long from, long to) {
     var digest = new KeyDigest(TestCluster.SECRET);
     if (query instanceof Query.States) {
       digest.beginKeyOfState();
@@ -57,8 +77,11 @@ final class CheckedBatch implements Peers.Listener {
     digest.word(key);
     digest.finish();
     int question = obligations.number(new Question(query.name(), need));
-    var _ = obligations.add(question, digest.high(), digest.low(), arguments, from, to);
-    rows.add(new Row(key, query, need, arguments, from, to, new ArrayList<>()));
+    int row = obligations.add(question, digest.high(), digest.low(), arguments, from, to);
+    if (obligations.isMixed()) {
+      obligations.setPlace(row, nodes);
+    }
+    rows.add(new Row(nodes, key, query, need, arguments, from, to, new ArrayList<>()));
   }
 
   boolean hasEnded() {
@@ -78,11 +101,15 @@ final class CheckedBatch implements Peers.Listener {
       var told =
           new Told(matches.node(at), matches.epoch(at), matches.value(at), matches.report(at));
       Row row = rows.get(matches.obligation(at));
-      long covered = told.node == Facts.ANY_NODE ? coverage.least() : of(coverage, told.node);
+      require(told.node == Facts.ANY_NODE || row.isAbout(told.node), "a match is elsewhere", told);
+      long covered =
+          told.node == Facts.ANY_NODE ? coverage.leastAt(row.nodes) : of(coverage, told.node);
       require(Math.max(told.epoch, row.from) > covered, "a match follows its coverage", told);
       require(told.epoch <= row.to, "a match is after its window", told);
       require(
-          obligations.nodes().length > 1 || told.epoch <= answers.coverage().through(),
+          obligations.isMixed()
+              || obligations.nodes().length > 1
+              || told.epoch <= answers.coverage().through(),
           "a node's match is beyond its coverage",
           told);
       row.told.add(told);
@@ -101,7 +128,8 @@ final class CheckedBatch implements Peers.Listener {
       require(of(coverage, node) >= of(before, node), "coverage goes back", coverage);
       rows.forEach(row -> check(row, node, of(before, node), of(coverage, node)));
     }
-    rows.forEach(row -> check(row, Facts.ANY_NODE, before.least(), coverage.least()));
+    rows.forEach(
+        row -> check(row, Facts.ANY_NODE, before.leastAt(row.nodes), coverage.leastAt(row.nodes)));
   }
 
   @Override
@@ -116,7 +144,8 @@ final class CheckedBatch implements Peers.Listener {
       for (int number = 0; number < rows.size(); number++) {
         Row row = rows.get(number);
         boolean isDue =
-            (row.need != Need.ANY || row.told.isEmpty())
+            row.isAbout(node)
+                && (row.need != Need.ANY || row.told.isEmpty())
                 && reached >= (obligations.isDueAtEnd(number) ? row.to : row.from);
         require(
             !isDue || of(coverage, node) >= Math.min(reached, row.to),
@@ -128,7 +157,8 @@ final class CheckedBatch implements Peers.Listener {
   }
 
   private void check(Row row, int node, long after, long through) {
-    if (row.need == Need.ANY && !row.told.isEmpty()) {
+    if ((row.need == Need.ANY && !row.told.isEmpty())
+        || (node != Facts.ANY_NODE && !row.isAbout(node))) {
       return;
     }
     long last = Math.min(Math.min(through, row.to), Math.max(row.from, lastChecked));
@@ -219,7 +249,7 @@ final class CheckedBatch implements Peers.Listener {
 
   private long trueCount(Row row, int node, long epoch) {
     return node == Facts.ANY_NODE
-        ? Arrays.stream(obligations.nodes()).mapToLong(each -> trueCount(row, each, epoch)).sum()
+        ? Arrays.stream(row.nodes).mapToLong(each -> trueCount(row, each, epoch)).sum()
         : Math.min(positions(row, node, epoch).length, isSum(row) ? 1 : Integer.MAX_VALUE);
   }
 

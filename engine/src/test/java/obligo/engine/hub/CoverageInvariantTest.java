@@ -20,6 +20,7 @@ import obligo.planner.Ability;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.Values;
+import obligo.protocol.Obligations;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
  * out of credit and room. {@code -Dcoverage.seeds=N} runs more cases.
  */
 class CoverageInvariantTest {
+  private static final int[] ODD = {1, 3};
+  private static final int[] ALL = {0, 1, 2, 3};
   private static final Plan PLAN =
       Plan.of(
           Rules.compile(
@@ -156,12 +159,17 @@ class CoverageInvariantTest {
       return fed;
     }
 
+    private int[] place() {
+      return random.nextInt(4) == 0
+          ? new int[] {random.nextInt(4)}
+          : random.nextInt(4) == 0 ? ODD : ALL;
+    }
+
     private void ask(long present) {
-      int[] nodes =
-          random.nextInt(4) == 0
-              ? new int[] {random.nextInt(4)}
-              : random.nextInt(4) == 0 ? new int[] {1, 3} : new int[] {0, 1, 2, 3};
-      var batch = new CheckedBatch(nodes, journals, hasPast);
+      int[] nodes = place();
+      boolean isMixed = random.nextInt(3) == 0;
+      var batch =
+          new CheckedBatch(isMixed ? new Obligations() : new Obligations(nodes), journals, hasPast);
       long epoch = Math.max(0, present - (random.nextInt(8) == 0 ? random.nextInt(epochs / 2) : 0));
       int firstRule = random.nextInt(PLAN.rules().size());
       int rules = 1 + random.nextInt(4);
@@ -175,10 +183,17 @@ class CoverageInvariantTest {
         long to =
             epochs < 100 && random.nextInt(100) == 0 ? Epochs.FOREVER : from + random.nextInt(12);
         Values arguments = lookup.arguments(trigger, random.nextInt(4), epoch, random.nextInt(4));
-        batch.add(lookup.query(), lookup.need(), trigger.words()[0], arguments, from, to);
+        batch.add(
+            isMixed ? place() : nodes,
+            lookup.query(),
+            lookup.need(),
+            trigger.words()[0],
+            arguments,
+            from,
+            to);
         batch.obligations.setDueAtEnd(batch.obligations.size() - 1, dueAtEnd.test(lookup));
       }
-      if (nodes.length == 1) {
+      if (nodes.length == 1 && !isMixed) {
         open.put(batch, cluster.ask(nodes[0], batch.obligations, batch)::cancel);
       } else {
         var reply = new TestCluster.TestReply(batch::answered);

@@ -134,7 +134,7 @@ class SettlingCostTest {
     world.silent = 3;
     world.run(3);
     world.saveEpoch();
-    world.pass(Router.ROUND_MS);
+    world.pass(Rounds.GATHER_MS);
 
     assertThat(batch.coverage()).isEqualTo(new Coverage(8, List.of(new Coverage.Late(3, 4))));
   }
@@ -180,7 +180,7 @@ class SettlingCostTest {
       } else {
         router.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
       }
-      pass(Router.ROUND_MS);
+      pass(Rounds.GATHER_MS);
       return batch;
     }
 

@@ -1,0 +1,113 @@
+package obligo.engine.hub;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/**
+ * When a router acts. Nodes write to it every other epoch, at about the same time, so a round
+ * serves them all with one packet each way for each of two legs:
+ *
+ * <pre>
+ * phase      lasts                                         and ends with
+ * idle       until there is news
+ * gathering  a fixed time, for the news of the others      asking the nodes
+ * asking     until those have replied, or for a fixed time answering the owners
+ * </pre>
+ *
+ * <p>A node that is slow misses the round, and its news begins another. One that is known to be
+ * late is not waited for at all.
+ */
+final class Rounds {
+  /** A save, a link between sites and a busy node's work differ by about so much. */
+  static final long GATHER_MS = 50;
+
+  /** A round trip between sites, and some time to work. */
+  static final long REPLY_MS = 60;
+
+  /** While a rule with several steps is being served, this takes the place of both. */
+  private static final long HURRIED_MS = 10;
+
+  /** Both hurry and lateness are forgotten so long after they last showed. */
+  private static final long MEMORY_MS = 2_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What a router is to do. */
+  enum Act {
+    WAIT,
+    ASK,
+    ANSWER
+  }
+
+  private final Int2LongOpenHashMap lateUntilMs = new Int2LongOpenHashMap();
+  private long nowMs;
+  private long askAtMs = NEVER;
+  private long answerAtMs = NEVER;
+  private long hurryUntilMs = Long.MIN_VALUE;
+  private long number;
+  private int awaitedReplies;
+
+  Rounds() {
+    lateUntilMs.defaultReturnValue(Long.MIN_VALUE);
+  }
+
+  /**
+   * Moves on to the phase that is due. Call it again after acting.
+   *
+   * @param newsAtMs from when there is something to pass on
+   */
+  Act advance(long timeMs, long newsAtMs) {
+    nowMs = timeMs;
+    if (answerAtMs != NEVER) {
+      if (awaitedReplies > 0 && nowMs < answerAtMs) {
+        return Act.WAIT;
+      }
+      answerAtMs = NEVER;
+      return Act.ANSWER;
+    }
+    if (newsAtMs <= nowMs) {
+      askAtMs = Math.min(askAtMs, nowMs + (isHurried() ? HURRIED_MS : GATHER_MS));
+    }
+    if (nowMs < askAtMs) {
+      return Act.WAIT;
+    }
+    askAtMs = NEVER;
+    answerAtMs = nowMs + (isHurried() ? HURRIED_MS : REPLY_MS);
+    number++;
+    awaitedReplies = 0;
+    return Act.ASK;
+  }
+
+  /** The time of the last advance. */
+  long nowMs() {
+    return nowMs;
+  }
+
+  /** When to advance again, after being told to wait, if nothing arrives. */
+  long dueMs(long newsAtMs) {
+    return answerAtMs != NEVER ? answerAtMs : askAtMs != NEVER ? askAtMs : newsAtMs;
+  }
+
+  /** Has this round wait for a node's reply. Returns what is to run when that comes. */
+  Runnable awaitReply() {
+    long round = number;
+    awaitedReplies++;
+    return () -> awaitedReplies -= round == number ? 1 : 0;
+  }
+
+  /** Notes that something is being served which has no time for rounds. */
+  void hurry() {
+    hurryUntilMs = nowMs + MEMORY_MS;
+  }
+
+  private boolean isHurried() {
+    return nowMs < hurryUntilMs;
+  }
+
+  void noteLate(int node) {
+    lateUntilMs.put(node, nowMs + MEMORY_MS);
+  }
+
+  boolean isLate(int node) {
+    return nowMs < lateUntilMs.get(node);
+  }
+}
