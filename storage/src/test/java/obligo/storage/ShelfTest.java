@@ -103,6 +103,16 @@ class ShelfTest {
   }
 
   @Test
+  void oneSmallCommandThatShelvesMuchBringsASnapshot() {
+    try (var cluster = start()) {
+      Partitions.logUpTo(cluster, 50_000);
+
+      await("there is one", () -> !cluster.files(cluster.leader(), "snapshot").isEmpty());
+      assertThat(manifest(cluster, cluster.leader()).files()).hasSizeGreaterThan(100);
+    }
+  }
+
+  @Test
   void aFollowerWithAnEmptyDiskFetchesIt() throws IOException {
     try (var cluster = start()) {
       logMore(cluster, 5_000);

@@ -19,6 +19,7 @@ public final class OpenShelfFiles implements ShelfFiles, AutoCloseable {
   /** The one that was opened first comes first. */
   private final SequencedMap<ShelfFile, RandomAccessFile> open = new LinkedHashMap<>();
 
+  private long writtenBytes;
   private boolean isClosed;
 
   public OpenShelfFiles(ShelfFolder folder) {
@@ -32,6 +33,11 @@ public final class OpenShelfFiles implements ShelfFiles, AutoCloseable {
     try (OutputStream out = new FileOutputStream(folder.pathOf(file).toFile())) {
       out.write(content);
     }
+    writtenBytes += content.length;
+  }
+
+  public synchronized long writtenBytes() {
+    return writtenBytes;
   }
 
   @Override

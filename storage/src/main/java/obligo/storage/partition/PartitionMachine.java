@@ -53,6 +53,7 @@ final class PartitionMachine implements Machine {
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
   private long snapshotIndex;
   private long commandBytes;
+  private long shelfBytesAtTheCut;
 
   /** The random id of the leader that wrote the command that is being applied. */
   private int leader;
@@ -173,7 +174,9 @@ final class PartitionMachine implements Machine {
     long logBytes = commandBytes + (span.last() - snapshotIndex) * ENTRY_OVERHEAD_BYTES;
     long segment = settings.segmentBytes();
     if (logBytes >= SEGMENTS_TO_REPLAY * segment
-        || archive.unsealedBytes() >= SEGMENTS_IN_A_CHUNK * segment) {
+        || archive.unsealedBytes() >= SEGMENTS_IN_A_CHUNK * segment
+        // A few bytes of the log can shelve millions, and only a snapshot frees outlived files.
+        || shelfFiles.writtenBytes() - shelfBytesAtTheCut >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
       Snapshot snapshot =
           new Snapshot(last, archive.seal(settings.verdictBytes()), state(), clerk.shelfManifest());
@@ -181,6 +184,7 @@ final class PartitionMachine implements Machine {
       due.set(new Cut(snapshot, snapshotIndex));
       snapshotIndex = span.last();
       commandBytes = 0;
+      shelfBytesAtTheCut = shelfFiles.writtenBytes();
     }
   }
 
