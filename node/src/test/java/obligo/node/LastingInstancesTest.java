@@ -67,6 +67,37 @@ class LastingInstancesTest {
     }
   }
 
+  @Test
+  void theLogKeepsThemOnDiskThroughTheLossOfEveryDiskInTurn() throws IOException {
+    int holds = 6_000;
+    try (var cluster =
+        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+      send(cluster, events("hold", 0, holds), "");
+      for (int seat = 0; seat < 3; seat++) {
+        String process = "log-" + seat;
+        Path data = dataOf(cluster, process);
+        Await.until(
+            process + " has a shelf",
+            () -> passTime(cluster, 100) && Files.exists(data.resolve("partition-3/shelf")));
+        cluster.stop(process);
+        send(cluster, "", events("capture", 1_000 * seat, 1_000 * seat + 1_000));
+        Files.move(data, LocalServers.spareOf(data));
+        cluster.start(process);
+        Await.until(
+            process + " serves", () -> cluster.get(process, "/healthz").statusCode() == 200);
+      }
+      passTime(cluster, 100_000);
+
+      Await.until("all have verdicts", () -> verdicts(cluster).size() >= holds);
+      assertThat(verdicts(cluster).stream().sorted())
+          .isEqualTo(
+              IntStream.range(0, holds)
+                  .mapToObj(id -> id + (id < 3_000 ? " met" : " broken"))
+                  .sorted()
+                  .toList());
+    }
+  }
+
   private static Path dataOf(LocalServers cluster, String process) {
     return Path.of(cluster.deployment().process(process).data());
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 /** A tenth of a default partition: five nodes of fifty, and a tenth of a heap of 3 GiB. */
 class DayLongHoldsTest {
   private static final int EPOCHS = 90_000;
+  private static final long LOG_HEAP_BYTES = (3L << 30) / 10;
   private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
   private static final String RULES =
       """
@@ -32,24 +33,25 @@ class DayLongHoldsTest {
       rule canary on h: hold at all expect hold(id == h.id) at here
       """;
 
+  /** With a twentieth of that heap, which pending sets would fill in a third of the time. */
   @Test
   void oneInEachEpochLeavesTheLogRoomForOtherRules() {
-    run(Core.NEW);
+    run(Core.NEW, LOG_HEAP_BYTES / 20);
   }
 
-  /** It takes two minutes. Both cores have the same log. */
+  /** It takes two minutes. This core shelves nothing. */
   @Test
   @EnabledIfSystemProperty(named = "slow", matches = "true")
   void soItDoesUnderTheOldCore() {
-    run(Core.OLD);
+    run(Core.OLD, LOG_HEAP_BYTES);
   }
 
-  private static void run(Core core) {
+  private static void run(Core core, long logHeapBytes) {
     var heaps =
         new Conditions() {
           @Override
           public Budget budget() {
-            return Budget.forHeap((3L << 30) / 10);
+            return Budget.forHeap(logHeapBytes);
           }
 
           @Override

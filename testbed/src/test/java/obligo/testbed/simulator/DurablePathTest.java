@@ -73,6 +73,7 @@ class DurablePathTest {
   private boolean keepsJournals;
   private boolean hasLocalJournals;
   private long bytesBetweenNodes;
+  private long bytesFromTheLog;
   private long term;
 
   static IntStream seeds() {
@@ -185,6 +186,45 @@ class DurablePathTest {
   }
 
   @Test
+  void aNewOwnerFetchesNoOldInstanceAndStillCountsThem() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    int holds = 5_000;
+    seal(cluster, 0, 0, events(HOLD, holds));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    bytesFromTheLog = 0;
+    restart(cluster, 0);
+    IntStream.range(50, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(bytesFromTheLog).isLessThan(holds);
+    assertThat(cluster.leader(0).orElseThrow().monitor().status().openInstances()).isEqualTo(holds);
+  }
+
+  @Test
+  void aShelvedInstanceWhoseTriggerIsLostWithTheOnlyDiskIsUndecided() {
+    hasLocalJournals = true;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    seal(cluster, 0, 0, events(HOLD, 30));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    cluster.loseDisk(0);
+    restart(cluster, 0);
+    cluster.runFor(2_000);
+    cluster.save(0, Batch.sealed(0, events(HOLD, 20)));
+    cluster.save(0, new Batch(1, 0, List.of(), Batch.End.SEAL, 49, false, false));
+    seal(cluster, 50, 1, events(CAPTURE, 30));
+    IntStream.range(51, 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log).hasSize(30);
+    log.forEach(
+        (instance, logged) ->
+            assertThat(logged.verdict())
+                .isEqualTo(instance.index() < 20 ? Verdict.MET : Verdict.UNDECIDED));
+  }
+
+  @Test
   void noRowOutlivesItsWindowOrItsVerdict() {
     VirtualCluster cluster =
         start(
@@ -238,6 +278,7 @@ class DurablePathTest {
           public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
             bytesBetweenNodes +=
                 from.participant() < NODES && to.participant() < NODES ? packet.length : 0;
+            bytesFromTheLog += from.participant() == NODES ? packet.length : 0;
             arriveAfterMs.accept(random.nextInt(slownessMs));
           }
 
