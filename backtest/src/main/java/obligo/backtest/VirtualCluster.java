@@ -374,6 +374,7 @@ public final class VirtualCluster {
             Throttle.NONE,
             plan.tuning().epochMs(),
             plan.tuning().checkpointEpochs(),
+            plan.tuning().fingerprintBits(),
             conditions.catchUpLimits());
     if (!layout.isHub(self.participant())) {
       return new obligo.engine.NodeMonitor(

@@ -11,6 +11,7 @@ import obligo.engine.hub.Router;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
 import obligo.model.Layout;
+import obligo.protocol.Fingerprints;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.transport.Address;
@@ -75,7 +76,7 @@ public final class HubMonitor implements Hub {
             partition,
             control,
             host);
-    sessions = new Sessions(layout, self, wire, host);
+    sessions = new Sessions(layout, self, wire, host, new Fingerprints(context.fingerprintBits()));
     router = new Router(sessions, layout.partitionOf(self), layout.partitions());
     plans = new Plans(context.rulebook(), context.planCache(), router::addPlan);
     membership = new Membership(layout, self, sessions);

@@ -14,6 +14,7 @@ import obligo.verdicts.VerdictProducer;
  * @param nonce a fresh random number
  * @param rulebook the versions known so far; the log tells it of later ones
  * @param checkpointEpochs how many epochs pass between checkpoints
+ * @param fingerprintBits the setting of {@link obligo.protocol.Fingerprints}
  */
 public record MonitorContext(
     Layout layout,
@@ -25,6 +26,7 @@ public record MonitorContext(
     Throttle throttle,
     int epochMs,
     long checkpointEpochs,
+    int fingerprintBits,
     CatchUpLimits limits) {
 
   VerdictProducer newProducer() {

@@ -19,6 +19,7 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
+import obligo.protocol.Fingerprints;
 import obligo.protocol.Lasting;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
@@ -45,6 +46,7 @@ public final class NodeMonitor implements Monitor {
   private final Settler settler;
   private final UrgentQueries urgent = new UrgentQueries();
   private final Plans plans;
+  private final Fingerprints fingerprints;
   private final Sessions sessions;
   private final Transport transport;
   private final JournalRelease release;
@@ -80,7 +82,8 @@ public final class NodeMonitor implements Monitor {
               settler.addPlan(plan);
               urgent.addPlan(plan);
             });
-    sessions = new Sessions(context.layout(), self, wire, new Host());
+    fingerprints = new Fingerprints(context.fingerprintBits());
+    sessions = new Sessions(context.layout(), self, wire, new Host(), fingerprints);
     transport = sessions.transport();
     release = new JournalRelease(context, journal, producer, settler);
   }
@@ -138,6 +141,7 @@ public final class NodeMonitor implements Monitor {
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
     boolean isLeft = settler.step(context.limits().workAStep());
+    fingerprints.setCrowd(settler.crowd());
     sessions.deliverToSelf();
     long dueMs = lasting.step(!leased.isRecovering(), nowMs);
     long started = producer.pending().firstIncomplete();

@@ -35,6 +35,10 @@ public record Values(long[] words, String[] texts) {
     }
   }
 
+  public boolean isEmpty() {
+    return this == NONE || words.length + texts.length == 0;
+  }
+
   Event asEvent() {
     return new Event(Event.UNDECLARED.type(), words, texts);
   }

@@ -4,29 +4,25 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.logic.Facts;
 
 /**
  * Codes the answers of one direction of a session. Most only say that coverage has moved as far as
  * in the answer before, which takes a few bits.
  *
  * <pre>
- * answer   = coverage, count, gaps, count, [is feed, matches]
+ * answer   = coverage, count, gaps, matches
  * coverage = 1: as last time | 0 1: everything | 0 0, step of through, count, (node, lag) of the late
  * gap      = node, from, length
- * match    = step of the obligation, or a fed key (12 bytes); 1 or else 0 and another node;
- *            step of the epoch; value xor 1; report
  * </pre>
  */
 final class AnswersCodec {
   private final int nodes;
-  private final ValuesCodec reports = new ValuesCodec();
+  private final MatchesCodec matches;
   private Coverage coverage = Coverage.NOTHING;
-  private int node = Facts.ANY_NODE;
-  private long epoch;
 
-  AnswersCodec(int nodes) {
+  AnswersCodec(int nodes, KeyCodec keys) {
     this.nodes = nodes;
+    matches = new MatchesCodec(nodes, keys);
   }
 
   void write(MessageWriter out, Answers answers) {
@@ -37,7 +33,7 @@ final class AnswersCodec {
       out.bytes.writeVarint(gap.from());
       EpochCoding.writeEnd(out.bytes, gap.from(), gap.to());
     }
-    writeMatches(out, answers.matches());
+    matches.write(out, answers.matches());
   }
 
   Answers read(MessageReader in) {
@@ -48,7 +44,7 @@ final class AnswersCodec {
       long from = in.bytes.readAtMost(FOREVER);
       gaps.add(new Gap(at, from, EpochCoding.readEnd(in.bytes, from)));
     }
-    return new Answers(readMatches(in), gaps, covered);
+    return new Answers(matches.read(in), gaps, covered);
   }
 
   private void writeCoverage(MessageWriter out, Coverage next) {
@@ -78,47 +74,5 @@ final class AnswersCodec {
     }
     coverage = new Coverage(through, List.copyOf(late));
     return coverage;
-  }
-
-  private void writeMatches(MessageWriter out, Matches matches) {
-    out.number(matches.size());
-    boolean isFeed = matches.size() > 0 && out.flag(matches.hasKeys());
-    for (int row = 0; row < matches.size(); row++) {
-      if (isFeed) {
-        out.bytes.writeLong(matches.keyHigh(row));
-        KeyCoding.writeLow(out.bytes, matches.keyLow(row));
-      } else {
-        out.signed(matches.obligation(row) - (row == 0 ? 0 : matches.obligation(row - 1) + 1L));
-      }
-      if (!out.flag(matches.node(row) == node)) {
-        node = matches.node(row);
-        out.choice(node + 1, nodes + 1);
-      }
-      out.signed(matches.epoch(row) - epoch);
-      epoch = matches.epoch(row);
-      out.number(matches.value(row) ^ 1);
-      reports.write(out, matches.report(row));
-    }
-  }
-
-  private Matches readMatches(MessageReader in) {
-    var matches = new Matches();
-    long left = in.number();
-    boolean isFeed = left > 0 && in.flag();
-    for (int obligation = -1; left > 0; left--) {
-      long high = isFeed ? in.bytes.readLong() : 0;
-      int low = isFeed ? KeyCoding.readLow(in.bytes) : 0;
-      obligation =
-          isFeed ? 0 : (int) in.within(obligation + 1L + in.signed(), 0, Integer.MAX_VALUE);
-      node = in.flag() ? node : in.choice(nodes + 1) - 1;
-      epoch = in.within(epoch + in.signed(), 0, FOREVER - 1);
-      long value = in.within(in.number() ^ 1, 0, FOREVER);
-      if (isFeed) {
-        matches.addFed(high, low, (int) in.within(node, 0, nodes), epoch, value, reports.read(in));
-      } else {
-        matches.add(obligation, node, epoch, value, reports.read(in));
-      }
-    }
-    return matches;
   }
 }

@@ -42,15 +42,27 @@ public final class FrameCodec {
   /** A batch that is one younger has usually had one answer less, so this sum changes little. */
   private long batchPlusNumber;
 
+  /** Its messages stand alone, and have every key whole. */
   public FrameCodec(Layout layout) {
+    this(layout, false);
+  }
+
+  /** {@code isExchanged} tells whether keys go through a {@link KeyExchange}. */
+  FrameCodec(Layout layout, boolean isExchanged) {
     this.layout = layout;
-    obligations = new ObligationsCodec(layout.nodes());
-    answers = new AnswersCodec(layout.nodes());
+    var keys = new KeyCodec(layout.nodes(), isExchanged);
+    obligations = new ObligationsCodec(layout.nodes(), keys);
+    answers = new AnswersCodec(layout.nodes(), keys);
     lasting = new LastingCodec(obligations, answers);
   }
 
   /** Adds a frame to the next message. */
   public void write(Frame frame) {
+    write(frame, 0);
+  }
+
+  /** The same, where so many first bits of an obligation's key will do; 0 for all. */
+  void write(Frame frame, int prefixBits) {
     if (!hasBegun) {
       hasBegun = true;
       Format.MONITOR_FRAMES.writeHeader(out.bytes);
@@ -61,7 +73,7 @@ public final class FrameCodec {
         out.signed(ask.batch() - asked - 1);
         asked = ask.batch();
         out.number(ask.answeredThrough() + 1);
-        obligations.write(out, ask.obligations());
+        obligations.write(out, ask.obligations(), prefixBits);
       }
       case Frame.Cancel cancel -> {
         out.number(CANCEL);
@@ -104,15 +116,22 @@ public final class FrameCodec {
 
   /** It is an error to take a message that has no frame. */
   public byte[] takeMessage() {
-    out.number(END);
-    byte[] message = out.finish();
+    return endMessage().finish();
+  }
+
+  MessageWriter endMessage() {
+    MessageWriter message = out;
+    message.number(END);
     out = new MessageWriter();
     return message;
   }
 
   /** Throws {@link obligo.model.BadInput} if a frame is malformed, which ends the session. */
   public void read(byte[] message, Consumer<Frame> frames) {
-    var in = new MessageReader(message);
+    read(new MessageReader(message), frames);
+  }
+
+  void read(MessageReader in, Consumer<Frame> frames) {
     if (!hasBegun) {
       hasBegun = true;
       Format.MONITOR_FRAMES.readHeader(in.bytes);

@@ -93,7 +93,7 @@ final class LastingCodec {
 
   private void write(MessageWriter out, int kind, Obligations batch, List<Tag> tags) {
     out.bytes.writeByte(kind);
-    obligations.write(out, batch);
+    obligations.write(out, batch, 0);
     write(out.bytes, tags);
   }
 

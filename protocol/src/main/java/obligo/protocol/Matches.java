@@ -1,10 +1,10 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import obligo.logic.Facts;
 import obligo.planner.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The facts in an answer, as rows of primitive arrays. Each names an obligation by its row in the
@@ -18,80 +18,151 @@ import obligo.planner.Values;
  *       and one may repeat the value before it;
  *   <li>for a part of a rule, the ordinal of its verdict.
  * </ul>
+ *
+ * <pre>
+ * row | obligation, or a fed key's low 32; node 32 | epoch 64 | value 64 | witness, or high 64 |
+ * </pre>
  */
 public final class Matches {
   public static final int OFF = 0;
   public static final int ON = 1;
   public static final int UNKNOWN = 2;
 
-  private static final int WIDTH = 3;
+  /** The {@link #witness} of a row whose obligation had its whole key. */
+  public static final long NO_WITNESS = 0;
 
-  private final LongArrayList words = new LongArrayList();
-  private final LongArrayList keys = new LongArrayList();
-  private final List<Values> reports = new ArrayList<>();
+  /** What a reader knows of a witness: that there was one. */
+  static final long UNTOLD_WITNESS = 1;
+
+  private static final int WIDTH = 4;
+  private static final long[] NO_WORDS = {};
+
+  private long[] words = NO_WORDS;
+  private @Nullable Values @Nullable [] reports;
+  private int size;
+  private boolean hasKeys;
+
+  /** The witness of an event or a state with this key. */
+  public static long witnessOf(long keyHigh, long keyLow) {
+    long witness = keyHigh + HashCommon.murmurHash3(~Integer.toUnsignedLong((int) keyLow) << 1);
+    return witness == NO_WITNESS ? UNTOLD_WITNESS : witness;
+  }
 
   public void add(int obligation, int node, long epoch, long value) {
     add(obligation, node, epoch, value, Values.NONE);
   }
 
   public void add(int obligation, int node, long epoch, long value, Values report) {
-    words.add((long) obligation << Integer.SIZE | Integer.toUnsignedLong(node));
-    words.add(epoch);
-    words.add(value);
-    reports.add(report);
+    int at = size * WIDTH;
+    if (at == words.length) {
+      reserve(Math.max(4, 2 * size));
+    }
+    words[at] = (long) obligation << Integer.SIZE | Integer.toUnsignedLong(node);
+    words[at + 1] = epoch;
+    words[at + 2] = value;
+    if (!report.isEmpty()) {
+      replaceReport(size, report);
+    }
+    size++;
   }
 
   /** Adds a row of a {@link Feed}. Either all rows of an answer have keys, or none has. */
   public void addFed(long keyHigh, int keyLow, int node, long epoch, long value, Values report) {
-    keys.add(keyHigh);
-    keys.add(keyLow);
-    add(0, node, epoch, value, report);
+    hasKeys = true;
+    add(keyLow, node, epoch, value, report);
+    words[size * WIDTH - 1] = keyHigh;
+  }
+
+  /** Makes room for so many rows in all. */
+  public void reserve(int rows) {
+    if (rows * WIDTH > words.length) {
+      words = Arrays.copyOf(words, rows * WIDTH);
+    }
   }
 
   /** Adds another node's events to a row's count. The row then names no node. */
   public void addToCount(int row, long count) {
-    words.set(row * WIDTH, words.getLong(row * WIDTH) | Integer.toUnsignedLong(Facts.ANY_NODE));
-    words.set(row * WIDTH + 2, value(row) + count);
+    words[row * WIDTH] |= Integer.toUnsignedLong(Facts.ANY_NODE);
+    words[row * WIDTH + 2] += count;
+  }
+
+  public void setWitness(int row, long witness) {
+    words[row * WIDTH + 3] = witness;
+  }
+
+  /**
+   * Stands for the whole key that a settler found for a {@linkplain Obligations#prefixBits prefix}.
+   * The session believes such a row only once it has seen that this is the key that was asked.
+   */
+  public long witness(int row) {
+    return hasKeys ? NO_WITNESS : words[row * WIDTH + 3];
+  }
+
+  /** The same rows in the order of their obligations, which takes fewer bits to send. */
+  public Matches byObligation() {
+    int inOrder = 1;
+    while (inOrder < size && obligation(inOrder - 1) <= obligation(inOrder)) {
+      inOrder++;
+    }
+    if (inOrder >= size) {
+      return this;
+    }
+    long[] order = new long[size];
+    Arrays.setAll(order, row -> (long) obligation(row) << Integer.SIZE | row);
+    Arrays.sort(order);
+    var sorted = new Matches();
+    sorted.reserve(size);
+    for (long each : order) {
+      int row = (int) each;
+      sorted.add(obligation(row), node(row), epoch(row), value(row), report(row));
+      sorted.setWitness(sorted.size - 1, witness(row));
+    }
+    return sorted;
   }
 
   public boolean hasKeys() {
-    return !keys.isEmpty();
+    return hasKeys;
   }
 
   public long keyHigh(int row) {
-    return keys.getLong(2 * row);
+    return words[row * WIDTH + 3];
   }
 
   public int keyLow(int row) {
-    return (int) keys.getLong(2 * row + 1);
+    return (int) (words[row * WIDTH] >>> Integer.SIZE);
   }
 
   public int size() {
-    return reports.size();
+    return size;
   }
 
   public int obligation(int row) {
-    return (int) (words.getLong(row * WIDTH) >>> Integer.SIZE);
+    return hasKeys ? 0 : (int) (words[row * WIDTH] >>> Integer.SIZE);
   }
 
   /** {@link obligo.logic.Facts#ANY_NODE} for a count that a hub has added up. */
   public int node(int row) {
-    return (int) words.getLong(row * WIDTH);
+    return (int) words[row * WIDTH];
   }
 
   public long epoch(int row) {
-    return words.getLong(row * WIDTH + 1);
+    return words[row * WIDTH + 1];
   }
 
   public long value(int row) {
-    return words.getLong(row * WIDTH + 2);
+    return words[row * WIDTH + 2];
   }
 
   public Values report(int row) {
-    return reports.get(row);
+    Values report = reports == null || row >= reports.length ? null : reports[row];
+    return report == null ? Values.NONE : report;
   }
 
   public void replaceReport(int row, Values report) {
-    reports.set(row, report);
+    if (reports == null || row >= reports.length) {
+      int rows = words.length / WIDTH;
+      reports = reports == null ? new Values[rows] : Arrays.copyOf(reports, rows);
+    }
+    reports[row] = report;
   }
 }

@@ -10,12 +10,16 @@ final class MessageReader {
   final ByteReader bytes;
   private final RangeDecoder coder;
 
+  private final long[] keys;
+  private int keysRead;
+
   MessageReader(byte[] message) {
-    this(message, new ByteReader(message));
+    this(message, new ByteReader(message), new long[0]);
   }
 
   /** Reads the end of something longer, of which {@code rest} has read the start. */
-  MessageReader(byte[] message, ByteReader rest) {
+  MessageReader(byte[] message, ByteReader rest, long[] keys) {
+    this.keys = keys;
     int length = rest.readCount();
     bytes = new ByteReader(message, rest.position(), length);
     coder = new RangeDecoder(message, rest.position() + length);
@@ -74,6 +78,11 @@ final class MessageReader {
     int value = coder.peek(choices);
     coder.take(value, 1);
     return value;
+  }
+
+  /** The next word of {@link MessageWriter#keys}. */
+  long keyWord() {
+    return keys[(int) within(keysRead++, 0, keys.length - 1L)];
   }
 
   long bits(int count) {

@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import obligo.formats.ByteWriter;
 
 /**
@@ -14,6 +15,13 @@ import obligo.formats.ByteWriter;
  */
 final class MessageWriter {
   final ByteWriter bytes = new ByteWriter();
+
+  /** The keys that a {@link KeyExchange} is to carry to a hub, each as its high and its low. */
+  final LongArrayList keys = new LongArrayList(0);
+
+  /** Takes the witnesses of its matches. */
+  final Check witnesses = new Check();
+
   private final RangeEncoder coder = new RangeEncoder();
   private boolean hasSymbols;
 
@@ -82,7 +90,7 @@ final class MessageWriter {
 
   /** About how many bytes it holds; 0 only if nothing has been written. */
   int size() {
-    return bytes.size() + (hasSymbols ? coder.size() : 0);
+    return bytes.size() + 2 * keys.size() + (hasSymbols ? coder.size() : 0);
   }
 
   /** Nothing may be written after this. */

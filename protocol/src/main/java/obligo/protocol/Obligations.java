@@ -1,14 +1,12 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Values;
@@ -18,49 +16,86 @@ import org.jspecify.annotations.Nullable;
  * A batch of obligations, as rows of primitive arrays. Each row asks a question about a key, at a
  * place, in a window of epochs. In a <b>mixed</b> batch, which only a hub can be asked, each row
  * has a place of its own. Nobody changes a batch once it has been asked.
+ *
+ * <pre>
+ * row | key, high 64 | question 24, bits of a prefix 6, flags 2, key, low 32 | from 64 | to 64 |
+ * </pre>
  */
 public final class Obligations {
-  private static final int WIDTH = 5;
+  private static final int WIDTH = 4;
+  private static final long[] NO_WORDS = {};
+  private static final long DUE_AT_END = 1L << 32;
+  private static final long NEEDS_ANY = 1L << 33;
+  private static final int PREFIX_SHIFT = 34;
+  private static final int QUESTION_SHIFT = 40;
 
-  /** By row, and only in a mixed batch. */
-  private final @Nullable List<int[]> places;
+  /** So few questions are searched one by one. */
+  private static final int FEW = 8;
 
-  private final List<Question> questions;
-  private final Map<Question, Integer> questionNumbers;
-  private final LongArrayList words;
-  private final List<Values> arguments;
-  private final BitSet dueAtEnd;
+  private final boolean isMixed;
+  private final List<Question> questions = new ArrayList<>(2);
+
+  /** An open hash table of the first so many questions' numbers, plus one. */
+  private int @Nullable [] numbers;
+
+  private int hashed;
+  private long[] words = NO_WORDS;
+  private @Nullable Values @Nullable [] arguments;
+  private int @Nullable [][] places;
   private int @Nullable [] nodes;
+  private int size;
+  private int placed;
+  private long firstEpoch = Epochs.FOREVER;
+  private long lastEpoch = -1;
   private boolean isPaced;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
-    this(null, new ArrayList<>());
+    isMixed = true;
   }
 
   /** For the place that has these nodes, in ascending order. */
   public Obligations(int[] nodes) {
-    this(nodes, null);
+    this.nodes = nodes;
+    isMixed = false;
   }
 
-  private Obligations(int @Nullable [] nodes, @Nullable List<int[]> places) {
-    this.nodes = nodes;
-    this.places = places;
-    questions = new ArrayList<>();
-    questionNumbers = new HashMap<>();
-    words = new LongArrayList();
-    arguments = new ArrayList<>();
-    dueAtEnd = new BitSet();
+  /** Makes room for so many rows in all. */
+  public void reserve(int rows) {
+    if (rows * WIDTH > words.length) {
+      words = Arrays.copyOf(words, rows * WIDTH);
+    }
   }
 
   /** The number of a question in this batch. It is added if it is new. */
   public int number(Question question) {
-    return questionNumbers.computeIfAbsent(
-        question,
-        added -> {
-          questions.add(added);
-          return questions.size() - 1;
-        });
+    if (questions.size() <= FEW) {
+      int known = questions.indexOf(question);
+      return known >= 0 ? known : append(question);
+    }
+    if (numbers == null || 2 * questions.size() > numbers.length) {
+      numbers = new int[8 * Integer.highestOneBit(questions.size())];
+      hashed = 0;
+    }
+    for (; hashed < questions.size(); hashed++) {
+      numbers[find(numbers, questions.get(hashed))] = hashed + 1;
+    }
+    int known = numbers[find(numbers, question)] - 1;
+    return known >= 0 ? known : append(question);
+  }
+
+  private int find(int[] table, Question question) {
+    int at = HashCommon.mix(question.hashCode()) & (table.length - 1);
+    while (table[at] != 0 && !questions.get(table[at] - 1).equals(question)) {
+      at = (at + 1) & (table.length - 1);
+    }
+    return at;
+  }
+
+  /** Numbers a question that the batch is known to lack. */
+  int append(Question question) {
+    questions.add(question);
+    return questions.size() - 1;
   }
 
   /**
@@ -68,28 +103,58 @@ public final class Obligations {
    * be {@link obligo.model.Epochs#FOREVER}.
    */
   public int add(int question, long keyHigh, long keyLow, Values values, long from, long to) {
-    words.add(question);
-    words.add(keyHigh);
-    words.add(keyLow);
-    words.add(from);
-    words.add(to);
-    arguments.add(values);
-    return size() - 1;
+    int at = size * WIDTH;
+    if (at == words.length) {
+      reserve(Math.max(4, 2 * size));
+    }
+    long needsAny = questions.get(question).need() == Need.ANY ? NEEDS_ANY : 0;
+    words[at] = keyHigh;
+    words[at + 1] =
+        (long) question << QUESTION_SHIFT | needsAny | Integer.toUnsignedLong((int) keyLow);
+    setWindow(size, from, to);
+    if (!values.isEmpty()) {
+      if (arguments == null || size >= arguments.length) {
+        int rows = words.length / WIDTH;
+        arguments = arguments == null ? new Values[rows] : Arrays.copyOf(arguments, rows);
+      }
+      arguments[size] = values;
+    }
+    return size++;
   }
 
   /** Makes a row's window include another, so that one obligation serves a key that repeats. */
   public void widen(int row, long from, long to) {
-    words.set(row * WIDTH + 3, Math.min(from(row), from));
-    words.set(row * WIDTH + 4, Math.max(to(row), to));
+    setWindow(row, Math.min(from(row), from), Math.max(to(row), to));
+  }
+
+  private void setWindow(int row, long from, long to) {
+    words[row * WIDTH + 2] = from;
+    words[row * WIDTH + 3] = to;
+    firstEpoch = Math.min(firstEpoch, from);
+    lastEpoch = Math.max(lastEpoch, to);
   }
 
   public void setDueAtEnd(int row, boolean isDueAtEnd) {
-    dueAtEnd.set(row, isDueAtEnd && need(row) != Need.ANY);
+    words[row * WIDTH + 1] = (words[row * WIDTH + 1] & ~DUE_AT_END) | (isDueAtEnd ? DUE_AT_END : 0);
   }
 
   /** Whether the asker has no use for a row's silence until its whole window is over. */
   public boolean isDueAtEnd(int row) {
-    return dueAtEnd.get(row) || need(row) == Need.ANY;
+    return (words[row * WIDTH + 1] & (DUE_AT_END | NEEDS_ANY)) != 0;
+  }
+
+  /** Notes that only so many first bits of a row's key have come, from 1 to 63. */
+  public void setPrefixBits(int row, int bits) {
+    words[row * WIDTH + 1] |= (long) bits << PREFIX_SHIFT;
+  }
+
+  /**
+   * 0 if a row has its whole key, as all have but those that a settler has had from a peer.
+   * Otherwise the key has only so many first bits, and each match needs a {@linkplain
+   * Matches#witness witness}.
+   */
+  public int prefixBits(int row) {
+    return (int) (words[row * WIDTH + 1] >>> PREFIX_SHIFT) & (Long.SIZE - 1);
   }
 
   /**
@@ -97,10 +162,14 @@ public final class Obligations {
    * should share the array, which is then looked at once.
    */
   public void setPlace(int row, int[] place) {
-    if (places == null || row != places.size()) {
+    if (!isMixed || row != placed) {
       throw new IllegalStateException("Only the newest row of a mixed batch takes a place");
     }
-    places.add(place);
+    if (places == null || row == places.length) {
+      int rows = words.length / WIDTH;
+      places = places == null ? new int[rows][] : Arrays.copyOf(places, rows);
+    }
+    places[placed++] = place;
     nodes = null;
   }
 
@@ -114,20 +183,25 @@ public final class Obligations {
   }
 
   public boolean isMixed() {
-    return places != null;
+    return isMixed;
   }
 
   public int[] nodesOf(int row) {
-    return places == null ? nodes() : places.get(row);
+    return isMixed ? requireNonNull(places)[row] : nodes();
   }
 
   /** The nodes that any row asks about, in ascending order. */
   public int[] nodes() {
     if (nodes == null) {
       var all = new BitSet();
-      for (int[] place : new HashSet<>(Objects.requireNonNull(places))) {
-        for (int node : place) {
-          all.set(node);
+      // Groups are few and large, so each is walked once.
+      List<int[]> groups = new ArrayList<>();
+      for (int row = 0; row < placed; row++) {
+        int[] place = nodesOf(row);
+        if (place.length == 1 || (!groups.contains(place) && groups.add(place))) {
+          for (int node : place) {
+            all.set(node);
+          }
         }
       }
       nodes = all.stream().toArray();
@@ -140,45 +214,51 @@ public final class Obligations {
   }
 
   public int size() {
-    return arguments.size();
+    return size;
   }
 
   /** The place of a row's question in {@link #questions}. */
   public int question(int row) {
-    return (int) words.getLong(row * WIDTH);
+    return (int) (words[row * WIDTH + 1] >>> QUESTION_SHIFT);
   }
 
   public Need need(int row) {
-    return questions.get(question(row)).need();
+    return needsAny(row) ? Need.ANY : questions.get(question(row)).need();
+  }
+
+  /** Whether a row's need is {@link Need#ANY}, without a look at its question. */
+  public boolean needsAny(int row) {
+    return (words[row * WIDTH + 1] & NEEDS_ANY) != 0;
   }
 
   public long keyHigh(int row) {
-    return words.getLong(row * WIDTH + 1);
+    return words[row * WIDTH];
   }
 
   public long keyLow(int row) {
-    return words.getLong(row * WIDTH + 2);
+    return Integer.toUnsignedLong((int) words[row * WIDTH + 1]);
   }
 
   public long from(int row) {
-    return words.getLong(row * WIDTH + 3);
+    return words[row * WIDTH + 2];
   }
 
   public long to(int row) {
-    return words.getLong(row * WIDTH + 4);
+    return words[row * WIDTH + 3];
   }
 
   public Values arguments(int row) {
-    return arguments.get(row);
+    Values values = arguments == null || row >= arguments.length ? null : arguments[row];
+    return values == null ? Values.NONE : values;
   }
 
   /** The first epoch that any row reads. */
   public long firstEpoch() {
-    return IntStream.range(0, size()).mapToLong(this::from).min().orElse(Epochs.FOREVER);
+    return firstEpoch;
   }
 
   /** The last epoch that any row reads. */
   public long lastEpoch() {
-    return IntStream.range(0, size()).mapToLong(this::to).max().orElse(-1);
+    return lastEpoch;
   }
 }

@@ -2,141 +2,251 @@ package obligo.protocol;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.Stream;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
-import obligo.planner.Need;
-import obligo.planner.QueryName;
+import java.util.Arrays;
+import obligo.planner.Values;
+import obligo.protocol.Shapes.Asked;
+import obligo.protocol.Shapes.Shape;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes the batches of one direction of a session. Rules ask the same questions about the same
- * windows again and again, so a row's <b>shape</b> comes from a dictionary, and its window is
- * expected to lie as far from the batch's anchor as that shape's last did.
+ * windows again and again, so a row has one of few {@link Shapes}, which the row before predicts.
+ * Its window is expected to lie as far from the batch's anchor as that shape's last did.
  *
  * <pre>
- * batch    = 1: mixed | 0, place; is paced, count, questions that the rows do not imply, step of the anchor,
- *            count, rows
- * row      = shape, error of the expected first epoch, [place], key, arguments
- * shape    = question, length of the window, is due at its end
- * question = name (16 bytes), need, is feed
- * key      = 0, 12 bytes | 1, how many rows ago it stood
+ * batch = traits, [place], [questions], [bits of a prefix], step of the anchor, count, rows
+ * row   = shape and marks, [error of the expected first epoch], [place], [key], arguments
  * </pre>
  */
 final class ObligationsCodec {
-  /** A length of 0 stands for a window with no end. */
-  private record Shape(Question question, long epochs, boolean isDueAtEnd) {}
+  // The traits of a batch.
+  private static final int MIXED = 1;
+  private static final int PACED = 1 << 1;
+  private static final int LISTS_QUESTIONS = 1 << 2;
+  private static final int PREFIXES = 1 << 3;
+  private static final int SAME_PLACE = 1 << 4;
+
+  // The marks of a row.
+  private static final int SAME_KEY = 1;
+  private static final int MOVED = 1 << 1;
+  private static final int MARK_BITS = 2;
+  private static final int MARKS = (1 << MARK_BITS) - 1;
+
+  /** A shape that has been used so often learns what follows it. */
+  private static final int COMMON_USES = 16;
+
+  private static final int MOST_SUCCESSORS = 24;
+
+  /** The anchor is chosen to suit the commonest shape in so many first rows. */
+  private static final int ANCHOR_ROWS = 8;
+
+  /** A reader makes room for no more rows than this before it has read them. */
+  private static final int MOST_RESERVED = 1 << 12;
 
   private final PlacesCodec places;
-  private final Dictionary<Question> questions = new Dictionary<>(4_095);
-  private final Dictionary<Shape> shapes = new Dictionary<>(1_023);
+  private final KeyCodec keys;
+  private final Shapes shapes = new Shapes();
   private final ValuesCodec arguments = new ValuesCodec();
+  private final Odds traits = new Odds();
+  private final Odds prefixLengths = new Odds();
+  private final Odds anchorSteps = new Odds();
+  private final Odds counts = new Odds();
+  private final Odds marks = new Odds();
+  private final Odds errors = new Odds();
 
-  /** By shape, its last window's first epoch less the anchor. */
-  private final LongArrayList offsets = new LongArrayList();
+  /** What follows a rare shape, or begins a batch. */
+  private Odds anySuccessors = new Odds(MOST_SUCCESSORS);
 
+  private int[] lastPlace = {};
   private long anchor;
+  private long batches;
 
-  ObligationsCodec(int nodes) {
+  /** The last row's shape, and the last arguments that came with its key. */
+  private @Nullable Shape previous;
+
+  private Values argumentsOfKey = Values.NONE;
+
+  ObligationsCodec(int nodes, KeyCodec keys) {
     places = new PlacesCodec(nodes);
+    this.keys = keys;
   }
 
-  void write(MessageWriter out, Obligations batch) {
-    if (!out.flag(batch.isMixed())) {
-      places.write(out, batch.nodes());
+  /** With {@code prefixBits} of 0, the reader gets every key whole. */
+  void write(MessageWriter out, Obligations batch, int prefixBits) {
+    begin();
+    Asked[] asked = new Asked[batch.questions().size()];
+    for (int question = 0; question < asked.length; question++) {
+      asked[question] = shapes.of(batch.questions().get(question));
     }
-    var _ = out.flag(batch.isPaced());
-    int listed = rowsImplyQuestions(batch) ? 0 : batch.questions().size();
-    out.number(listed);
-    batch.questions().subList(0, listed).forEach(question -> write(out, question));
-    long newAnchor = commonestEnd(batch);
-    out.signed(newAnchor - anchor);
+    writeHead(out, batch, asked, prefixBits);
+    long newAnchor = anchorFor(batch, asked);
+    out.signed(anchorSteps, newAnchor - anchor);
     anchor = newAnchor;
-    out.number(batch.size());
-    var rowOfKey = new Long2IntOpenHashMap(batch.size());
-    rowOfKey.defaultReturnValue(-1);
+    out.number(counts, batch.size());
+    boolean hasPrefix = false;
     for (int row = 0; row < batch.size(); row++) {
-      writeWindow(out, batch, row);
+      int bits = Crowd.mayShorten(batch, row) ? prefixBits : 0;
+      boolean isSameKey = row > 0 && hasLastKey(batch, row) && (bits > 0 || !hasPrefix);
+      Shape shape = Shapes.of(asked[batch.question(row)], batch, row);
+      writeWindow(out, shape, batch.from(row), isSameKey);
       if (batch.isMixed()) {
-        places.write(out, batch.nodesOf(row), shapes.last());
+        places.write(out, batch.nodesOf(row), shape.number);
       }
-      int earlier = rowOfKey.put(batch.keyHigh(row), row);
-      if (out.flag(earlier >= 0 && batch.keyLow(earlier) == batch.keyLow(row))) {
-        out.number(row - 1L - earlier);
-      } else {
-        out.bytes.writeLong(batch.keyHigh(row));
-        KeyCoding.writeLow(out.bytes, (int) batch.keyLow(row));
+      if (!isSameKey) {
+        int low = (int) batch.keyLow(row);
+        shape.keyForm = keys.write(out, batch.keyHigh(row), low, shape.keyForm, bits);
+        hasPrefix = shape.keyForm == KeyCodec.PREFIX;
+        argumentsOfKey = Values.NONE;
       }
-      arguments.write(out, batch.arguments(row));
+      if (shape.layout != ValuesCodec.EMPTY) {
+        arguments.write(out, batch.arguments(row), argumentsOfKey);
+        argumentsOfKey = batch.arguments(row);
+      }
     }
   }
 
-  private void write(MessageWriter out, Question question) {
-    questions.write(out, question, each -> spell(out.bytes, each));
+  private boolean hasLastKey(Obligations batch, int row) {
+    return batch.keyHigh(row) == keys.high() && (int) batch.keyLow(row) == keys.low();
+  }
+
+  private void writeHead(MessageWriter out, Obligations batch, Asked[] asked, int prefixBits) {
+    int of = batch.isMixed() ? MIXED : Arrays.equals(batch.nodes(), lastPlace) ? SAME_PLACE : 0;
+    of |= batch.isPaced() ? PACED : 0;
+    of |= rowsImplyQuestions(batch) ? 0 : LISTS_QUESTIONS;
+    of |= prefixBits > 0 ? PREFIXES : 0;
+    out.symbol(traits, of);
+    if ((of & (MIXED | SAME_PLACE)) == 0) {
+      lastPlace = batch.nodes();
+      places.write(out, lastPlace);
+    }
+    if ((of & LISTS_QUESTIONS) != 0) {
+      out.number(asked.length);
+      for (Asked question : asked) {
+        shapes.write(out, question);
+      }
+    }
+    if (prefixBits > 0) {
+      out.symbol(prefixLengths, prefixBits);
+    }
+  }
+
+  private void writeWindow(MessageWriter out, Shape shape, long from, boolean isSameKey) {
+    long error = from - anchor - shape.offset;
+    int marked = (isSameKey ? SAME_KEY : 0) | (error != 0 ? MOVED : 0);
+    Odds successors = successors();
+    if (!out.guess(successors, shape.number < 0 ? -1 : shape.number << MARK_BITS | marked)) {
+      shapes.write(out, shape);
+      out.symbol(marks, marked);
+      learn(successors, shape, marked);
+    }
+    if (error != 0) {
+      out.signed(errors, error);
+    }
+    follow(shape, from);
   }
 
   Obligations read(MessageReader in) {
-    var batch = in.flag() ? new Obligations() : new Obligations(places.read(in));
-    if (in.flag()) {
+    begin();
+    int of = in.symbol(traits);
+    if ((of & (MIXED | SAME_PLACE)) == 0) {
+      lastPlace = places.read(in);
+    }
+    var batch = (of & MIXED) != 0 ? new Obligations() : new Obligations(lastPlace);
+    if ((of & PACED) != 0) {
       batch.setPaced();
     }
-    for (long left = in.number(); left > 0; left--) {
-      var _ = batch.number(readQuestion(in));
+    for (long left = (of & LISTS_QUESTIONS) != 0 ? in.number() : 0; left > 0; left--) {
+      var _ = numberIn(batch, shapes.readQuestion(in));
     }
-    anchor = in.within(anchor + in.signed(), 0, FOREVER - 1);
-    for (long left = in.number(); left > 0; left--) {
-      Shape shape = shapes.read(in, () -> new Shape(readQuestion(in), in.number(), in.flag()));
-      long from = in.within(expectedFrom() + in.signed(), 0, FOREVER - 1);
-      offsets.set(shapes.last(), from - anchor);
-      long to = shape.epochs() == 0 ? FOREVER : in.within(from + shape.epochs() - 1, from, FOREVER);
-      int[] place = batch.isMixed() ? places.read(in, shapes.last()) : null;
-      int earlier = in.flag() ? (int) in.within(batch.size() - 1 - in.number(), 0, FOREVER) : -1;
-      long high = earlier < 0 ? in.bytes.readLong() : batch.keyHigh(earlier);
-      long low =
-          earlier < 0 ? Integer.toUnsignedLong(KeyCoding.readLow(in.bytes)) : batch.keyLow(earlier);
-      int row = batch.add(batch.number(shape.question()), high, low, arguments.read(in), from, to);
-      batch.setDueAtEnd(row, shape.isDueAtEnd());
-      if (place != null) {
-        batch.setPlace(row, place);
-      }
+    int prefixBits = (of & PREFIXES) != 0 ? in.symbol(prefixLengths) : 0;
+    prefixBits = (int) in.within(prefixBits, 0, Long.SIZE - 1);
+    anchor = in.within(anchor + in.signed(anchorSteps), 0, FOREVER - 1);
+    long count = in.within(in.number(counts), 0, Integer.MAX_VALUE);
+    batch.reserve((int) Math.min(count, MOST_RESERVED));
+    while (batch.size() < count) {
+      readRow(in, batch, prefixBits);
     }
     return batch;
   }
 
-  private void writeWindow(MessageWriter out, Obligations batch, int row) {
-    long from = batch.from(row);
-    long epochs = batch.to(row) == FOREVER ? 0 : batch.to(row) - from + 1;
-    shapes.write(
-        out,
-        new Shape(batch.questions().get(batch.question(row)), epochs, batch.isDueAtEnd(row)),
-        shape -> {
-          write(out, shape.question());
-          out.number(shape.epochs());
-          var _ = out.flag(shape.isDueAtEnd());
-        });
-    out.signed(from - expectedFrom());
-    offsets.set(shapes.last(), from - anchor);
+  private void readRow(MessageReader in, Obligations batch, int prefixBits) {
+    Odds successors = successors();
+    int symbol = in.guess(successors);
+    Shape shape = symbol == Odds.ESCAPE ? shapes.read(in) : shapes.get(symbol >>> MARK_BITS);
+    int marked = (symbol == Odds.ESCAPE ? in.symbol(marks) : symbol) & MARKS;
+    if (symbol == Odds.ESCAPE) {
+      learn(successors, shape, marked);
+    }
+    long error = (marked & MOVED) != 0 ? in.signed(errors) : 0;
+    long from = in.within(anchor + shape.offset + error, 0, FOREVER - 1);
+    long to = shape.epochs == 0 ? FOREVER : in.within(from + shape.epochs - 1, from, FOREVER);
+    follow(shape, from);
+    int[] place = batch.isMixed() ? places.read(in, shape.number) : null;
+    boolean hasPrefix;
+    if ((marked & SAME_KEY) != 0) {
+      hasPrefix = batch.prefixBits((int) in.within(batch.size() - 1L, 0, FOREVER)) > 0;
+    } else {
+      shape.keyForm = keys.read(in, shape.keyForm, prefixBits);
+      hasPrefix = shape.keyForm == KeyCodec.PREFIX;
+      argumentsOfKey = Values.NONE;
+    }
+    Values values = arguments.read(in, shape.layout, argumentsOfKey);
+    argumentsOfKey = shape.layout == ValuesCodec.EMPTY ? argumentsOfKey : values;
+    int row = batch.add(numberIn(batch, shape.asked), keys.high(), keys.low(), values, from, to);
+    batch.setDueAtEnd(row, shape.isDueAtEnd);
+    batch.setPrefixBits(row, hasPrefix ? prefixBits : 0);
+    if (place != null) {
+      batch.setPlace(row, place);
+    }
   }
 
-  private long expectedFrom() {
-    offsets.size(Math.max(offsets.size(), shapes.last() + 1));
-    return Math.clamp(anchor + offsets.getLong(shapes.last()), 0, FOREVER);
+  private int numberIn(Obligations batch, Asked asked) {
+    if (asked.batch != batches) {
+      asked.batch = batches;
+      asked.numberInBatch = batch.append(asked.question);
+    }
+    return asked.numberInBatch;
   }
 
-  /** Most windows begin or end at their instance's epoch, which the batch does not say. */
-  private long commonestEnd(Obligations batch) {
-    var counts = new Long2IntOpenHashMap();
-    long commonest = anchor;
-    int most = -1;
-    for (int i = 0; i < 2 * Math.min(batch.size(), 16); i++) {
-      long end = i % 2 == 0 ? batch.from(i / 2) : batch.to(i / 2);
-      if (end < FOREVER && counts.addTo(end, 1) > most) {
-        commonest = end;
-        most++;
+  private void begin() {
+    batches++;
+    previous = null;
+    if (shapes.forgetIfFull()) {
+      anySuccessors = new Odds(MOST_SUCCESSORS);
+    }
+  }
+
+  private Odds successors() {
+    return previous == null || previous.successors == null ? anySuccessors : previous.successors;
+  }
+
+  /** A rare shape would only push the likely ones out. */
+  private static void learn(Odds successors, Shape shape, int marked) {
+    if (shape.uses > 0) {
+      successors.learn(shape.number << MARK_BITS | marked);
+    }
+  }
+
+  private void follow(Shape shape, long from) {
+    shape.offset = from - anchor;
+    if (++shape.uses == COMMON_USES) {
+      shape.successors = new Odds(MOST_SUCCESSORS);
+    }
+    previous = shape;
+  }
+
+  /** Most windows lie at a fixed distance from their instance's epoch, which no batch tells. */
+  private long anchorFor(Obligations batch, Asked[] asked) {
+    long best = anchor;
+    long mostUses = -1;
+    for (int row = 0; row < Math.min(batch.size(), ANCHOR_ROWS); row++) {
+      Shape shape = Shapes.of(asked[batch.question(row)], batch, row);
+      if (shape.uses > mostUses) {
+        mostUses = shape.uses;
+        best = batch.from(row) - shape.offset;
       }
     }
-    return commonest;
+    return Math.clamp(best, 0, FOREVER - 1);
   }
 
   /** Whether numbering the rows' questions as they come gives the batch's list. */
@@ -146,26 +256,5 @@ final class ObligationsCodec {
       seen = Math.max(seen, batch.question(row) + 1);
     }
     return seen == batch.questions().size();
-  }
-
-  private static void spell(ByteWriter out, Question question) {
-    question.query().write(out);
-    out.writeText(question.need().name());
-    out.writeBool(question.isFeed());
-  }
-
-  private Question readQuestion(MessageReader in) {
-    return questions.read(in, () -> readSpelling(in.bytes));
-  }
-
-  private static Question readSpelling(ByteReader in) {
-    QueryName query = QueryName.read(in);
-    String name = in.readText();
-    Need need =
-        Stream.of(Need.values())
-            .filter(each -> each.name().equals(name))
-            .findAny()
-            .orElseThrow(() -> in.bad("a question has an unknown need"));
-    return new Question(query, need, in.readBool());
   }
 }

@@ -12,4 +12,20 @@ public record Question(QueryName query, Need need, boolean isFeed) {
   public Question(QueryName query, Need need) {
     this(query, need, false);
   }
+
+  // These two are on the path of every obligation, where a record's own are several times slower.
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof Question that
+            && query.low() == that.query.low()
+            && query.high() == that.query.high()
+            && need == that.need
+            && isFeed == that.isFeed);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(query.low()) + 31 * need.ordinal();
+  }
 }

@@ -1,39 +1,157 @@
 package obligo.protocol;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.Event;
 import obligo.planner.Values;
+import org.jspecify.annotations.Nullable;
 
-/** Codes the arguments and reports of one direction of a session. Short texts tend to repeat. */
+/**
+ * Codes the arguments or the reports of one direction of a session. Values with as many words and
+ * texts have one <b>layout</b>, whose places each learn their own odds. Rows about one key are
+ * mostly about one event, so they repeat values.
+ *
+ * <pre>
+ * word = [which word of the row before it is, or 0], the number
+ * text = [the same], 0: long, spelling | 1: short and new, spelling | 2 + its number
+ * </pre>
+ */
 final class ValuesCodec {
+  /** The layout of no values. */
+  static final long EMPTY = 0;
+
   private static final int SHORT_TEXT = 32;
+  private static final int MOST_TEXTS = 1 << 10;
+  private static final int LONG_TEXT = 0;
+  private static final int NEW_TEXT = 1;
+  private static final int KNOWN_TEXT = 2;
   private static final int MOST_VALUES = 1 << 16;
 
-  private final Dictionary<String> texts = new Dictionary<>(255);
+  /** Layouts and places are told apart up to so many words, and as many texts. */
+  private static final int FEW = 3;
 
-  void write(MessageWriter out, Values values) {
-    if (out.flag(values.equals(Values.NONE))) {
-      return;
+  private final List<String> texts = new ArrayList<>();
+  private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
+  private final @Nullable Odds[] odds = new Odds[FEW * FEW * 2 * FEW];
+  private final Odds wordRepeats = new Odds();
+  private final Odds textRepeats = new Odds();
+
+  static long layoutOf(Values values) {
+    return values.words().length | (long) values.texts().length << Integer.SIZE;
+  }
+
+  static void writeLayout(MessageWriter out, long layout) {
+    out.number(wordsOf(layout));
+    out.number(textsOf(layout));
+  }
+
+  static long readLayout(MessageReader in) {
+    long words = in.within(in.number(), 0, MOST_VALUES);
+    return words | in.within(in.number(), 0, MOST_VALUES) << Integer.SIZE;
+  }
+
+  /** The reader must know the layout, and which values were last sent with this key. */
+  void write(MessageWriter out, Values values, Values before) {
+    long layout = layoutOf(values);
+    for (int i = 0; i < values.words().length; i++) {
+      long word = values.words()[i];
+      int repeat = before.words().length;
+      while (repeat > 0 && before.words()[repeat - 1] != word) {
+        repeat--;
+      }
+      if (before.words().length > 0) {
+        out.number(wordRepeats, repeat);
+      }
+      if (repeat == 0) {
+        out.signed(oddsOf(layout, i, 0), word);
+      }
     }
-    out.number(values.words().length);
-    Arrays.stream(values.words()).forEach(out.bytes::writeZigzag);
-    out.number(values.texts().length);
-    for (String text : values.texts()) {
-      if (out.flag(text.length() <= SHORT_TEXT)) {
-        texts.write(out, text, out.bytes::writeText);
-      } else {
-        out.bytes.writeText(text);
+    for (int i = 0; i < values.texts().length; i++) {
+      String text = values.texts()[i];
+      int repeat = before.texts().length;
+      while (repeat > 0 && !before.texts()[repeat - 1].equals(text)) {
+        repeat--;
+      }
+      if (before.texts().length > 0) {
+        out.number(textRepeats, repeat);
+      }
+      if (repeat == 0) {
+        write(out, text, oddsOf(layout, i, FEW));
       }
     }
   }
 
-  Values read(MessageReader in) {
-    if (in.flag()) {
+  private void write(MessageWriter out, String text, Odds ofPlace) {
+    int code = text.length() > SHORT_TEXT ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
+    out.number(ofPlace, code);
+    if (code < KNOWN_TEXT) {
+      out.bytes.writeText(text);
+    }
+    if (code == NEW_TEXT) {
+      add(text);
+      numbers.put(text, KNOWN_TEXT + texts.size() - 1);
+    }
+  }
+
+  Values read(MessageReader in, long layout, Values before) {
+    if (layout == EMPTY) {
       return Values.NONE;
     }
-    long[] words = new long[(int) in.within(in.number(), 0, in.bytes.remaining())];
-    Arrays.setAll(words, _ -> in.bytes.readZigzag());
-    String[] all = new String[(int) in.within(in.number(), 0, MOST_VALUES)];
-    Arrays.setAll(all, _ -> in.flag() ? texts.read(in, in.bytes::readText) : in.bytes.readText());
+    long[] words = new long[wordsOf(layout)];
+    for (int i = 0; i < words.length; i++) {
+      int repeat = readRepeat(in, wordRepeats, before.words().length);
+      words[i] = repeat > 0 ? before.words()[repeat - 1] : in.signed(oddsOf(layout, i, 0));
+    }
+    int count = textsOf(layout);
+    String[] all = count == 0 ? Event.NO_TEXTS : new String[count];
+    for (int i = 0; i < count; i++) {
+      int repeat = readRepeat(in, textRepeats, before.texts().length);
+      all[i] = repeat > 0 ? before.texts()[repeat - 1] : readText(in, oddsOf(layout, i, FEW));
+    }
     return new Values(words, all);
+  }
+
+  private static int readRepeat(MessageReader in, Odds repeats, int choices) {
+    return choices == 0 ? 0 : (int) in.within(in.number(repeats), 0, choices);
+  }
+
+  private String readText(MessageReader in, Odds ofPlace) {
+    int code = (int) in.within(in.number(ofPlace), 0, KNOWN_TEXT + texts.size() - 1L);
+    if (code >= KNOWN_TEXT) {
+      return texts.get(code - KNOWN_TEXT);
+    }
+    String text = in.bytes.readText();
+    if (code == NEW_TEXT) {
+      add(text);
+    }
+    return text;
+  }
+
+  private void add(String text) {
+    if (texts.size() == MOST_TEXTS) {
+      texts.clear();
+      numbers.clear();
+    }
+    texts.add(text);
+  }
+
+  private static int wordsOf(long layout) {
+    return (int) layout;
+  }
+
+  private static int textsOf(long layout) {
+    return (int) (layout >>> Integer.SIZE);
+  }
+
+  private Odds oddsOf(long layout, int place, int firstPlace) {
+    int kind = Math.min(wordsOf(layout), FEW - 1) * FEW + Math.min(textsOf(layout), FEW - 1);
+    int context = kind * 2 * FEW + firstPlace + Math.min(place, FEW - 1);
+    Odds known = odds[context];
+    if (known == null) {
+      known = new Odds();
+      odds[context] = known;
+    }
+    return known;
   }
 }

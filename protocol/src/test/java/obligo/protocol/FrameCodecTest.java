@@ -108,14 +108,14 @@ class FrameCodecTest {
     }
   }
 
-  private static List<Object> contents(Frame frame) {
+  static List<Object> contents(Frame frame) {
     List<Object> all = new ArrayList<>();
     switch (frame) {
       case Frame.Ask(long id, long through, var rows) -> {
         all.addAll(List.of(id, through, Arrays.toString(rows.nodes()), rows.questions()));
         for (int i = 0; i < rows.size(); i++) {
           all.addAll(List.of(rows.question(i), rows.keyHigh(i), rows.keyLow(i)));
-          all.addAll(List.of(rows.from(i), rows.to(i), rows.arguments(i)));
+          all.addAll(List.of(rows.from(i), rows.to(i), rows.isDueAtEnd(i), rows.arguments(i)));
           all.add(Arrays.toString(rows.nodesOf(i)));
         }
       }
@@ -126,6 +126,12 @@ class FrameCodecTest {
           all.addAll(List.of(rows.node(i), rows.epoch(i), rows.value(i), rows.report(i)));
         }
       }
+      case Lasting.Keep(var rows, var tags) ->
+          all.addAll(List.of("keep", contents(new Frame.Ask(0, 0, rows)), tags));
+      case Lasting.Release(var rows, var tags) ->
+          all.addAll(List.of("release", contents(new Frame.Ask(0, 0, rows)), tags));
+      case Lasting.News(long mark, var news, var tags) ->
+          all.addAll(List.of("news", contents(new Frame.Answer(mark, 0, news)), tags));
       default -> all.add(frame);
     }
     return all;

@@ -27,7 +27,9 @@ class GoldenFramesTest {
 
   @Test
   void whatIsReadIsWhatWasWritten() {
-    assertThat(read(write(frames()))).usingRecursiveComparison().isEqualTo(frames());
+    assertThat(read(write(frames())))
+        .map(FrameCodecTest::contents)
+        .isEqualTo(frames().stream().map(FrameCodecTest::contents).toList());
   }
 
   @Test

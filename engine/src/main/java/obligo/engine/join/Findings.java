@@ -75,9 +75,32 @@ public final class Findings {
       return;
     }
     long high = Run.filedHigh(rows.keyHigh(row), query.index());
-    long low = Run.filedLow(rows.keyLow(row), query.index());
-    int start = run.find(high, low, from);
-    while (start >= 0 && run.has(start, high, low) && wants(row, run.epoch(start))) {
+    if (rows.prefixBits(row) == 0) {
+      int start = run.find(high, Run.filedLow(rows.keyLow(row), query.index()), from);
+      if (start >= 0) {
+        searchKey(row, query, run, start, from);
+      }
+      return;
+    }
+    long rest = -1L >>> rows.prefixBits(row);
+    for (int at = run.firstFrom(high & ~rest);
+        at < run.size() && ((run.high(at) ^ high) & ~rest) == 0;
+        at = run.endOfKey(at)) {
+      searchKey(row, query, run, at, from);
+    }
+  }
+
+  /** The same, for the key of one of the run's rows and from there on, if the key fits. */
+  public void searchKey(int row, Query.Events query, Run run, int at, long fromEpoch) {
+    long high = run.high(at);
+    long low = run.low(at);
+    boolean isWhole = rows.prefixBits(row) == 0;
+    if (low != Run.filedLow(isWhole ? rows.keyLow(row) : low, query.index())) {
+      return;
+    }
+    int first = matches.size();
+    int start = run.seek(at, high, low, Math.max(rows.from(row), fromEpoch));
+    while (run.has(start, high, low) && wants(row, run.epoch(start))) {
       int end = run.seek(start + 1, high, low, run.epoch(start) + 1);
       end = run.endOfNode(start, end);
       if (isAbout(run.node(start))) {
@@ -88,6 +111,9 @@ public final class Findings {
       }
       start = end;
     }
+    for (int match = first; !isWhole && match < matches.size(); match++) {
+      matches.setWitness(match, Matches.witnessOf(run.keyHigh(at, query.index()), low));
+    }
   }
 
   /** Adds a count, to the last match if that is of the same epoch and nodes do not matter. */
@@ -96,6 +122,7 @@ public final class Findings {
     if (last >= 0
         && matches.obligation(last) == row
         && matches.epoch(last) == epoch
+        && rows.prefixBits(row) == 0
         && rows.need(row) != Need.NODES) {
       matches.addToCount(last, count);
     } else {
@@ -138,7 +165,7 @@ public final class Findings {
   public void add(int row, int node, long epoch, long value, Values report) {
     if (!satisfied[row]) {
       matches().add(row, node, epoch, value, report);
-      if (rows.need(row) == Need.ANY) {
+      if (rows.needsAny(row)) {
         satisfied[row] = true;
         unsatisfied--;
       }
@@ -169,7 +196,7 @@ public final class Findings {
 
   /** Makes an answer of all that it holds, and then holds nothing. */
   public Answers take(Coverage coverage) {
-    var answers = new Answers(matches, List.copyOf(gaps), coverage);
+    var answers = new Answers(matches.byObligation(), List.copyOf(gaps), coverage);
     matches = NO_MATCHES;
     gaps.clear();
     return answers;

@@ -190,6 +190,16 @@ public final class Run {
     Prefetch.keep(sum);
   }
 
+  /** The first row whose first word is not below this one, unsigned. */
+  public int firstFrom(long high) {
+    return seek(directory[bucket(high)], high, Long.MIN_VALUE, 0);
+  }
+
+  /** The first row after this one that has another key. */
+  public int endOfKey(int row) {
+    return seek(row + 1, high(row), low(row), Long.MAX_VALUE);
+  }
+
   /** The first row with this key in this epoch or a later one, or -1. */
   public int find(long high, long low, long epoch) {
     int bucket = bucket(high);

@@ -10,7 +10,7 @@ import obligo.model.Prefetch;
  * together, when the table is full or events have met many of them.
  *
  * <pre>
- * watch   | digest, high 64 | row of its batch 32 | next in its bucket 32 |     and its watcher
+ * watch   | digest, high 58 | bits known 6 | row of its batch 32 | next in its bucket 32 |     and its watcher
  * </pre>
  */
 public final class Watches {
@@ -24,14 +24,22 @@ public final class Watches {
 
     /** The run has events that are very likely to have the row's key. */
     void meet(int row, Run run);
+
+    /** The same, once for each key that fits. Its rows in the run begin at {@code start}. */
+    default void meet(int row, Run run, int start) {
+      meet(row, run);
+    }
   }
 
   private static final int SMALLEST = 16;
+  private static final int MOST_BITS = 58;
   private static final int NONE = -1;
 
   private final long[] sought = new long[Prefetch.BUNCH];
   private final int[] cursors = new int[Prefetch.BUNCH];
+  private final int[] starts = new int[Prefetch.BUNCH];
   private final IntArrayList hits = new IntArrayList();
+  private final IntArrayList hitStarts = new IntArrayList();
   private long[] words = new long[0];
   private Watcher[] watchers = new Watcher[0];
   private int[] buckets = {NONE};
@@ -39,10 +47,16 @@ public final class Watches {
   private int size;
 
   public void add(long high, Watcher watcher, int row) {
-    if (size == watchers.length) {
-      rebuild();
+    add(high, 0, watcher, row);
+  }
+
+  /** The same for a key of which so many first bits are known; 0 for all. */
+  public void add(long high, int bits, Watcher watcher, int row) {
+    int known = bits == 0 ? MOST_BITS : Math.min(bits, MOST_BITS);
+    if (size == watchers.length || 1L << known < buckets.length) {
+      rebuild(known);
     }
-    link(high, watcher, row);
+    link(high >>> -MOST_BITS << -MOST_BITS | known, watcher, row);
   }
 
   /** Has each watch meet the run once, if the run has its key. Returns how many did. */
@@ -56,20 +70,20 @@ public final class Watches {
       }
       Prefetch.keep(sum);
       for (int i = 0; i < hits.size(); i++) {
-        met += meet(hits.getInt(i), run);
+        met += meet(hits.getInt(i), run, hitStarts.getInt(i));
       }
     }
     if (expiredMet > size) {
-      rebuild();
+      rebuild(MOST_BITS);
     }
     return met;
   }
 
   /** Has every watch meet the run, and returns how many there are. */
   public int meetAll(Run run) {
-    rebuild();
+    rebuild(MOST_BITS);
     for (int watch = 0; watch < size; watch++) {
-      var _ = meet(watch, run);
+      watchers[watch].meet(row(watch), run);
     }
     return size;
   }
@@ -77,12 +91,16 @@ public final class Watches {
   /** Walks the chains of some rows side by side, so that their cache misses overlap. */
   private void findHits(Run run, int start, int end) {
     hits.clear();
+    hitStarts.clear();
     int walking = 0;
     for (int row = start; row < end; row++) {
       sought[walking] = run.high(row);
+      starts[walking] = row;
       cursors[walking] = buckets[bucket(run.high(row))];
       walking +=
-          cursors[walking] != NONE && (row == 0 || run.high(row) != run.high(row - 1)) ? 1 : 0;
+          cursors[walking] != NONE && (row == 0 || !run.has(row - 1, run.high(row), run.low(row)))
+              ? 1
+              : 0;
     }
     while (walking > 0) {
       long sum = 0;
@@ -93,10 +111,12 @@ public final class Watches {
       int going = 0;
       for (int i = 0; i < walking; i++) {
         int watch = cursors[i];
-        if (words[2 * watch] == sought[i]) {
+        if ((words[2 * watch] ^ sought[i]) >>> -words[2 * watch] == 0) {
           hits.add(watch);
+          hitStarts.add(starts[i]);
         }
         sought[going] = sought[i];
+        starts[going] = starts[i];
         cursors[going] = next(watch);
         going += next(watch) != NONE ? 1 : 0;
       }
@@ -104,20 +124,22 @@ public final class Watches {
     }
   }
 
-  private int meet(int watch, Run run) {
+  private int meet(int watch, Run run, int start) {
     if (!watchers[watch].wants(row(watch))) {
       expiredMet++;
       return 0;
     }
-    watchers[watch].meet(row(watch), run);
+    watchers[watch].meet(row(watch), run, start);
     return 1;
   }
 
-  private void rebuild() {
+  private void rebuild(int bitsOfNext) {
+    int leastBits = Math.min(bitsOfNext, Integer.SIZE - 2);
     expiredMet = 0;
     int kept = 0;
     for (int watch = 0; watch < size; watch++) {
       if (watchers[watch].wants(row(watch))) {
+        leastBits = Math.min(leastBits, (int) words[2 * watch] & (Long.SIZE - 1));
         words[2 * kept] = words[2 * watch];
         words[2 * kept + 1] = words[2 * watch + 1];
         watchers[kept++] = watchers[watch];
@@ -127,8 +149,8 @@ public final class Watches {
     if (capacity != watchers.length) {
       words = Arrays.copyOf(words, 2 * capacity);
       watchers = Arrays.copyOf(watchers, capacity);
-      buckets = new int[2 * capacity];
     }
+    buckets = new int[Math.min(2 * capacity, 1 << leastBits)];
     Arrays.fill(buckets, NONE);
     size = 0;
     for (int watch = 0; watch < kept; watch++) {

@@ -10,10 +10,10 @@ import obligo.protocol.Peers;
 final class OutgoingBatch {
   final int peer;
 
-  private final long id;
+  final Obligations obligations;
   private final boolean isOfAHub;
-  private final Obligations obligations;
   private final Peers.Listener listener;
+  private long id;
   private long answersTaken;
   private long answeredThrough = -1;
 
@@ -26,8 +26,17 @@ final class OutgoingBatch {
     this.listener = listener;
   }
 
+  long id() {
+    return id;
+  }
+
+  /** Gives it a new number, so that what is still answered under the old one is not heard. */
+  void renumber(long newId) {
+    id = newId;
+  }
+
   /** What asks for all that is unanswered, at the start of a session. */
-  Frame ask() {
+  Frame.Ask ask() {
     answersTaken = 0;
     return new Frame.Ask(id, isOfAHub ? -1 : answeredThrough, obligations);
   }

@@ -2,13 +2,17 @@ package obligo.engine.session;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.protocol.Answerer;
+import obligo.protocol.Channel;
+import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
 import obligo.protocol.Lasting;
 import obligo.protocol.Notice;
@@ -58,6 +62,7 @@ public final class Sessions implements Peers {
   private final Layout layout;
   private final int self;
   private final Host host;
+  private final Fingerprints fingerprints;
   private final Transport transport;
   private final @Nullable Session[] sessions;
   private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
@@ -66,9 +71,14 @@ public final class Sessions implements Peers {
   /** Batches are numbered for each peer, so that an answer names its batch in a few bits. */
   private final long[] nextBatch;
 
+  /** The peers whose messages wait for keys. */
+  private final BitSet holding = new BitSet();
+
+  private long falseMatches;
   private long nowMs;
 
-  public Sessions(Layout layout, int self, Wire wire, Host host) {
+  public Sessions(Layout layout, int self, Wire wire, Host host, Fingerprints fingerprints) {
+    this.fingerprints = fingerprints;
     this.layout = layout;
     this.self = self;
     this.host = host;
@@ -85,6 +95,14 @@ public final class Sessions implements Peers {
   public void deliver(long timeMs) {
     nowMs = timeMs;
     transport.deliver(nowMs);
+    for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
+      try {
+        read(peer);
+      } catch (BadInput malformed) {
+        holding.clear(peer);
+        transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
+      }
+    }
     deliverToSelf();
   }
 
@@ -98,6 +116,9 @@ public final class Sessions implements Peers {
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
     long dueMs = transport.flush(nowMs, nowMs);
+    for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
+      dueMs = Math.min(dueMs, with(peer).channel.dueMs());
+    }
     return toSelf.isEmpty() ? dueMs : nowMs;
   }
 
@@ -110,12 +131,27 @@ public final class Sessions implements Peers {
     long id = nextBatch[participant]++;
     var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
     outgoing.put(keyOf(participant, id), asked);
-    send(participant, asked.ask(), waitMs(participant, batch));
-    return () -> {
-      if (outgoing.remove(keyOf(participant, id)) != null) {
-        send(participant, new Frame.Cancel(id), CANCEL_WAIT_MS);
+    if (participant == self) {
+      toSelf.add(asked.ask());
+    } else {
+      with(participant).channel.writeShort(asked.ask());
+      transport.sendBy(participant, nowMs + waitMs(participant, batch));
+    }
+    return () -> cancel(asked);
+  }
+
+  private void cancel(OutgoingBatch asked) {
+    if (outgoing.remove(keyOf(asked.peer, asked.id())) != null) {
+      send(asked.peer, new Frame.Cancel(asked.id()), CANCEL_WAIT_MS);
+      if (asked.peer != self && !layout.isHub(asked.peer)) {
+        with(asked.peer).witnesses.noteCancelled(asked.id(), asked.obligations, nowMs);
       }
-    };
+    }
+  }
+
+  /** How many messages have had matches for other keys than were asked, or may have had. */
+  public long falseMatches() {
+    return falseMatches;
   }
 
   @Override
@@ -126,7 +162,7 @@ public final class Sessions implements Peers {
   Session with(int peer) {
     Session session = sessions[peer];
     if (session == null) {
-      session = new Session(layout);
+      session = new Session(new Channel(layout, self, peer, fingerprints));
       sessions[peer] = session;
     }
     return session;
@@ -148,8 +184,40 @@ public final class Sessions implements Peers {
     if (peer == self) {
       toSelf.add(frame);
     } else {
-      with(peer).write(frame);
+      with(peer).channel.write(frame);
       transport.sendBy(peer, nowMs + waitMs);
+    }
+  }
+
+  /** Acts on each message of a peer whose keys are known. */
+  private void read(int peer) {
+    Session session = with(peer);
+    Channel channel = session.channel;
+    for (var message = channel.next(nowMs); message != null; message = channel.next(nowMs)) {
+      LongSet doubted = session.witnesses.doubted(message, id -> rowsAsked(peer, id), nowMs);
+      falseMatches += doubted.isEmpty() ? 0 : 1;
+      doubted.forEach(id -> askAgainWhole(peer, id));
+      message.frames().forEach(frame -> take(peer, frame));
+    }
+    holding.set(peer, channel.holdsAny());
+    if (channel.hasReply()) {
+      transport.sendBy(peer, nowMs);
+    }
+  }
+
+  private @Nullable Obligations rowsAsked(int peer, long id) {
+    OutgoingBatch asked = outgoing.get(keyOf(peer, id));
+    return asked == null ? null : asked.obligations;
+  }
+
+  /** What a node has answered so far stands, as it would if the node had restarted. */
+  private void askAgainWhole(int peer, long id) {
+    OutgoingBatch asked = outgoing.get(keyOf(peer, id));
+    if (asked != null) {
+      cancel(asked);
+      asked.renumber(nextBatch[peer]++);
+      outgoing.put(keyOf(peer, asked.id()), asked);
+      send(peer, asked.ask());
     }
   }
 
@@ -191,24 +259,26 @@ public final class Sessions implements Peers {
   private final class Streams implements Transport.Listener {
     @Override
     public boolean deliver(int peer, byte[] message) {
-      with(peer).reader.read(message, frame -> take(peer, frame));
+      with(peer).channel.receive(message);
+      read(peer);
       return true;
     }
 
     @Override
     public boolean hasMessage(int peer) {
-      return with(peer).hasMessage();
+      return with(peer).channel.hasMessage();
     }
 
     @Override
     public byte[] takeMessage(int peer) {
-      return with(peer).takeMessage();
+      return with(peer).channel.takeMessage();
     }
 
     @Override
     public void restarted(int peer) {
       Session lost = with(peer);
       sessions[peer] = null;
+      holding.clear(peer);
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
       open.forEach(each -> send(peer, each.ask()));

@@ -1,6 +1,7 @@
 package obligo.engine.settler;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Filer {
   private final List<List<Filing>> filingsByType = new ArrayList<>();
   private final Run.Builder rows = new Run.Builder();
 
+  /** By type of event, how many the last epoch had. */
+  private int[] counts = {};
+
   Filer(int node, KeyDigest digest) {
     this.node = node;
     this.digest = digest;
@@ -50,8 +54,10 @@ final class Filer {
 
   Run file(Batch epoch) {
     int position = 0;
+    counts = new int[filingsByType.size()];
     for (Event event : epoch.events()) {
       if (event.type() >= 0 && event.type() < filingsByType.size()) {
+        counts[event.type()] += filingsByType.get(event.type()).isEmpty() ? 0 : 1;
         file(event, epoch.epoch(), position, filingsByType.get(event.type()));
       }
       position++;
@@ -61,6 +67,11 @@ final class Filer {
             ? List.of()
             : List.of(new Gap(node, epoch.epoch(), epoch.through()));
     return rows.build(new Run.Span(epoch.epoch(), epoch.through(), 1, gaps));
+  }
+
+  /** How many events the busiest index had in the last epoch that it filed. */
+  int busiest() {
+    return Arrays.stream(counts).max().orElse(0);
   }
 
   private void file(Event event, long epoch, int position, List<Filing> ofType) {

@@ -65,7 +65,7 @@ final class Join {
     if (batch instanceof KeyedBatch keyed) {
       for (int row = 0; row < keyed.size(); row++) {
         if (keyed.wantsEvents(row, through + 1)) {
-          watches.add(keyed.filedHigh(row), member, row);
+          watches.add(keyed.filedHigh(row), keyed.prefixBits(row), member, row);
         }
       }
     } else {
@@ -186,6 +186,12 @@ final class Join {
     @Override
     public void meet(int row, Run run) {
       ((KeyedBatch) requireNonNull(batch)).match(row, run);
+      wake();
+    }
+
+    @Override
+    public void meet(int row, Run run, int start) {
+      ((KeyedBatch) requireNonNull(batch)).match(row, run, start);
       wake();
     }
 

@@ -2,10 +2,13 @@ package obligo.engine.settler;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import obligo.engine.join.Run;
+import obligo.engine.settler.StateHistory.Key;
 import obligo.model.Prefetch;
 import obligo.planner.Query;
 import obligo.protocol.Matches;
@@ -26,6 +29,9 @@ final class KeyedBatch extends OpenBatch {
 
   /** For a state's row, the value last told. */
   private final byte[] told;
+
+  /** For a state's row that has only a prefix, the first key that fitted. */
+  private final Int2ObjectMap<Key> boundKeys = new Int2ObjectOpenHashMap<>(0);
 
   private final IntArrayList stateRows = new IntArrayList(0);
 
@@ -107,6 +113,15 @@ final class KeyedBatch extends OpenBatch {
     findings().search(row, queryOf(row), run, through() + 1);
   }
 
+  /** The same, for the one key that begins at a row of the run. */
+  void match(int row, Run run, int start) {
+    findings().searchKey(row, queryOf(row), run, start, through() + 1);
+  }
+
+  int prefixBits(int row) {
+    return rows.prefixBits(row);
+  }
+
   @Override
   void findStates(long epoch) {
     for (int i = 0; i < stateRows.size(); i++) {
@@ -122,9 +137,18 @@ final class KeyedBatch extends OpenBatch {
     if (from > to || (isTold && history.lastChange() < from)) {
       return;
     }
+    int bits = rows.prefixBits(row);
+    Key key = bits == 0 ? new Key(rows.keyHigh(row), (int) rows.keyLow(row)) : boundKeys.get(row);
+    boolean binds = key == null && (key = history.keyWithPrefix(rows.keyHigh(row), bits)) != null;
+    int first = binds ? findings().matches().size() : 0;
+    if (binds) {
+      // Its silence would be another key's if this is the wrong one, so it must speak.
+      boundKeys.put(row, key);
+      told[row] = NOT_TOLD;
+    }
     history.read(
-        rows.keyHigh(row),
-        rows.keyLow(row),
+        key == null ? rows.keyHigh(row) : key.high(),
+        key == null ? 0 : key.low(),
         from,
         to,
         (since, value) -> {
@@ -133,5 +157,8 @@ final class KeyedBatch extends OpenBatch {
             findings().matches().add(row, node, since, value);
           }
         });
+    if (binds) {
+      findings().matches().setWitness(first, Matches.witnessOf(key.high(), key.low()));
+    }
   }
 }

@@ -56,6 +56,15 @@ final class NodeStates {
     return requireNonNull(histories.get(state.name()));
   }
 
+  /** How many keys its largest state has. */
+  int mostKeys() {
+    int most = 0;
+    for (StateHistory history : histories.values()) {
+      most = Math.max(most, history.size());
+    }
+    return most;
+  }
+
   /** The first epoch that some declared state lacks. */
   long next() {
     long next = Long.MAX_VALUE;

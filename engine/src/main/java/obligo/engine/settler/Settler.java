@@ -16,6 +16,7 @@ import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
+import obligo.protocol.Crowd;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
@@ -47,6 +48,9 @@ public final class Settler implements Answerer {
   /** If it has the room, the index serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
 
+  /** A burst of events is remembered for about so many epochs. */
+  private static final int CROWD_EPOCHS = 16;
+
   private final int node;
   private final SavedEpochs saved;
   private final JournalReader journal;
@@ -65,6 +69,8 @@ public final class Settler implements Answerer {
   private boolean hasPlan;
   private long longestPast;
   private long workDone;
+  private int busiest;
+  private Crowd crowd = Crowd.UNKNOWN;
 
   /**
    * @param pastEpochs how many epochs before 0 the watched system has had
@@ -149,6 +155,11 @@ public final class Settler implements Answerer {
   /** A running count: about one unit for each event read, key looked up and obligation met. */
   public long workDone() {
     return workDone;
+  }
+
+  /** What askers need to know in order to shorten their keys. */
+  public Crowd crowd() {
+    return crowd;
   }
 
   /** How many events it has read from the journal, counting each time. */
@@ -278,6 +289,8 @@ public final class Settler implements Answerer {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
       states.follow(epochs);
       Run run = filer.file(epochs);
+      busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
+      crowd = Crowd.of(busiest, states.mostKeys());
       workDone += 1L + epochs.events().size() + live.take(run) + index.add(run) / MOVES_A_UNIT;
     }
     live.answer(stalled::add);

@@ -16,6 +16,7 @@ import obligo.model.Field;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
@@ -33,12 +34,14 @@ final class StateHistory {
   record Change(long epoch, long keyHigh, int keyLow, int value) {}
 
   /** 96 bits of a digest, which is what the checkpoints of format level 1 hold. */
-  private record Key(long high, int low) {}
+  record Key(long high, int low) {}
 
   private static final Timeline NO_EVENTS = new Timeline();
 
   /** In the order of their last events, so that recent changes are found at the end. */
   private final SequencedMap<Key, Timeline> keys = new LinkedHashMap<>();
+
+  private final PrefixTable prefixes = new PrefixTable();
 
   /** It always has an entry before {@code first}. */
   private final Timeline resets;
@@ -111,11 +114,24 @@ final class StateHistory {
       digest.field(event, key.get(i));
     }
     digest.finish();
+    int known = keys.size();
     var digested = new Key(digest.high(), (int) digest.low());
     Timeline own = keys.computeIfAbsent(digested, _ -> new Timeline());
+    if (keys.size() > known) {
+      prefixes.add(digested, keys.keySet());
+    }
     own.set(next, value);
     keys.putLast(digested, own);
     lastChange = next;
+  }
+
+  int size() {
+    return keys.size();
+  }
+
+  /** Any key that begins so. If there is none, all that do have only the values of the resets. */
+  @Nullable Key keyWithPrefix(long prefix, int bits) {
+    return prefixes.find(prefix, bits);
   }
 
   /** Gives a key's value in the epoch {@code from}, and wherever it is set through {@code to}. */
@@ -190,7 +206,9 @@ final class StateHistory {
       boolean matters = outlasts(own, last, 0) && own.value(last) != resets.value(0);
       own.dropFirst(matters ? last : last + 1);
     }
-    keys.values().removeIf(own -> own.size() == 0);
+    if (keys.values().removeIf(own -> own.size() == 0)) {
+      prefixes.fill(keys.keySet());
+    }
   }
 
   /** Undoes the epochs from this one on, as far back as it can, so as to take them again. */
@@ -233,6 +251,7 @@ final class StateHistory {
     for (int left = in.readCount(); left > 0; left--) {
       history.keys.put(new Key(in.readLong(), (int) in.readZigzag()), Timeline.read(in));
     }
+    history.prefixes.fill(history.keys.keySet());
     return history;
   }
 }

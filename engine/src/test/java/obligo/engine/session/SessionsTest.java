@@ -14,6 +14,7 @@ import obligo.planner.Values;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.Fingerprints;
 import obligo.protocol.Matches;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
@@ -165,7 +166,7 @@ class SessionsTest {
                   .sessions
                   .transport()
                   .receive(new Address(self, 0), packet);
-      sessions = new Sessions(LAYOUT, self, wire, this);
+      sessions = new Sessions(LAYOUT, self, wire, this, new Fingerprints(Fingerprints.ADAPTIVE));
       sessions.transport().open(fencingToken, nowMs);
     }
 

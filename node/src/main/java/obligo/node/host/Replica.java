@@ -176,6 +176,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         newThrottle(),
         tuning.epochMs(),
         tuning.checkpointEpochs(),
+        tuning.fingerprintBits(),
         CatchUpLimits.USUAL);
   }
 

@@ -1,0 +1,127 @@
+package obligo.protocol;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import obligo.model.Layout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both directions of one session: frames go in and messages come out, and the other way. Keys
+ * travel short. Those that a hub reads are whole again. Those that a node reads may be {@linkplain
+ * Obligations#prefixBits prefixes}, and it is for the asker to verify what they match.
+ *
+ * <pre>
+ * message = frames, is the crowd new, [crowd], has witnesses, [their check]
+ * </pre>
+ */
+public final class Channel {
+  /**
+   * @param witnesses the {@link Check} of all its matches' witnesses, in their order
+   */
+  public record Message(List<Frame> frames, long witnesses) {}
+
+  private final Fingerprints own;
+  private final boolean peerIsHub;
+  private final FrameCodec writer;
+  private final FrameCodec reader;
+  private final @Nullable KeyExchange exchange;
+  private final Queue<MessageReader> arrived = new ArrayDeque<>(1);
+  private Crowd told = Crowd.UNKNOWN;
+  private Crowd heard = Crowd.UNKNOWN;
+
+  public Channel(Layout layout, int self, int peer, Fingerprints own) {
+    this.own = own;
+    peerIsHub = layout.isHub(peer);
+    boolean isHub = layout.isHub(self);
+    writer = new FrameCodec(layout, peerIsHub);
+    reader = new FrameCodec(layout, isHub);
+    exchange = peerIsHub || isHub ? new KeyExchange(peerIsHub, isHub ? own.known : null) : null;
+  }
+
+  /** Adds a frame to the next message. Any keys in it arrive whole. */
+  public void write(Frame frame) {
+    writer.write(frame);
+  }
+
+  /** The same, but a node may be given only prefixes. */
+  public void writeShort(Frame.Ask ask) {
+    writer.write(ask, peerIsHub ? 0 : own.prefixBits(ask.obligations(), heard));
+  }
+
+  /** About the size of the next message of frames; 0 if it has none. */
+  public int unsentBytes() {
+    return writer.unsentBytes();
+  }
+
+  /** Whether the peer is waiting for a message, which should therefore leave at once. */
+  public boolean hasReply() {
+    return exchange != null && exchange.hasReply();
+  }
+
+  public boolean hasMessage() {
+    return hasReply() || unsentBytes() > 0;
+  }
+
+  public byte[] takeMessage() {
+    if (exchange == null) {
+      return endMessage().finish();
+    } else if (unsentBytes() > 0) {
+      exchange.enclose(endMessage());
+    }
+    return exchange.takeMessage();
+  }
+
+  private MessageWriter endMessage() {
+    MessageWriter out = writer.endMessage();
+    if (out.flag(!own.crowd().equals(told))) {
+      told = own.crowd();
+      out.choice(told.events(), Long.SIZE + 1);
+      out.choice(told.states(), Long.SIZE + 1);
+    }
+    if (out.flag(out.witnesses.value() != Check.NONE)) {
+      out.bits(out.witnesses.value(), Long.SIZE);
+    }
+    return out;
+  }
+
+  /**
+   * Takes a message, which {@link #next} may give now or later. Both throw {@link
+   * obligo.model.BadInput} if it is malformed, which ends the session.
+   */
+  public void receive(byte[] message) {
+    if (exchange == null) {
+      arrived.add(new MessageReader(message));
+    } else {
+      exchange.receive(message);
+    }
+  }
+
+  /** The next message whose keys are known. What other sessions take may make one so. */
+  public @Nullable Message next(long nowMs) {
+    if (exchange != null) {
+      exchange.resolve(nowMs);
+    }
+    MessageReader in = exchange == null ? arrived.poll() : exchange.next();
+    if (in == null) {
+      return null;
+    }
+    List<Frame> frames = new ArrayList<>();
+    reader.read(in, frames::add);
+    if (in.flag()) {
+      heard = new Crowd(in.choice(Long.SIZE + 1), in.choice(Long.SIZE + 1));
+    }
+    return new Message(frames, in.flag() ? in.bits(Long.SIZE) : Check.NONE);
+  }
+
+  /** Whether a message has come that {@link #next} could not give yet. */
+  public boolean holdsAny() {
+    return exchange != null && exchange.holdsAny();
+  }
+
+  /** When to call {@link #next} again, if nothing arrives. */
+  public long dueMs() {
+    return exchange == null ? Long.MAX_VALUE : exchange.dueMs();
+  }
+}

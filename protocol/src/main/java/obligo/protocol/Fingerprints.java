@@ -1,0 +1,34 @@
+package obligo.protocol;
+
+/** What all the sessions of one monitor share in order to send and take keys short. */
+public final class Fingerprints {
+  /** The usual setting: a prefix is as long as its node's {@link Crowd} calls for. */
+  public static final int ADAPTIVE = -1;
+
+  /** No key is ever guessed. Any higher setting is a fixed length, which forces false matches. */
+  public static final int WHOLE_KEYS = 0;
+
+  private final int setting;
+  final KnownKeys known;
+  private Crowd crowd = Crowd.UNKNOWN;
+
+  public Fingerprints(int setting) {
+    this.setting = setting;
+    int compared = setting == ADAPTIVE ? Integer.SIZE : Math.min(setting + 2, Integer.SIZE);
+    known = new KnownKeys(compared, setting != WHOLE_KEYS);
+  }
+
+  /** What this node tells its peers from now on. */
+  public void setCrowd(Crowd own) {
+    crowd = own;
+  }
+
+  Crowd crowd() {
+    return crowd;
+  }
+
+  /** How many first bits of its keys a batch has for a node with this crowd; 0 for all. */
+  int prefixBits(Obligations batch, Crowd ofPeer) {
+    return setting == ADAPTIVE ? ofPeer.prefixBitsFor(batch) : Math.min(setting, Long.SIZE - 1);
+  }
+}

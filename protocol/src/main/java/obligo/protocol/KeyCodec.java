@@ -1,0 +1,175 @@
+package obligo.protocol;
+
+import java.util.Arrays;
+
+/**
+ * Codes the keys of one direction of a session, each in the cheapest form that it has.
+ *
+ * <pre>
+ * form    is                                           goes to
+ * serial  a step from a key of its series              anybody
+ * prefix  the first bits, which the settler matches    a node
+ * recent  how many keys ago it was sent                a hub
+ * spelt   96 bits, or a turn in a {@link KeyExchange}  anybody, or a hub
+ * opening spelt, and it gives its series a number      the same
+ * none    nothing: the key is 0                        anybody
+ * </pre>
+ */
+final class KeyCodec {
+  static final int PREFIX = 0;
+  static final int SPELT = 1;
+  private static final int SERIAL = 2;
+  private static final int RECENT = 3;
+  private static final int OPENING = 4;
+  private static final int NONE = 5;
+  private static final int FORMS = 6;
+
+  /** A hub remembers about so many keys for all its sessions together. */
+  private static final int RECENT_AT_A_HUB = 1 << 20;
+
+  private final boolean isExchanged;
+  private final SeriesCodec serials;
+  private final Odds[] forms = new Odds[FORMS];
+  private final Odds distances = new Odds();
+
+  /** The keys that were last sent to a hub, in a ring. Each is a high and a low. */
+  private final long[] recentHighs;
+
+  private final int[] recentLows;
+
+  /** By hash, a place in the ring. Only the writer has it. */
+  private short[] placesInRing = {};
+
+  private int nextInRing;
+  private long high;
+  private int low;
+
+  /**
+   * @param isExchanged whether keys go to a hub, through a {@link KeyExchange}
+   */
+  KeyCodec(int nodes, boolean isExchanged) {
+    this.isExchanged = isExchanged;
+    serials = new SeriesCodec(isExchanged ? 512 : 32);
+    int ring = Integer.highestOneBit(Math.clamp(RECENT_AT_A_HUB / nodes, 256, 4096));
+    recentHighs = new long[isExchanged ? ring : 0];
+    recentLows = new int[recentHighs.length];
+    Arrays.setAll(forms, _ -> new Odds(FORMS));
+  }
+
+  /** Of the last key. */
+  long high() {
+    return high;
+  }
+
+  int low() {
+    return low;
+  }
+
+  /**
+   * Writes a key, and returns its form.
+   *
+   * @param expected the form that the last key of its kind had
+   * @param prefixBits how many will do, or 0 if the reader needs the whole key
+   */
+  int write(MessageWriter out, long keyHigh, int keyLow, int expected, int prefixBits) {
+    high = keyHigh;
+    low = keyLow;
+    long series = KeyDigest.series(high, low);
+    int number = serials.numberOf(series);
+    int distance = number == SeriesCodec.UNKNOWN && isExchanged ? findRecent() : -1;
+    int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
+    out.symbol(forms[expected], form);
+    switch (form) {
+      case PREFIX -> out.bits(high >>> -prefixBits, prefixBits);
+      case SERIAL -> serials.write(out, number, low);
+      case RECENT -> out.number(distances, distance);
+      case SPELT, OPENING -> spell(out);
+      default -> {}
+    }
+    if (form == OPENING) {
+      serials.add(series, low, true);
+    } else if (isExchanged && (form == RECENT || form == SPELT)) {
+      placesInRing[hash()] = (short) nextInRing;
+      remember();
+    }
+    return form;
+  }
+
+  private int formOf(long series, int number, int prefixBits) {
+    if (high == 0 && low == 0) {
+      return NONE;
+    } else if (number != SeriesCodec.UNKNOWN
+        && (prefixBits == 0 || serials.isNearLast(number, low))) {
+      return SERIAL;
+    } else if (serials.followsAnother(series, low)) {
+      return number == SeriesCodec.UNKNOWN ? OPENING : SERIAL;
+    }
+    return prefixBits > 0 ? PREFIX : SPELT;
+  }
+
+  private void spell(MessageWriter out) {
+    if (isExchanged) {
+      out.keys.add(high);
+      out.keys.add(low);
+    } else {
+      out.bits(high, Long.SIZE);
+      out.bits(low, Integer.SIZE);
+    }
+  }
+
+  /** Reads a key into {@link #high} and {@link #low}, and returns its form. */
+  int read(MessageReader in, int expected, int prefixBits) {
+    int form = in.symbol(forms[expected]);
+    switch (form) {
+      case PREFIX -> set(in.bits((int) in.within(prefixBits, 1, Long.SIZE)) << -prefixBits, 0);
+      case SERIAL -> {
+        low = serials.read(in);
+        high = KeyDigest.highOf(serials.current(), low);
+      }
+      case RECENT -> {
+        int at = placeAgo((int) in.within(in.number(distances), 0, recentHighs.length - 1L));
+        set(recentHighs[at], recentLows[at]);
+      }
+      case SPELT, OPENING -> {
+        high = isExchanged ? in.keyWord() : in.bits(Long.SIZE);
+        low = (int) (isExchanged ? in.keyWord() : in.bits(Integer.SIZE));
+      }
+      case NONE -> set(0, 0);
+      default -> throw in.bytes.bad("a key has an unknown form");
+    }
+    if (form == OPENING) {
+      serials.add(KeyDigest.series(high, low), low, false);
+    } else if (isExchanged && (form == RECENT || form == SPELT)) {
+      remember();
+    }
+    return form;
+  }
+
+  private void set(long keyHigh, int keyLow) {
+    high = keyHigh;
+    low = keyLow;
+  }
+
+  private int findRecent() {
+    if (placesInRing.length == 0) {
+      placesInRing = new short[4 * recentHighs.length];
+    }
+    int at = placesInRing[hash()];
+    return recentHighs[at] == high && recentLows[at] == low ? placeAgo(at) : -1;
+  }
+
+  /** Turns a distance into a place in the ring, or the other way. */
+  private int placeAgo(int distance) {
+    return (nextInRing - 1 - distance) & (recentHighs.length - 1);
+  }
+
+  private int hash() {
+    return (int) high & (placesInRing.length - 1);
+  }
+
+  private void remember() {
+    recentHighs[nextInRing] = high;
+    recentLows[nextInRing] = low;
+    nextInRing = (nextInRing + 1) & (recentHighs.length - 1);
+  }
+}

@@ -1,0 +1,120 @@
+package obligo.protocol;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Codes keys exactly, each as a step from the last one of its {@linkplain KeyDigest series}. A
+ * series is worth a number once two of its keys have come close together. Both ends begin afresh
+ * when they know too many.
+ *
+ * <pre>
+ * key = 0: the series before | 1 + its number; step of the low 16 bits; step of the others
+ * </pre>
+ */
+final class SeriesCodec {
+  static final int UNKNOWN = -1;
+
+  private static final int MOST_SERIES = 1 << 11;
+
+  /** A step of more bits costs more than a prefix does. */
+  private static final int NEAR_BITS = 16;
+
+  private final LongArrayList series = new LongArrayList(0);
+  private final IntArrayList lastLows = new IntArrayList(0);
+  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap(0);
+  private final Odds whichSeries = new Odds();
+  private final Odds upperSteps = new Odds();
+
+  /** For the first key of a stretch of one series, and for the others, by the step before. */
+  private final Odds[] lowerSteps = new Odds[4];
+
+  /** By hash, keys that were not coded here: half of the series, and the low. */
+  private final long[] passedOver;
+
+  private int current = UNKNOWN;
+  private int lastStep;
+
+  /** It can spot about so many new series at a time, which is a power of two. */
+  SeriesCodec(int candidates) {
+    passedOver = new long[candidates];
+    Arrays.setAll(lowerSteps, _ -> new Odds());
+  }
+
+  int numberOf(long ofKey) {
+    return current != UNKNOWN && series.getLong(current) == ofKey
+        ? current
+        : numbers.getOrDefault(ofKey, UNKNOWN);
+  }
+
+  boolean isNearLast(int number, int low) {
+    return isNear(low - lastLows.getInt(number));
+  }
+
+  /** Notes a key, and tells whether it is a neighbour of the last of its series that was noted. */
+  boolean followsAnother(long ofKey, int low) {
+    int at = (int) ofKey & (passedOver.length - 1);
+    long before = passedOver[at];
+    passedOver[at] = (ofKey & -1L << Integer.SIZE) | Integer.toUnsignedLong(low);
+    return (before ^ ofKey) >>> Integer.SIZE == 0
+        && low != (int) before
+        && isNear(low - (int) before);
+  }
+
+  private static boolean isNear(int step) {
+    return widthOf((short) step) + widthOf(upperOf(step)) <= NEAR_BITS;
+  }
+
+  /** Gives the series of a key the next number. Only the writer can find it again. */
+  void add(long ofKey, int low, boolean isWriter) {
+    if (series.size() == MOST_SERIES) {
+      series.clear();
+      lastLows.clear();
+      numbers.clear();
+    }
+    current = series.size();
+    series.add(ofKey);
+    lastLows.add(low);
+    if (isWriter) {
+      numbers.put(ofKey, current);
+    }
+  }
+
+  void write(MessageWriter out, int number, int low) {
+    out.number(whichSeries, number == current ? 0 : number + 1L);
+    int step = low - lastLows.set(number, low);
+    out.signed(oddsOfLower(number), (short) step);
+    out.signed(upperSteps, upperOf(step));
+    current = number;
+    lastStep = (short) step;
+  }
+
+  /** Returns the key's low. Its series is then the {@link #current} one. */
+  int read(MessageReader in) {
+    long code = in.number(whichSeries);
+    int number = (int) in.within(code == 0 ? current : code - 1, 0, series.size() - 1L);
+    lastStep = (short) in.signed(oddsOfLower(number));
+    int low = lastLows.getInt(number) + lastStep + ((int) in.signed(upperSteps) << Short.SIZE);
+    lastLows.set(number, low);
+    current = number;
+    return low;
+  }
+
+  long current() {
+    return series.getLong(current);
+  }
+
+  private Odds oddsOfLower(int number) {
+    return lowerSteps[number != current ? 0 : 1 + Math.min(widthOf(lastStep) / 4, 2)];
+  }
+
+  private static int upperOf(int step) {
+    return (step - (short) step) >> Short.SIZE;
+  }
+
+  private static int widthOf(int step) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(Math.abs(step));
+  }
+}

@@ -1,0 +1,179 @@
+package obligo.protocol;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The questions and <b>shapes</b> that one direction of a session has spelt out. A shape is all of
+ * an obligation but its key, the values of its arguments, and when its window begins. Both ends
+ * begin afresh between two batches, once there are too many.
+ *
+ * <pre>
+ * shape    = 1 + its number | 0, question, length of the window, is due at its end, layout
+ * question = its number | the next number, name (16 bytes), need, is feed
+ * </pre>
+ */
+final class Shapes {
+  private static final int MOST_SHAPES = 1 << 13;
+
+  /** A shape that lies further down its question's chain is spelt again. */
+  private static final int MOST_CHAINED = 256;
+
+  private static final Need[] NEEDS = Need.values();
+
+  /** A question as the session knows it. */
+  static final class Asked {
+    final Question question;
+
+    /** Its number in a batch, and that batch's own in the session. Only the reader keeps them. */
+    int numberInBatch;
+
+    long batch = -1;
+    private int number = -1;
+
+    /** Its shapes are chained, the commonest first. Only the writer keeps the chain. */
+    private @Nullable Shape firstShape;
+
+    private Asked(Question question) {
+      this.question = question;
+    }
+  }
+
+  static final class Shape {
+    final Asked asked;
+
+    /** 0 stands for a window with no end. */
+    final long epochs;
+
+    final boolean isDueAtEnd;
+    final long layout;
+
+    /** -1 until it has been spelt. */
+    int number = -1;
+
+    /** Its last window's first epoch, less the anchor of that batch. */
+    long offset;
+
+    long uses;
+    int keyForm = KeyCodec.SPELT;
+
+    /** What has followed it, once it is common. */
+    @Nullable Odds successors;
+
+    private @Nullable Shape next;
+
+    private Shape(Asked asked, long epochs, boolean isDueAtEnd, long layout) {
+      this.asked = asked;
+      this.epochs = epochs;
+      this.isDueAtEnd = isDueAtEnd;
+      this.layout = layout;
+    }
+  }
+
+  private final Map<Question, Asked> byQuestion = new HashMap<>();
+  private final List<Asked> questions = new ArrayList<>();
+  private final List<Shape> shapes = new ArrayList<>();
+  private final Odds numbers = new Odds();
+
+  /** Returns whether it did forget all. */
+  boolean forgetIfFull() {
+    boolean isFull = shapes.size() + questions.size() > MOST_SHAPES;
+    if (isFull) {
+      byQuestion.clear();
+      questions.clear();
+      shapes.clear();
+    }
+    return isFull;
+  }
+
+  Asked of(Question question) {
+    Asked known = byQuestion.get(question);
+    if (known == null) {
+      known = new Asked(question);
+      byQuestion.put(question, known);
+    }
+    return known;
+  }
+
+  /** The shape of a row, whose question this is. It may have yet to be spelt. */
+  static Shape of(Asked asked, Obligations batch, int row) {
+    long epochs = batch.to(row) == FOREVER ? 0 : batch.to(row) - batch.from(row) + 1;
+    boolean isDueAtEnd = batch.isDueAtEnd(row);
+    long layout = ValuesCodec.layoutOf(batch.arguments(row));
+    Shape before = null;
+    Shape shape = asked.firstShape;
+    for (int left = MOST_CHAINED; shape != null && left > 0; left--) {
+      if (shape.epochs == epochs && shape.isDueAtEnd == isDueAtEnd && shape.layout == layout) {
+        if (before != null && shape.uses > before.uses) {
+          before.next = shape.next;
+          shape.next = asked.firstShape;
+          asked.firstShape = shape;
+        }
+        return shape;
+      }
+      before = shape;
+      shape = shape.next;
+    }
+    var added = new Shape(asked, epochs, isDueAtEnd, layout);
+    added.next = asked.firstShape;
+    asked.firstShape = added;
+    return added;
+  }
+
+  Shape get(int number) {
+    return shapes.get(number);
+  }
+
+  void write(MessageWriter out, Shape shape) {
+    out.number(numbers, shape.number + 1L);
+    if (shape.number < 0) {
+      write(out, shape.asked);
+      out.number(shape.epochs);
+      var _ = out.flag(shape.isDueAtEnd);
+      ValuesCodec.writeLayout(out, shape.layout);
+      add(shape);
+    }
+  }
+
+  Shape read(MessageReader in) {
+    int number = (int) in.within(in.number(numbers), 0, shapes.size()) - 1;
+    if (number >= 0) {
+      return shapes.get(number);
+    }
+    add(new Shape(readQuestion(in), in.number(), in.flag(), ValuesCodec.readLayout(in)));
+    return shapes.getLast();
+  }
+
+  void write(MessageWriter out, Asked asked) {
+    if (out.flag(asked.number >= 0)) {
+      out.choice(asked.number, questions.size());
+      return;
+    }
+    asked.question.query().write(out.bytes);
+    out.choice(asked.question.need().ordinal(), NEEDS.length);
+    var _ = out.flag(asked.question.isFeed());
+    asked.number = questions.size();
+    questions.add(asked);
+  }
+
+  Asked readQuestion(MessageReader in) {
+    if (in.flag()) {
+      return questions.get(in.choice((int) in.within(questions.size(), 1, Integer.MAX_VALUE)));
+    }
+    QueryName name = QueryName.read(in.bytes);
+    questions.add(new Asked(new Question(name, NEEDS[in.choice(NEEDS.length)], in.flag())));
+    return questions.getLast();
+  }
+
+  private void add(Shape shape) {
+    shape.number = shapes.size();
+    shapes.add(shape);
+  }
+}
