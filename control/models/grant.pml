@@ -1,11 +1,12 @@
 /*
- * The grant of epochs, with giving back: ControlServer and a partition's RuleVersionLog.
+ * The grant of epochs: ControlServer and a partition's GrantedEpochs.
  *
  * Checks that every epoch is logged under the version of the rules that the control log has in
- * force for it. Both logs are taken as sound, so each step is one committed command. A message stays
- * in its slot until another is sent, so it may be lost, repeated, or delivered after any delay. A
- * partition that takes no steps is absent. Hubs and control leaders keep nothing but messages, so
- * their failovers need no steps.
+ * force for it. The control log is taken as sound, and each step is one committed command. The first
+ * partition may be copied at any moment and put back with its memory, so that it notices nothing. A
+ * message stays in its slot until another is sent, so it may be lost, repeated, or delivered after
+ * any delay. A partition that takes no steps is absent. Hubs and control leaders keep nothing but
+ * messages, so their failovers need no steps.
  *
  * Each BROKEN_ name drops one precaution, and must make the check fail.
  */
@@ -26,7 +27,8 @@ byte furthest[PARTITIONS];
 byte known[PARTITIONS] = 1;
 
 active [PARTITIONS] proctype partition() {
-  byte serial, limit, reportedSerial, reportedLimit;
+  byte serial, limit, reportedSerial;
+  byte copiedFurthest, copiedKnown, copiedSerial, copiedLimit;
   Grant answer;
 end:
   do
@@ -35,21 +37,13 @@ end:
        assert(known[_pid] == newest || furthest[_pid] < notice[known[_pid] + 1]);
        furthest[_pid]++ }
   :: d_step { /* The hub reports what its log has committed. */
-       reportedSerial = serial; reportedLimit = limit }
-  :: d_step { /* It gives back the epochs that it has not used. */
-       limit > furthest[_pid] ->
-#ifdef BROKEN_GIVING_BACK_IS_NOT_LOGGED
-       reportedSerial = serial; reportedLimit = furthest[_pid]
-#else
-       limit = furthest[_pid]
+       reportedSerial = serial }
+#ifdef BROKEN_EPOCHS_ARE_GIVEN_BACK
+  :: d_step { /* Only a copy shows that this is wrong. */
+       serial == granted[_pid].serial && limit > furthest[_pid] ->
+       limit = furthest[_pid]; granted[_pid].limit = limit }
 #endif
-     }
-  :: d_step { /* The control log takes those back. */
-#ifndef BROKEN_AN_OLD_REPORT_IS_BELIEVED
-       reportedSerial == granted[_pid].serial &&
-#endif
-       reportedLimit < granted[_pid].limit -> granted[_pid].limit = reportedLimit }
-  :: d_step { /* It grants more to a partition that holds its last grant. */
+  :: d_step { /* The control log grants more to a partition that holds its last grant. */
        reportedSerial == granted[_pid].serial && reportedSerial < GRANTS ->
        granted[_pid].serial++;
        granted[_pid].limit = (granted[_pid].limit + 2 < EPOCHS -> granted[_pid].limit + 2 : EPOCHS);
@@ -64,16 +58,17 @@ end:
 #ifndef BROKEN_A_GRANT_NEEDS_NO_VERSION
        answer.version <= known[_pid] &&
 #endif
-#ifdef BROKEN_A_GRANT_IS_TAKEN_TWICE
-       answer.serial >= serial ->
-#else
-       answer.serial > serial ->
-#endif
-       serial = answer.serial; limit = answer.limit }
+       answer.serial > serial -> serial = answer.serial; limit = answer.limit }
+  :: d_step { /* It is copied. */
+       _pid == 0 && copiedKnown == 0 ->
+       copiedFurthest = furthest[0]; copiedKnown = known[0]; copiedSerial = serial; copiedLimit = limit }
+  :: d_step { /* The copy is put back. */
+       copiedKnown > 0 ->
+       furthest[0] = copiedFurthest; known[0] = copiedKnown; serial = copiedSerial; limit = copiedLimit }
   od
 }
 
-/* A change needs nobody's consent. It starts after all that is granted and not given back. */
+/* A change needs nobody's consent. It starts after all that is granted. */
 active proctype change() {
   byte p;
 end:

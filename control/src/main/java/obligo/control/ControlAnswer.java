@@ -16,7 +16,7 @@ public sealed interface ControlAnswer {
    * @param version the newest of the rules
    * @param next the one after the partition's newest, if there is one and it may be sent now
    * @param confirmed how many commands the partition is known to have committed
-   * @param recalls whether a change of rules waits for the unused epochs of this grant
+   * @param announcesChange whether a change of rules waits for the partitions to expect it
    * @param loss the partition's last that was accepted
    */
   record Terms(
@@ -24,7 +24,7 @@ public sealed interface ControlAnswer {
       @Nullable RuleVersion next,
       EpochGrant grant,
       long confirmed,
-      boolean recalls,
+      boolean announcesChange,
       Optional<AcceptedLoss> loss)
       implements ControlAnswer {
     public static Terms read(ByteReader in) {
@@ -42,7 +42,7 @@ public sealed interface ControlAnswer {
       RuleVersion.writeOptional(next, out);
       grant.write(out);
       out.writeVarint(confirmed);
-      out.writeBool(recalls);
+      out.writeBool(announcesChange);
       AcceptedLoss.writeOptional(loss, out);
     }
 

@@ -20,7 +20,7 @@ sealed interface ControlRecord {
   /** A partition may log the epochs before the limit: see {@link EpochGrant}. */
   record Granted(int partition, long limit) implements ControlRecord {}
 
-  /** A partition has logged that it will use its last grant only before this epoch. */
+  /** Only format level 2 wrote this: a partition would use its grant only before this epoch. */
   record GivenBack(int partition, long limit) implements ControlRecord {}
 
   /** A partition has committed so many commands. If it ever has fewer, it has lost some. */

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * changes the rules. It has one command on its way at a time, which it makes from committed state,
  * and it keeps nothing that a successor needs.
  *
- * <p>For a change it first recalls every grant, and waits a little for the partitions to give back
- * what they have not used. That only makes the change start sooner. One that does not answer keeps
- * its epochs, and the change starts after them.
+ * <p>A grant is never taken back, so it stays true in any copy of its partition, and a change
+ * starts after all of them. The partitions first get a little time to hear of the change. One whose
+ * ledgers have only just begun then asks for epochs in which its owners can learn the new version.
  */
 public final class ControlServer {
   /** The control log, as its leader sees it. */
@@ -259,7 +259,9 @@ public final class ControlServer {
       PartitionStanding standing = report.standing();
       EpochGrant last = state.grantOf(report.partition());
       if (standing.grant().equals(last.mark())
-          && (standing.gaveBack() || report.wanted() > last.limit())) {
+          && (last.equals(EpochGrant.NONE)
+              || standing.expectsChange()
+              || report.wanted() > last.limit())) {
         long limit = Math.max(report.wanted(), last.limit());
         records.add(new ControlRecord.Granted(report.partition(), limit));
       }
@@ -267,55 +269,51 @@ public final class ControlServer {
   }
 
   private void confirmIfDue(long nowMs, List<ControlRecord> records) {
-    if (nowMs < confirmAtMs) {
-      return;
-    }
-    for (PartitionReport report : reports.all()) {
-      if (report.standing().commands() > state.accountOf(report.partition()).confirmed()) {
-        records.add(new ControlRecord.Confirmed(report.partition(), report.standing().commands()));
-        confirmAtMs = nowMs + CONFIRM_EVERY_MS;
-      }
+    if (nowMs >= confirmAtMs && confirm(reports.all(), records)) {
+      confirmAtMs = nowMs + CONFIRM_EVERY_MS;
     }
   }
 
+  /** Returns whether any of them has come further than is logged. */
+  private boolean confirm(List<PartitionReport> heard, List<ControlRecord> records) {
+    int before = records.size();
+    for (PartitionReport report : heard) {
+      if (report.standing().commands() > state.accountOf(report.partition()).confirmed()) {
+        records.add(new ControlRecord.Confirmed(report.partition(), report.standing().commands()));
+      }
+    }
+    return records.size() > before;
+  }
+
   private void enactIfDue(Change pending, long nowMs, List<ControlRecord> records) {
-    List<ControlRecord> givenBack = new ArrayList<>();
-    long soonest = state.rulebook().versions().getLast().start() + 1;
-    long withheld = 0;
+    long notice = state.rulebook().versions().getLast().start() + 1;
+    List<PartitionReport> ready = new ArrayList<>();
     boolean expectsMore = false;
     for (int partition = 0; partition < roster.partitions(); partition++) {
       EpochGrant grant = state.grantOf(partition);
-      Optional<PartitionStanding> returned =
+      Optional<PartitionReport> report =
           reports
-              .standingOf(partition)
-              .filter(it -> it.gaveBack() && it.grant().equals(grant.mark()));
-      if (returned.isPresent()) {
-        long kept = Math.min(returned.get().limit(), grant.limit());
-        givenBack.add(new ControlRecord.GivenBack(partition, kept));
-        // The change rests on this, so a partition that forgets it must be found out.
-        long commands = returned.get().commands();
-        if (commands > state.accountOf(partition).confirmed()) {
-          givenBack.add(new ControlRecord.Confirmed(partition, commands));
-        }
-        soonest = Math.max(soonest, kept);
-      } else {
-        withheld = Math.max(withheld, grant.limit());
-        expectsMore |= !reports.isAbsent(partition, nowMs);
-      }
+              .of(partition)
+              .filter(it -> it.standing().expectsChange())
+              .filter(it -> it.standing().grant().equals(grant.mark()));
+      report.ifPresent(ready::add);
+      expectsMore |= report.isEmpty() && !reports.isAbsent(partition, nowMs);
+      notice = Math.max(notice, grant.limit());
+      notice = Math.max(notice, report.map(PartitionReport::wanted).orElse(0L));
     }
-    if (nowMs < pending.untilMs && (expectsMore || withheld > soonest)) {
+    if (nowMs < pending.untilMs && (expectsMore || ready.isEmpty())) {
       return;
     }
-    if (givenBack.isEmpty()) {
+    if (ready.isEmpty()) {
       endChange(new Proposal.Failed("no partition of the verdict log answers the control log"));
       return;
     }
-    RuleVersion version = pending.proposal.after(state.rulebook(), Math.max(soonest, withheld));
+    RuleVersion version = pending.proposal.after(state.rulebook(), notice);
     long delay = version.start() - version.notice();
     if (delay > pending.proposal.mostDelay()) {
       endChange(new Proposal.TooLate(delay));
     } else {
-      records.addAll(givenBack);
+      confirm(ready, records);
       records.add(new ControlRecord.RulesChanged(version));
     }
     grant(records);
@@ -348,7 +346,7 @@ public final class ControlServer {
           case Terms terms ->
               report.isFirst()
                   || terms.affect(standing)
-                  || (terms.recalls() && !standing.gaveBack());
+                  || (terms.announcesChange() && !standing.expectsChange());
           case Refusal(_, int wanted) ->
               wanted > 0
                   && wanted <= standing.version()
@@ -363,7 +361,7 @@ public final class ControlServer {
 
   private Terms termsFor(PartitionReport report, long nowMs) {
     int partition = report.partition();
-    long reported = reports.standingOf(partition).orElseThrow().commands();
+    long reported = reports.of(partition).orElseThrow().standing().commands();
     PartitionAccount account = state.accountOf(partition);
     long confirmed = Math.max(reported, account.confirmed());
     RuleVersion next =

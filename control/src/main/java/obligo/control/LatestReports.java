@@ -42,8 +42,8 @@ final class LatestReports {
     return List.copyOf(reports.values());
   }
 
-  Optional<PartitionStanding> standingOf(int partition) {
-    return Optional.ofNullable(reports.get(partition)).map(PartitionReport::standing);
+  Optional<PartitionReport> of(int partition) {
+    return Optional.ofNullable(reports.get(partition));
   }
 
   boolean hasHalted(int partition) {

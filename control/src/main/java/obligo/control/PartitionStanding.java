@@ -11,7 +11,7 @@ import obligo.model.Epochs;
  * @param version its newest of the rules
  * @param grant the mark of the last {@link EpochGrant} that it has taken
  * @param limit the first epoch that it will not log under that grant
- * @param gaveBack whether it has lowered that limit for a change of rules
+ * @param expectsChange whether it has heard of a change of rules since it took that grant
  * @param furthest the first epoch that none of its owners has logged
  * @param hasHalted whether it has found that it has lost commands
  * @param cut that of its last {@link AcceptedLoss}, or 0. The control log may lose it
@@ -21,7 +21,7 @@ public record PartitionStanding(
     int version,
     ChainMark grant,
     long limit,
-    boolean gaveBack,
+    boolean expectsChange,
     long furthest,
     boolean hasHalted,
     long cut) {
@@ -42,7 +42,7 @@ public record PartitionStanding(
     out.writeVarint(version);
     grant.write(out);
     out.writeVarint(limit);
-    out.writeBool(gaveBack);
+    out.writeBool(expectsChange);
     out.writeVarint(furthest);
     out.writeBool(hasHalted);
     out.writeVarint(cut);

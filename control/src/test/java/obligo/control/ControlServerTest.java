@@ -21,13 +21,13 @@ class ControlServerTest {
   }
 
   @Test
-  void aChangeStartsAfterWhatThePartitionsKeep() {
+  void aChangeStartsAfterAllThatWasGranted() {
     propose("second");
-    giveBack(0, 70);
+    expectChange(0, 70);
     assertThat(outcomes).isEmpty();
-    giveBack(1, 60);
+    expectChange(1, 60);
 
-    assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 70));
+    assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
     assertThat(state.grantOf(1).limit()).isEqualTo(600);
     assertThat(state.grantOf(1).version()).isEqualTo(2);
   }
@@ -35,21 +35,22 @@ class ControlServerTest {
   @Test
   void aPartitionThatIsSlowOrDeadKeepsItsGrantAndStopsNoChange() {
     propose("second");
-    giveBack(0, 70);
+    expectChange(0, 70);
     pass(ControlServer.PATIENCE_MS);
 
     assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
   }
 
   @Test
-  void whatWasGivenBackOfAnEarlierGrantDoesNotCount() {
+  void aPartitionThatExpectedAnEarlierChangeIsAwaited() {
     ChainMark earlier = state.grantOf(1).mark();
-    giveBack(1, 60);
+    expectChange(1, 60);
     server = lead(Samples.ROSTER);
 
     propose("second");
-    giveBack(0, 70);
+    expectChange(0, 70);
     report(1, earlier, 60, true);
+    assertThat(outcomes).isEmpty();
     pass(ControlServer.PATIENCE_MS);
 
     assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
@@ -57,7 +58,7 @@ class ControlServerTest {
 
   /** A new hub does not know how far its owners had told the old one that they were. */
   @Test
-  void aPartitionThatGaveBackInVainGetsAllBackThoughItWantsLess() {
+  void aPartitionThatExpectedAChangeInVainGetsItsGrantAgainThoughItWantsLess() {
     var standing =
         new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20, false, 0);
     server.receive(new PartitionReport(0, standing, 500, false, null), nowMs, _ -> {});
@@ -79,13 +80,13 @@ class ControlServerTest {
   @Test
   void aSuccessorGivesARepeatedProposalTheSameAnswerAndRefusesARival() {
     propose("second");
-    giveBack(0, 70);
-    giveBack(1, 60);
+    expectChange(0, 70);
+    expectChange(1, 60);
     server = lead(Samples.ROSTER);
     propose("second");
     propose("rival");
 
-    var enacted = new Proposal.Enacted(2, 70);
+    var enacted = new Proposal.Enacted(2, 600);
     assertThat(outcomes).containsExactly(enacted, enacted, new Proposal.Stale(2));
   }
 
@@ -93,7 +94,7 @@ class ControlServerTest {
   void aLeaderThatWasStartedWithOtherSeatsGrantsNothing() {
     EpochGrant before = state.grantOf(0);
     server = lead(new Roster(List.of("a"), Samples.ROSTER.seats(), Samples.LOGS.reversed()));
-    giveBack(0, 70);
+    expectChange(0, 70);
 
     assertThat(state.grantOf(0)).isEqualTo(before);
     assertThat(server.whyUnavailable(nowMs).orElseThrow()).contains("other seats");
@@ -116,12 +117,12 @@ class ControlServerTest {
     pass(0);
   }
 
-  private void giveBack(int partition, long limit) {
+  private void expectChange(int partition, long limit) {
     report(partition, state.grantOf(partition).mark(), limit, true);
   }
 
-  private void report(int partition, ChainMark grant, long limit, boolean gaveBack) {
-    var standing = new PartitionStanding(++commands, 1, grant, limit, gaveBack, 0, false, 0);
+  private void report(int partition, ChainMark grant, long limit, boolean expectsChange) {
+    var standing = new PartitionStanding(++commands, 1, grant, limit, expectsChange, 0, false, 0);
     server.receive(new PartitionReport(partition, standing, 600, false, null), nowMs, _ -> {});
     pass(0);
   }

@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlSession {
   /**
-   * How long verdicts go on without the control log, and an absent partition can put off a change.
+   * How long verdicts go on without the control log, and how long a change of rules takes to start.
+   * A failover of that log must fit in it.
    */
-  private static final int LEAD_MS = 60_000;
+  private static final int LEAD_MS = 5_000;
 
-  private static final int RENEWALS_IN_A_LEAD = 6;
+  private static final int RENEW_MS = 1_000;
   private static final int URGENT_EVERY_MS = 250;
 
   /** A wait is not worth an operator's notice until it is longer than a failover. */
@@ -34,6 +35,7 @@ final class ControlSession {
           + " between them and this one";
 
   private final int partition;
+  private final int leadEpochs;
   private final int renewEpochs;
   private final ControlLink link;
   private final List<Message.Version> versions;
@@ -65,9 +67,8 @@ final class ControlSession {
     this.link = link;
     this.versions = versions;
     this.toTheLog = toTheLog;
-    renewEpochs =
-        Math.max(
-            VerdictProducer.REACH_EPOCHS / 2, Math.ceilDiv(LEAD_MS / RENEWALS_IN_A_LEAD, epochMs));
+    leadEpochs = Math.ceilDiv(LEAD_MS, epochMs);
+    renewEpochs = Math.ceilDiv(RENEW_MS, epochMs);
   }
 
   /** An owner has declared the epochs before this one. */
@@ -113,19 +114,19 @@ final class ControlSession {
   /** Whether that is the newest version, and the hub has not heard that another is being made. */
   boolean isSettledAt(int version) {
     return standing != null
-        && !standing.gaveBack()
+        && !standing.expectsChange()
         && standing.version() == version
         && newestVersion == version;
   }
 
   /** While a change is being made, the first epoch that it may claim. Otherwise {@code FOREVER}. */
   long limitOfChange() {
-    return standing != null && standing.gaveBack() ? standing.limit() : Epochs.FOREVER;
+    return standing != null && standing.expectsChange() ? standing.limit() : Epochs.FOREVER;
   }
 
-  /** The grant that the partition holds, if the control log wants the rest of it back. */
-  Optional<ChainMark> recalled() {
-    return standing != null && terms != null && terms.recalls() && !standing.gaveBack()
+  /** The grant that the partition holds, if it has yet to log that a change is coming. */
+  Optional<ChainMark> grantAtChange() {
+    return standing != null && terms != null && terms.announcesChange() && !standing.expectsChange()
         ? Optional.of(standing.grant()).filter(terms.grant().mark()::equals)
         : Optional.empty();
   }
@@ -147,11 +148,8 @@ final class ControlSession {
     if (reported == null || (!isCold && reached <= own.limit())) {
       unhinderedMs = nowMs;
     }
-    long ahead = (reached / renewEpochs + RENEWALS_IN_A_LEAD) * renewEpochs;
-    var report =
-        new PartitionReport(
-            partition, own, Math.min(ahead, Epochs.FOREVER - 1), terms == null, offer());
-    boolean isUrgent = report.isFirst() || own.gaveBack() || reached + renewEpochs > own.limit();
+    var report = new PartitionReport(partition, own, wanted(), terms == null, offer());
+    boolean isUrgent = report.isFirst() || own.expectsChange() || report.wanted() > own.limit();
     int everyMs = isUrgent ? URGENT_EVERY_MS : PartitionReport.EVERY_MS;
     if (reported == null || differ(reported, report) || nowMs - reportedMs >= everyMs) {
       reported = report;
@@ -159,6 +157,12 @@ final class ControlSession {
       link.call(report, this::receive);
     }
     return reportedMs + everyMs;
+  }
+
+  /** Nothing is wanted until an epoch has ended, so that a change before then starts at once. */
+  private long wanted() {
+    long ahead = Math.ceilDiv(reached + leadEpochs, renewEpochs) * renewEpochs;
+    return reached == 0 ? 0 : Math.min(ahead, Epochs.FOREVER - 1);
   }
 
   private @Nullable RuleVersion offer() {
@@ -195,7 +199,7 @@ final class ControlSession {
         || before.isFirst() != now.isFirst()
         || !Objects.equals(before.offered(), now.offered())
         || before.standing().version() != now.standing().version()
-        || before.standing().gaveBack() != now.standing().gaveBack()
+        || before.standing().expectsChange() != now.standing().expectsChange()
         || !before.standing().grant().equals(now.standing().grant());
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * What a partition's state machine may log: the part of it that follows the control log.
  *
  * <pre>
- * level 1 --Begin--> holds a grant --GiveBack--> has given back --next grant--> holds a grant
+ * level 1 --Begin--> holds a grant --ExpectChange--> expects one --next grant--> holds a grant
  *                    either of those --is shown to have lost commands--> halted
  *                    any but the first --accepted loss--> holds a grant
  * </pre>
@@ -37,7 +37,7 @@ final class GrantedEpochs {
   private ChainMark grant = ChainMark.NONE;
   private long limit;
   private long cut;
-  private boolean gaveBack;
+  private boolean expectsChange;
   private String haltReason = "";
 
   GrantedEpochs(int partition, int partitions, RuleVersionLog versions) {
@@ -80,13 +80,13 @@ final class GrantedEpochs {
     int version = versions.rulebook().version();
     return new Message.Standing(
         new PartitionStanding(
-            commands, version, grant, limit, gaveBack, furthest, hasHalted(), cut),
+            commands, version, grant, limit, expectsChange, furthest, hasHalted(), cut),
         haltReason);
   }
 
-  void giveBack(Message.GiveBack asked, long furthest) {
-    if (asked.grant().equals(grant) && !gaveBack) {
-      gaveBack = true;
+  void expectChange(Message.ExpectChange asked, long furthest) {
+    if (asked.grant().equals(grant) && !expectsChange) {
+      expectsChange = true;
       limit = Math.min(limit, Math.max(furthest, asked.reached()) + asked.margin());
     }
   }
@@ -114,7 +114,7 @@ final class GrantedEpochs {
     }
     grant = offered.mark();
     limit = offered.limit();
-    gaveBack = false;
+    expectsChange = false;
   }
 
   Optional<AcceptedLoss> lossIn(ControlAnswer.Terms terms) {
@@ -139,7 +139,7 @@ final class GrantedEpochs {
     grant = loss.grant().mark();
     cut = loss.cut();
     limit = cut;
-    gaveBack = false;
+    expectsChange = false;
     haltReason = "";
     return true;
   }
@@ -161,7 +161,7 @@ final class GrantedEpochs {
     out.writeVarint(commands);
     grant.write(out);
     out.writeVarint(limit);
-    out.writeBool(gaveBack);
+    out.writeBool(expectsChange);
     out.writeText(haltReason);
     out.writeVarint(cut);
   }
@@ -176,7 +176,7 @@ final class GrantedEpochs {
     commands = in.readVarint();
     grant = ChainMark.read(in);
     limit = in.readAtMost(Epochs.FOREVER);
-    gaveBack = in.readBool();
+    expectsChange = in.readBool();
     haltReason = in.readText();
     cut = in.readAtMost(Epochs.FOREVER);
   }

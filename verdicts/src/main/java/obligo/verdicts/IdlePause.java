@@ -1,9 +1,9 @@
 package obligo.verdicts;
 
 /**
- * Has an idle owner wait for a version of the rules that is on its way. An idle partition starts a
- * version at its very next epoch. An owner that started that epoch first would lose its lease, and
- * to start again takes longer than to wait.
+ * Has an idle owner wait for a version of the rules that is on its way. If no ledger has begun,
+ * that starts at the very next epoch. An owner that started that epoch first would lose its lease,
+ * and to start again takes longer than to wait.
  */
 final class IdlePause {
   /** The change may fail, and nobody says so. */

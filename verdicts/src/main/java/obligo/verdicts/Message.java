@@ -145,12 +145,15 @@ sealed interface Message {
   }
 
   /**
-   * Asks a partition to use no more of a grant than it needs while the rules are changed.
-   *
-   * @param reached how far its owners are known to have declared, which may be beyond the log
-   * @param margin how many epochs it keeps beyond its furthest owner; 0 for an idle partition
+   * Tells a partition that the rules are about to be changed. At format level 2 it then gave back
+   * the part of its grant that lay more than {@code margin} epochs beyond {@code reached}.
    */
-  record GiveBack(ChainMark grant, long reached, int margin) implements Message {}
+  record ExpectChange(ChainMark grant, long reached, int margin) implements Message {
+    /** It gives nothing back. */
+    ExpectChange(ChainMark grant, long reached) {
+      this(grant, reached, Integer.MAX_VALUE);
+    }
+  }
 
   /** What the control log has said to this partition. */
   record FromControl(ControlAnswer.Terms terms) implements Message {}
@@ -278,7 +281,7 @@ sealed interface Message {
       case LeaseStands() -> out.writeByte(22);
       case Superseded(long fencingToken, long later) -> write(out, 28, fencingToken, later);
       case Reach(long end) -> write(out, 29, end);
-      case GiveBack(ChainMark grant, long reached, int margin) -> {
+      case ExpectChange(ChainMark grant, long reached, int margin) -> {
         out.writeByte(34);
         grant.write(out);
         out.writeVarint(reached);
@@ -378,7 +381,7 @@ sealed interface Message {
       case 29 -> new Reach(readEpoch(in));
       case 32 -> readAck(in, true, false);
       case 33 -> new Begin();
-      case 34 -> new GiveBack(ChainMark.read(in), readEpoch(in), in.readInt());
+      case 34 -> new ExpectChange(ChainMark.read(in), readEpoch(in), in.readInt());
       case 35 -> new FromControl(ControlAnswer.Terms.read(in));
       case 36 -> new Standing(PartitionStanding.read(in), in.readText());
       case 48, 49 -> readAck(in, kind == 49, true);

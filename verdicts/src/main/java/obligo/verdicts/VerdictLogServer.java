@@ -38,17 +38,11 @@ public final class VerdictLogServer {
   /** The least time between commands. To wait so long for each could cost a busy hub a step. */
   private static final int GATHER_MS = 12;
 
-  /** A partition that has had no record for so long is idle, and needs no margin. */
+  /** A partition that has had no record for so long is idle. */
   static final int IDLE_MS = 1_000;
 
   /** How long a partition that seems idle waits for its owners to say that they are. */
   private static final int POLL_MS = 150;
-
-  /**
-   * What a busy partition keeps of a grant that is recalled: time to make, send and compile a
-   * version.
-   */
-  private static final int MARGIN_MS = 5_000;
 
   /** How long a request for prompt acknowledgements lasts. */
   private static final int PROMPT_MS = 2_000;
@@ -75,7 +69,6 @@ public final class VerdictLogServer {
   private final VersionDistributor distributor;
   private final ControlSession control;
   private final LeaseAudit audit;
-  private final int marginEpochs;
   private boolean hasBegun;
   private boolean hasServed;
   private @Nullable ColdStart cold;
@@ -103,11 +96,11 @@ public final class VerdictLogServer {
   private long proposedMs = Long.MIN_VALUE;
   private long lastRecordMs = Long.MIN_VALUE;
 
-  /** The last grant that it was asked to give back. */
-  private ChainMark recalled = ChainMark.NONE;
+  /** The grant that it held when it last heard of a change. */
+  private ChainMark grantAtChange = ChainMark.NONE;
 
-  /** When it gives that back at the latest, or Long.MAX_VALUE once it has. */
-  private long giveBackAtMs = Long.MAX_VALUE;
+  /** When it logs that at the latest, or Long.MAX_VALUE once it has. */
+  private long expectAtMs = Long.MAX_VALUE;
 
   /**
    * While about {@code roomBytes} wait for a slow log, more is dropped. Its owners will send it
@@ -128,7 +121,6 @@ public final class VerdictLogServer {
     this.listener = listener;
     distributor = new VersionDistributor(versions, listener);
     control = new ControlSession(partition, epochMs, link, versions, this::proposeAtOnce);
-    marginEpochs = Math.ceilDiv(MARGIN_MS, epochMs);
     audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
     new Envelope(0, 0, new Message.Begin()).write(command);
   }
@@ -238,36 +230,35 @@ public final class VerdictLogServer {
       cold = null;
     }
     if (cold == null) {
-      giveBackIfDue(nowMs);
+      expectChangeIfDue(nowMs);
     }
     if (nowMs >= dueMs) {
       propose();
     }
     long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
-    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, dueMs, giveBackAtMs)
+    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, dueMs, expectAtMs)
         .min()
         .orElseThrow();
   }
 
   /**
    * A partition that seems idle first polls its owners. One whose ledger has just begun sends its
-   * first record with its answer, and then the partition keeps a margin after all. The others wait
+   * first record with its answer, and then the partition asks for its first epochs. The others wait
    * for the version: see {@link IdlePause}.
    */
-  private void giveBackIfDue(long nowMs) {
-    ChainMark wanted = control.recalled().orElse(recalled);
-    if (!wanted.equals(recalled)) {
-      recalled = wanted;
-      giveBackAtMs = nowMs;
+  private void expectChangeIfDue(long nowMs) {
+    ChainMark wanted = control.grantAtChange().orElse(grantAtChange);
+    if (!wanted.equals(grantAtChange)) {
+      grantAtChange = wanted;
+      expectAtMs = nowMs;
       if (isIdle()) {
         distributor.poll();
-        giveBackAtMs += POLL_MS;
+        expectAtMs += POLL_MS;
       }
     }
-    if (giveBackAtMs != Long.MAX_VALUE
-        && (nowMs >= giveBackAtMs || distributor.haveAllAnswered())) {
-      giveBackAtMs = Long.MAX_VALUE;
-      proposeAtOnce(new Message.GiveBack(recalled, control.reached(), isIdle() ? 0 : marginEpochs));
+    if (expectAtMs != Long.MAX_VALUE && (nowMs >= expectAtMs || distributor.haveAllAnswered())) {
+      expectAtMs = Long.MAX_VALUE;
+      proposeAtOnce(new Message.ExpectChange(grantAtChange, control.reached()));
     }
   }
 

@@ -185,11 +185,11 @@ public final class VerdictProducer {
   }
 
   /**
-   * Warns the hub of a leap, which may go beyond the epochs that are granted. It then asks for more
-   * while the record is not yet due.
+   * Warns the hub of the first epoch, or of a leap, which may go beyond the epochs that are
+   * granted. It then asks for more while the record is not yet due.
    */
   public void warnOfALeap(Consumer<byte[]> toHub) {
-    long usual = toldReach + 2 * REACH_EPOCHS;
+    long usual = toldReach == 0 ? 0 : toldReach + 2 * REACH_EPOCHS;
     if (lease != null && !hasWarned && !stopped() && lease.pending.next() > usual) {
       hasWarned = true;
       tellReach(lease, toHub);

@@ -225,7 +225,7 @@ public final class VerdictStateMachine {
         granted.follow(terms, furthest(), onRejected);
         resumeAfter(known, sink, onRejected, reply);
       }
-      case Message.GiveBack asked -> granted.giveBack(asked, furthest());
+      case Message.ExpectChange asked -> granted.expectChange(asked, furthest());
       case Message.OfLevelOne(LevelOneMessage old) when granted.levelOne().isPresent() ->
           replay(granted.levelOne().orElseThrow(), old, sink, onRejected, reply);
       case Message.Superseded notice -> {

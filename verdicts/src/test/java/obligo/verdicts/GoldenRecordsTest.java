@@ -189,7 +189,7 @@ class GoldenRecordsTest {
             new Message.LeaseStands(),
             new Message.Superseded(1, 1L << 40),
             new Message.Reach(1),
-            new Message.GiveBack(mark, 1, 2),
+            new Message.ExpectChange(mark, 1, 2),
             new Message.FromControl(Log.granting(2, 3, version)),
             new Message.Standing(new PartitionStanding(1, 2, mark, 3, true, 4, true, 5), "why"));
     var out = new ByteWriter();

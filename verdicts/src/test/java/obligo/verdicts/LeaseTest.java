@@ -146,7 +146,7 @@ class LeaseTest {
   @Test
   void recordsBeyondTheLimitWaitUntilTheChangeIsSettled() {
     VerdictProducer producer = log.lease(0, 1, 1);
-    log.giveBack(1);
+    log.expectChange(1);
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
     log.serve(0, producer);
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
@@ -162,7 +162,7 @@ class LeaseTest {
   @Test
   void aGrantThatComesAgainDoesNotUndoGivingBack() {
     VerdictProducer producer = log.lease(0, 1, 1);
-    log.giveBack(0);
+    log.expectChange(0);
     log.restartFromSnapshot();
     log.apply(new Message.FromControl(Log.granting(1, Epochs.MAX, null)));
 
@@ -233,7 +233,7 @@ class LeaseTest {
   @Test
   void recordsThatAreHeldBackAreNotCopiedAgainForEachThatFollows() {
     VerdictProducer producer = log.lease(0, 1, 11);
-    log.giveBack(0);
+    log.expectChange(0);
     declareOne(producer);
     producer.pending().changes().checkpoint(noise(2 << 20));
     sendOnce(producer);

@@ -155,7 +155,7 @@ final class Log {
 
   void amend(long start, byte[] amendment) {
     int version = stateMachine.rulebook().version();
-    giveBack(0);
+    expectChange(0);
     grantAll(new RuleVersion(version + 1, start, start, amendment));
     assertThat(stateMachine.rulebook().version()).isEqualTo(version + 1);
   }
@@ -166,8 +166,8 @@ final class Log {
     apply(new Message.FromControl(granting(1, Epochs.MAX, null)));
   }
 
-  void giveBack(int margin) {
-    apply(new Message.GiveBack(new ChainMark(grants, 0), 0, margin));
+  void expectChange(int margin) {
+    apply(new Message.ExpectChange(new ChainMark(grants, 0), 0, margin));
   }
 
   void grantAll(@Nullable RuleVersion next) {

@@ -120,7 +120,7 @@ class AcceptedLossTest {
 
     Rulebook first = Rulebook.of(cluster.virtual.plan().ruleSet());
     var state = ControlState.load(first, new ByteReader(cluster.virtual.control().copy()));
-    assertThat(state.cuts()).containsExactly(0L, 700L);
+    assertThat(state.cuts()).containsExactly(0L, 170L);
   }
 
   private void loseAndAccept(Copy... copies) {

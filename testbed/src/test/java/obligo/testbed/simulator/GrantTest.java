@@ -9,12 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
+import obligo.backtest.MemoryPartition;
 import obligo.model.Verdict;
 import obligo.monitor.Tuning;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -99,11 +101,11 @@ class GrantTest implements Conditions {
 
   /** It is tried at each point between two renewals. */
   @Test
-  void noVerdictIsLateWhileTheControlLogIsAwayForFortySeconds() {
-    for (int absence = 0; absence < 5; absence++) {
+  void noVerdictIsLateWhileTheControlLogIsAwayForFourSeconds() {
+    for (int absence = 0; absence < 10; absence++) {
       assertPrompt(0, 21);
       cluster.virtual.control().stop(absence % 2 == 0);
-      assertPrompt(absence % 2, 400);
+      assertPrompt(absence % 2, 40);
       cluster.virtual.control().lead(0);
     }
   }
@@ -127,12 +129,12 @@ class GrantTest implements Conditions {
   void aHubThatHasUsedUpItsGrantWaitsAndSaysWhy() {
     cluster.trade(100);
     cutOffFromControl.add(1);
-    cluster.trade(450);
+    cluster.trade(45);
     assertThat(whyWaiting(1)).isEmpty();
 
-    cluster.trade(300);
+    cluster.trade(70);
     assertThat(whyWaiting(1).orElseThrow()).contains("the control log does not answer");
-    assertThat(cluster.verdicts("paid", 1, 700, cluster.epoch())).isEmpty();
+    assertThat(cluster.verdicts("paid", 1, 160, cluster.epoch())).isEmpty();
     assertThat(whyWaiting(0)).isEmpty();
 
     cutOffFromControl.clear();
@@ -142,16 +144,22 @@ class GrantTest implements Conditions {
   }
 
   @Test
-  void aChangeStartsWithinTenSecondsThoughAMinuteWasGranted() {
+  void aChangeStartsWithinSixSeconds() {
     cluster.trade(105);
-    assertThat(cluster.change(BREAKING)).isBetween(105L, 205L);
+    assertThat(cluster.change(BREAKING)).isBetween(105L, 165L);
   }
 
   @Test
-  void onAnIdleClusterItStartsAtTheNextEpoch() {
+  void ledgersThatGoIdlePutItOffNoFurther() {
     cluster.trade(105);
+    cluster.virtual.runFor(600_000);
+    assertThat(cluster.change(BREAKING)).isBetween(105L, 165L);
+  }
+
+  @Test
+  void beforeAnyLedgerHasBegunItStartsAtOnce() {
     cluster.rest();
-    assertThat(cluster.change(BREAKING)).isEqualTo(105);
+    assertThat(cluster.change(BREAKING)).isEqualTo(1);
   }
 
   @Test
@@ -171,6 +179,27 @@ class GrantTest implements Conditions {
       assertThat(cluster.verdicts("paid", till, start, cluster.epoch()))
           .containsOnly(Verdict.BROKEN);
     }
+  }
+
+  /** A till that sleeps from the copy to the restore is as one that is put back with it. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "20, 10000", "0, 10000"})
+  void norDoesOneThatIsPutBackWithItsMemoryAndItsNode(int epochsBefore, int idleMs) {
+    cluster.trade(epochsBefore);
+    cluster.virtual.runFor(1_000);
+    Copy copy = cluster.copy(1);
+    cluster.virtual.leader(1).orElseThrow().pause(30_000);
+    lost.add(List.of(hub(1, 0), new Address(1, 0)));
+    cluster.virtual.runFor(idleMs);
+    long start = cluster.change(BREAKING);
+    cluster.trade(100);
+
+    cutOffFromControl.add(1);
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    lost.clear();
+    cluster.virtual.runFor(40_000);
+
+    assertThat(cluster.verdicts("paid", 1, start, cluster.epoch())).isEmpty();
   }
 
   @Test

@@ -218,6 +218,7 @@ class RestoreTest {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
     long start = cluster.change(paidWithin(1));
+    cluster.trade(20);
     cluster.rest();
     cluster.virtual.control().restore(control);
     var outcomes = cluster.propose(paidWithin(3));
@@ -370,9 +371,17 @@ class RestoreTest {
     assertHalts(cluster, copy);
   }
 
+  /** Whichever has the shorter history is taken to have lost it, and halts. */
   @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
-  void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory) {
+  @CsvSource({
+    "0, false, 200",
+    "1, false, 200",
+    "0, true, 200",
+    "1, true, 200",
+    "0, false, 0",
+    "1, true, 0"
+  })
+  void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory, int epochsSince) {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
     Copy[] log = cluster.copyTheLog();
@@ -381,12 +390,24 @@ class RestoreTest {
     Copy undone = cluster.copy(partition);
     restoreAll(cluster, control, log);
     cluster.change(paidWithin(3));
+    cluster.trade(epochsSince);
     cluster.rest();
     cluster.restore(
         withMemory ? MemoryPartition::restoreWithMemory : MemoryPartition::restore, undone);
     cluster.restartAll();
 
-    assertHalts(cluster, undone);
+    if (epochsSince > 0) {
+      assertHalts(cluster, undone);
+    } else {
+      cluster.rest();
+      var outcomes = cluster.propose(paidWithin(4));
+      cluster.rest();
+      assertThat(outcomes)
+          .singleElement()
+          .asString()
+          .contains("restore every process from the same copy");
+      assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
+    }
   }
 
   @ParameterizedTest
