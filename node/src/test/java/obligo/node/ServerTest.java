@@ -1,5 +1,6 @@
 package obligo.node;
 
+import obligo.node.deployment.ProcessSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -221,6 +222,23 @@ class ServerTest {
                 .firstValue("Obligo-Accepted-Loss")
                 .orElse(""))
         .contains("partition 0 may lack verdicts of the epochs before " + cut);
+
+    // By its file the control log has other ports, so only the partition can tell it.
+    PortPlan ports = PortPlan.free();
+    Path astray = cluster.file.resolveSibling("astray.json");
+    DeploymentFile.write(
+        cluster.deployment().withProcesses(it -> it.role() == Deployment.Role.LOG ? withCopyPort(it, ports) : it),
+        astray);
+    cluster.stop("c");
+    cluster.start("c", astray);
+    assertThat(cluster.get("c", "/v1/verdicts").headers().firstValue("Obligo-Accepted-Loss").orElse(""))
+        .contains("partition 0 may lack verdicts of the epochs before " + cut);
+  }
+
+  private static ProcessSpec withCopyPort(ProcessSpec process, PortPlan plan) {
+    ProcessSpec.Ports own = process.ports();
+    return process.withPorts(
+        new ProcessSpec.Ports(own.http(), own.monitoring(), plan.next(Machine.LOCAL).copy()));
   }
 
   /** Changes each replica's folder of partition 0. */

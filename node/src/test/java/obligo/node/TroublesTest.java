@@ -1,5 +1,6 @@
 package obligo.node;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -37,6 +38,24 @@ class TroublesTest {
       awaitTrouble(cluster, "no_leader", "b", "it has no leader");
       assertThat(metrics(cluster))
           .contains("obligo_serving{replica=\"b\"} 0.0", "obligo_saved_epoch{node=\"b\"}");
+    }
+  }
+
+  @Test
+  void soIsAControlLogWithNoMajority() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT)) {
+      List.of("a", "log-0").forEach(cluster::start);
+      String series = "obligo_trouble{cause=\"no_leader\",subject=\"the control log\"} 1.0";
+      String stopped = series.replace("no_leader", "stopped");
+      Await.until(
+          "the metrics say so",
+          () -> Stream.of(series, stopped).anyMatch(cluster.get("log-0", "/metrics").body()::contains));
+      assertThat(cluster.status("a").troubles()).anyMatch(it -> it.subject().equals("the control log"));
+
+      List.of("log-1", "log-2").forEach(cluster::start);
+      Await.until(
+          "that is over",
+          () -> cluster.status("a").troubles().stream().noneMatch(it -> it.subject().equals("the control log")));
     }
   }
 

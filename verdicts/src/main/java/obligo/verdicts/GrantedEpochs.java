@@ -36,7 +36,7 @@ final class GrantedEpochs {
   private long commands;
   private ChainMark grant = ChainMark.NONE;
   private long limit;
-  private long cut;
+  private volatile long cut;
   private boolean expectsChange;
   private String haltReason = "";
 
@@ -54,6 +54,10 @@ final class GrantedEpochs {
   /** No owner may declare this epoch yet, since another version may be in force by then. */
   long limit() {
     return levelOne == null ? limit : levelOne.limit(versions.rulebook());
+  }
+
+  long cut() {
+    return cut;
   }
 
   boolean holdsAllRecords() {

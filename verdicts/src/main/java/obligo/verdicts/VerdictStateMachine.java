@@ -47,7 +47,7 @@ public final class VerdictStateMachine {
   private final PendingRoom room;
   private Cabinet cabinet = new Cabinet(new HeapShelfFiles(), ShelfSizes.USUAL);
   private RuleVersionLog versionLog;
-  private GrantedEpochs granted;
+  private volatile GrantedEpochs granted;
   private long leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
@@ -110,6 +110,11 @@ public final class VerdictStateMachine {
   /** The versions that this partition knows. */
   public Rulebook rulebook() {
     return versionLog.rulebook();
+  }
+
+  /** The cut of its last accepted loss, or 0. Any thread may ask. */
+  public long cut() {
+    return granted.cut();
   }
 
   /** Builds the trigger index of a version ahead of its start. Any thread may call it. */

@@ -49,7 +49,7 @@ public final class Seats {
    * are in different sites, and with fewer sites the first others too. A process keeps its site
    * when its machine is replaced, so these stay the same.
    */
-  private static List<String> controlSeats(Deployment deployment) {
+  public static List<String> controlSeats(Deployment deployment) {
     List<String> logs =
         deployment.partitions().stream().flatMap(it -> it.seats().stream()).distinct().toList();
     Map<String, String> firstOfSite = new LinkedHashMap<>();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * hub that cannot reach the leader itself is still heard.
  *
  * <pre>
- * request = TAG is-passed-on (0 report | 1 process position)
+ * request = TAG is-passed-on (0 report | 1 process position has-seen-a-halt)
  * reply   = answer | position halt-reason cut*
  * </pre>
  */
@@ -102,12 +102,16 @@ final class ControlCalls {
 
   /**
    * Shows the control log a position. {@code onSighting} may never be called, and must not block.
+   *
+   * @param hasSeenHalt whether only a replica that is known to be level with its leader may answer.
+   *     That is so anyway if the replica has halted
    */
-  void show(ControlPosition position, Consumer<Sighting> onSighting) {
+  void show(ControlPosition position, boolean hasSeenHalt, Consumer<Sighting> onSighting) {
     var question = new ByteWriter();
     question.writeBool(true);
     question.writeText(self);
     position.write(question);
+    question.writeBool(hasSeenHalt);
     call(
         request(false, question.toByteArray()),
         seats.size(),
@@ -189,7 +193,7 @@ final class ControlCalls {
     CompletableFuture<byte[]> reply() throws IOException {
       var in = new ByteReader(question);
       return in.readBool()
-          ? replyTo(in.readText(), ControlPosition.read(in))
+          ? replyTo(in.readText(), ControlPosition.read(in), in.readBool())
           : replyTo(PartitionReport.parse(in.readBytes()));
     }
 
@@ -202,10 +206,16 @@ final class ControlCalls {
     }
 
     /** Only the leader can tell that the log lacks a position, and not just this replica. */
-    private CompletableFuture<byte[]> replyTo(String process, ControlPosition position)
-        throws IOException {
+    private CompletableFuture<byte[]> replyTo(
+        String process, ControlPosition position, boolean hasSeenHalt) throws IOException {
       requireCallerAmong(List.of(process));
-      ControlState state = own.state();
+      return hasSeenHalt || own.state().haltReason().isPresent()
+          ? own.committedState().thenCompose(state -> replyFrom(state, process, position))
+          : replyFrom(own.state(), process, position);
+    }
+
+    private CompletableFuture<byte[]> replyFrom(
+        ControlState state, String process, ControlPosition position) {
       if (state.contains(position) || state.haltReason().isPresent()) {
         var out = new ByteWriter();
         state.position().write(out);
@@ -214,7 +224,9 @@ final class ControlCalls {
         return CompletableFuture.completedFuture(out.toByteArray());
       }
       own.witnessed(process, position);
-      return passOn().orElseThrow(() -> new IOException("the control log is not there yet"));
+      return passOn()
+          .orElseGet(
+              () -> CompletableFuture.failedFuture(new IOException("the control log is not there yet")));
     }
 
     private Optional<CompletableFuture<byte[]>> passOn() {

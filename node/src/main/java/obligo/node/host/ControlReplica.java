@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import obligo.node.report.Diagnosis;
+import obligo.node.report.Trouble;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -114,6 +116,21 @@ public final class ControlReplica implements AutoCloseable {
   /** What this replica has applied. */
   public ControlState state() {
     return log.join().state();
+  }
+
+  /** The state once it has all that was committed before this call. Fails without a majority. */
+  CompletableFuture<ControlState> committedState() {
+    return log.join().committedState();
+  }
+
+  /** What is wrong with this replica or its group, if anything is. */
+  Optional<Trouble> trouble() {
+    return whyHalted()
+        .map(why -> Trouble.Cause.STOPPED.of(Diagnosis.CONTROL_LOG, why))
+        .or(
+            () ->
+                Optional.of(Diagnosis.noLeader(Diagnosis.CONTROL_LOG))
+                    .filter(_ -> leaderSeat().isEmpty()));
   }
 
   /** See {@link ControlServer#witnessed}. It does nothing unless this replica leads. */

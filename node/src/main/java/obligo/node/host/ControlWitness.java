@@ -71,7 +71,11 @@ final class ControlWitness implements AutoCloseable {
   boolean isSatisfied() {
     return isAnswered
         && haltReason.isEmpty()
-        && calls.replica().flatMap(own -> own.state().haltReason()).isEmpty();
+        && calls
+            .replica()
+            .filter(own -> own.leaderSeat().isPresent())
+            .flatMap(own -> own.state().haltReason())
+            .isEmpty();
   }
 
   /** See {@link ControlState#cuts}. */
@@ -81,28 +85,26 @@ final class ControlWitness implements AutoCloseable {
   }
 
   /**
-   * Asks the control log at once, and waits a little for its answer. Gives the reason if it has
-   * halted.
+   * Asks the control log at once, and waits a little for its answer. Gives the reason if that says
+   * that it has halted. An older word may be out of date, so it is left to the partitions' leaders.
    */
   Optional<String> refresh() throws InterruptedException {
-    // Verdicts are served while the control log is away, with what was last heard of it.
-    if (!isSilent) {
-      var noted = new CountDownLatch(1);
-      calls.show(
-          seen,
-          sighting ->
-              thread.execute(
-                  () -> {
-                    note(sighting);
-                    noted.countDown();
-                  }));
-      isSilent = !noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS);
+    if (isSilent) {
+      return Optional.empty();
     }
-    return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
+    var noted = new CountDownLatch(1);
+    show(noted::countDown);
+    if (noted.await(REFRESH_WAIT_MS, TimeUnit.MILLISECONDS)) {
+      return haltReason();
+    }
+    // On the thread, so that an answer which comes just now is not overwritten.
+    thread.execute(() -> isSilent = noted.getCount() > 0);
+    return Optional.empty();
   }
 
-  boolean hasSeenHalt() {
-    return !haltReason.isEmpty();
+  /** Present if the control log had halted when this process last heard from it. */
+  Optional<String> haltReason() {
+    return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
   }
 
   long incarnation() {
@@ -126,10 +128,26 @@ final class ControlWitness implements AutoCloseable {
   }
 
   private void look() {
-    calls.show(seen, sighting -> thread.execute(() -> note(sighting)));
+    show(() -> {});
     var _ =
         thread.schedule(
             this::look, isAnswered ? LOOK_EVERY_MS : AT_FIRST_EVERY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void show(Runnable whenNoted) {
+    boolean hasSeenHalt = !haltReason.isEmpty();
+    calls.show(
+        seen,
+        hasSeenHalt,
+        sighting ->
+            thread.execute(
+                () -> {
+                  // A replica that is behind must not take back a halt that was heard meanwhile.
+                  if (hasSeenHalt || haltReason.isEmpty()) {
+                    note(sighting);
+                  }
+                  whenNoted.run();
+                }));
   }
 
   private void note(ControlCalls.Sighting sighting) {

@@ -271,7 +271,7 @@ public final class Host implements AutoCloseable {
   /**
    * Learns of a loss that was found or accepted within the last second. It may block for a moment.
    *
-   * @return why the control log has halted, if it has
+   * @return why the control log has halted, if it has just said so
    */
   public Optional<String> refreshLosses() throws InterruptedException {
     ControlWitness own = witness;
@@ -281,7 +281,7 @@ public final class Host implements AutoCloseable {
   /** Whether the control log had halted when this process last heard from it. */
   public boolean hasSeenHalt() {
     ControlWitness own = witness;
-    return own != null && own.hasSeenHalt();
+    return own != null && own.haltReason().isPresent();
   }
 
   /** By partition that has lost verdicts: the epoch before which some may be missing. */
@@ -421,6 +421,7 @@ public final class Host implements AutoCloseable {
       diagnosis.of(answer, replica.status().leaderSeat().isPresent()).ifPresent(all::add);
       replica.sourceStatus().ifPresent(source -> all.addAll(Diagnosis.of(answer.name(), source)));
     }
+    controlLog().flatMap(ControlReplica::trouble).ifPresent(all::add);
     lease.refusal().ifPresent(why -> all.add(Trouble.Cause.LEDGER_REFUSED.of(name, why)));
     journals().forEach(journal -> journal.refusal().ifPresent(all::add));
     diskHealth().ifPresent(disk -> all.addAll(Diagnosis.of(name, disk)));

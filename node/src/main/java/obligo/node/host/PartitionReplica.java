@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,9 @@ public final class PartitionReplica extends Replica {
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
 
+  /** The replica makes a new one at each of its starts. */
+  private volatile @Nullable VerdictStateMachine machine;
+
   PartitionReplica(
       Cluster cluster,
       Address address,
@@ -51,7 +56,7 @@ public final class PartitionReplica extends Replica {
         store.openPartition(
             group(),
             () ->
-                new VerdictStateMachine(
+                machine = new VerdictStateMachine(
                     cluster.layout(),
                     number(),
                     cluster.rulebook(),
@@ -105,13 +110,27 @@ public final class PartitionReplica extends Replica {
         && log.committedEnd().handle((_, failure) -> failure == null).join();
   }
 
+  /** The epoch before which this replica may lack verdicts, if a loss of it was accepted. */
+  public OptionalLong verdictsMissingBefore() {
+    VerdictStateMachine current = machine;
+    return current == null || current.cut() == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(cluster.offset().external(current.cut()));
+  }
+
+  /** Why it serves no reader until an operator acts: it has halted, or the control log has. */
+  public Optional<String> whyReadersAreRefused() {
+    return monitors
+        .whyThePartitionHalted()
+        .or(() -> Optional.ofNullable(witness).flatMap(ControlWitness::haltReason));
+  }
+
   /**
    * Why a replica that leads may show nobody its verdicts, since some may be missing. It waits a
    * little for a check that is under way.
    */
   public Optional<String> awaitWhyUnfit() {
-    return monitors
-        .whyThePartitionHalted()
+    return whyReadersAreRefused()
         .or(
             () ->
                 (checked.isDone() || checked.isDoneWithin(PATIENCE)) && isVouchedFor()

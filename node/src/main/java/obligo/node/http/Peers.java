@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -38,6 +39,12 @@ import tools.jackson.core.JacksonException;
  * time out in the middle of a body.
  */
 final class Peers {
+  /** In the refusal of a relayed read: the partition serves nobody until an operator acts. */
+  static final String HALTED = "Obligo-Halted";
+
+  /** In the answer to a relayed read: see {@link Tap.Frames#missingBefore}. */
+  static final String MISSING_BEFORE = "Obligo-Missing-Before";
+
   /** Asks a process for what it leads itself, so that a request is never passed on twice. */
   static final String RELAYED = "Obligo-Relayed";
 
@@ -145,7 +152,7 @@ final class Peers {
           String detail = Json.parse(problem).get("detail").text();
           throw status == 400 ? new BadInput(detail) : new CursorRefused(detail);
         }
-        if (status == 503 && Halted.isSaidBy(problem)) {
+        if (status == 503 && connection.getHeaderField(HALTED) != null) {
           throw new Halted(Json.parse(problem).get("detail").text());
         }
         throw switch (status) {
@@ -170,6 +177,12 @@ final class Peers {
 
   private record RemoteFrames(HttpURLConnection connection, InputStream body)
       implements Tap.Frames {
+    @Override
+    public OptionalLong missingBefore() {
+      long epoch = connection.getHeaderFieldLong(MISSING_BEFORE, 0);
+      return epoch == 0 ? OptionalLong.empty() : OptionalLong.of(epoch);
+    }
+
     @Override
     public VerdictFrame next() throws IOException {
       return VerdictFrame.read(body);

@@ -113,6 +113,11 @@ final class Problem extends RuntimeException {
     return new Problem(503, "Service Unavailable", detail, RETRY, null);
   }
 
+  /** For another process, which passes the reason on to its reader. */
+  static Problem halted(String detail) {
+    return new Problem(503, "Service Unavailable", detail, Map.of(Peers.HALTED, "true"), null);
+  }
+
   /** Where a redirect points. */
   Optional<URI> location() {
     return Optional.ofNullable(headers.get("Location")).map(URI::create);

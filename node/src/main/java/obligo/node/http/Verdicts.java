@@ -1,5 +1,7 @@
 package obligo.node.http;
 
+import obligo.node.subscription.Halted;
+import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -81,10 +83,7 @@ final class Verdicts {
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
       refuseIfHalted(request);
-      List<String> losses = new MissingVerdicts(host.verdictsMissingBefore()).lines();
-      if (!losses.isEmpty()) {
-        request.setHeader(VerdictQuery.LOSS_HEADER, String.join("; ", losses));
-      }
+      nameLosses(subscription, request, query);
       if (request.isHead()) {
         var _ =
             request.stream(
@@ -95,6 +94,17 @@ final class Verdicts {
         new VerdictLines(cluster.vocabulary(), start, request.stream(VerdictJson.CONTENT_TYPE))
             .send(subscription);
       }
+    }
+  }
+
+  private void nameLosses(Subscription subscription, Request request, VerdictQuery query) {
+    Map<Integer, Long> losses = subscription.nameLosses(host.verdictsMissingBefore());
+    if (request.relayed()) {
+      long epoch = losses.getOrDefault(query.partition().orElse(0), 0L);
+      request.setHeader(Peers.MISSING_BEFORE, Long.toString(epoch));
+    } else if (!losses.isEmpty()) {
+      request.setHeader(
+          VerdictQuery.LOSS_HEADER, String.join("; ", new MissingVerdicts(losses).lines()));
     }
   }
 
@@ -131,7 +141,8 @@ final class Verdicts {
     } catch (NoRoom e) {
       throw Problem.busy(String.valueOf(e.getMessage()));
     } catch (IOException e) {
-      throw Problem.unavailable(String.valueOf(e.getMessage()));
+      String why = String.valueOf(e.getMessage());
+      throw relayed && e instanceof Halted ? Problem.halted(why) : Problem.unavailable(why);
     }
   }
 

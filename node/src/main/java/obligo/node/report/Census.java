@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import obligo.node.deployment.Seats;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -80,7 +82,10 @@ public final class Census {
 
   private List<Trouble> troubles() {
     Set<String> led =
-        leaders.values().stream().map(it -> it.replica().name()).collect(Collectors.toSet());
+        leaders.values().stream().map(it -> it.replica().name()).collect(Collectors.toCollection(HashSet::new));
+    if (Seats.controlSeats(deployment).stream().anyMatch(this::hearsTheControlLog)) {
+      led.add(Diagnosis.CONTROL_LOG);
+    }
     // The alerter tells only some processes that it is there.
     boolean isAlerting =
         reports.values().stream()
@@ -91,6 +96,12 @@ public final class Census {
         .distinct()
         .sorted(Comparator.comparing(Trouble::cause).thenComparing(Trouble::subject))
         .toList();
+  }
+
+  private boolean hearsTheControlLog(String seat) {
+    ProcessReport report = reports.get(seat);
+    return report != null
+        && report.troubles().stream().noneMatch(it -> it.subject().equals(Diagnosis.CONTROL_LOG));
   }
 
   /** If a replica knows of no leader though there is one, the trouble is its process's. */

@@ -13,6 +13,9 @@ import obligo.storage.DiskHealth;
 
 /** Finds troubles in what one process knows by itself, so it works with every link cut. */
 public final class Diagnosis {
+  /** The subject of the control log's troubles. No node can have this name. */
+  public static final String CONTROL_LOG = "the control log";
+
   /** Longer than a failover, or the pauses of a ledger that sends in bursts. */
   private static final long STUCK_MS = 15_000;
 
@@ -33,11 +36,7 @@ public final class Diagnosis {
     if (replica.stopped() != null) {
       return Optional.of(Cause.STOPPED.of(name, replica.stopped()));
     } else if (!knowsALeader) {
-      return Optional.of(
-          Cause.NO_LEADER.of(
-              name,
-              "it has no leader. Two of its replicas must run, be able to write, and reach each"
-                  + " other's copy port"));
+      return Optional.of(noLeader(name));
     } else if (replica.leading() && replica.lead() == null) {
       return Optional.of(
           Cause.MONITOR_SILENT.of(
@@ -46,6 +45,13 @@ public final class Diagnosis {
                   + " see its leader's log"));
     }
     return Optional.ofNullable(replica.lead()).flatMap(lead -> of(name, lead));
+  }
+
+  public static Trouble noLeader(String group) {
+    return Cause.NO_LEADER.of(
+        group,
+        "it has no leader. Two of its replicas must run, be able to write, and reach each"
+            + " other's copy port");
   }
 
   private Optional<Trouble> of(String name, Lead lead) {

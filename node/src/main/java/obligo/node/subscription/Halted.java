@@ -7,9 +7,4 @@ public final class Halted extends IOException {
   public Halted(String reason) {
     super(reason);
   }
-
-  /** Whether a replica's reason for a refusal is a halt. */
-  public static boolean isSaidBy(String reason) {
-    return reason.contains("has halted");
-  }
 }

@@ -1,5 +1,6 @@
 package obligo.node.subscription;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -67,7 +68,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     }
     Optional<String> unfit = replica.awaitWhyUnfit();
     if (unfit.isPresent()) {
-      throw Halted.isSaidBy(unfit.get()) ? new Halted(unfit.get()) : new IOException(unfit.get());
+      throw replica.whyReadersAreRefused().<IOException>map(Halted::new).orElse(new IOException(unfit.get()));
     }
   }
 
@@ -91,6 +92,11 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       if (!query.startIn(replica.number()).hasBegun()) {
         ready.add(VerdictFrame.Verdicts.beginning(replica.number(), from));
       }
+    }
+
+    @Override
+    public OptionalLong missingBefore() {
+      return replica.verdictsMissingBefore();
     }
 
     /** Blocks of which the filter leaves nothing go with the next frame, or for a keep-alive. */

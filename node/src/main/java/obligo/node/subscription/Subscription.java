@@ -1,5 +1,8 @@
 package obligo.node.subscription;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +51,11 @@ public final class Subscription implements AutoCloseable {
   private volatile boolean closed;
   private int ended;
 
+  /** By partition: the epoch before which it may lack verdicts. */
+  private final SortedMap<Integer, Long> losses = new TreeMap<>();
+
+  private boolean areLossesNamed;
+
   /** Of a log with that many partitions. */
   public Subscription(int partitions) {
     this(partitions, MISSING_AFTER);
@@ -90,8 +98,27 @@ public final class Subscription implements AutoCloseable {
   /** Waits until some partition has been opened; throws if none has been in that time. */
   public void awaitAnyOpen(Duration atMost) throws IOException, InterruptedException {
     if (!await(CompletableFuture.anyOf(openings()), atMost)) {
-      throw new IOException(tails.getFirst().missing().reason());
+      throw tails.getFirst().failure(null);
     }
+  }
+
+  /**
+   * The losses to name to the subscriber: these, and those that the open partitions have told of.
+   * If a partition tells of another from now on, the read fails, so that the next can name it.
+   */
+  public synchronized SortedMap<Integer, Long> nameLosses(Map<Integer, Long> known) {
+    known.forEach((partition, epoch) -> losses.merge(partition, epoch, Math::max));
+    areLossesNamed = true;
+    return new TreeMap<>(losses);
+  }
+
+  synchronized void noteLoss(int partition, long missingBefore) {
+    if (missingBefore <= losses.getOrDefault(partition, 0L)) {
+      return;
+    } else if (areLossesNamed) {
+      fail(new IOException("partition " + partition + " has lost verdicts since this read began"));
+    }
+    losses.put(partition, missingBefore);
   }
 
   private CompletableFuture<?>[] openings() {
@@ -133,6 +160,9 @@ public final class Subscription implements AutoCloseable {
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
               .orElse(KEEP_ALIVE);
       VerdictFrame frame = queued.frame();
+      if (!(failure instanceof CursorRefused)) {
+        requireNoFailure(); // The frame may come after a loss that was noted during the wait.
+      }
       if (frame instanceof VerdictFrame.Verdicts verdicts && !beginnings.isEmpty()) {
         // Its partition may have joined during the wait, and a beginning must not come second.
         beginnings.removeIf(beginning -> beginning.partition() == verdicts.partition());

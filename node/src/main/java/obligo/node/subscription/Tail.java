@@ -1,5 +1,6 @@
 package obligo.node.subscription;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,11 @@ final class Tail implements Runnable {
             : halt);
   }
 
+  /** What to throw if it is given up on. */
+  IOException failure(@Nullable IOException cause) {
+    return halt.isEmpty() ? new IOException(missing().reason(), cause) : new Halted(halt);
+  }
+
   @Override
   public void run() {
     try (Search search = new Search(replicas)) {
@@ -98,7 +104,7 @@ final class Tail implements Runnable {
         refusal = ": " + e.getMessage();
       }
       if (Duration.ofNanos(System.nanoTime() - heardNanos).compareTo(patience) >= 0) {
-        throw new IOException(missing().reason(), e);
+        throw failure(e);
       }
       return false;
     }
@@ -108,6 +114,7 @@ final class Tail implements Runnable {
     try (frames) {
       refusal = "";
       halt = "";
+      frames.missingBefore().ifPresent(epoch -> subscription.noteLoss(partition, epoch));
       if (query.startIn(partition).hasBegun()) {
         opened.complete(null);
       }

@@ -1,5 +1,6 @@
 package obligo.node.subscription;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
@@ -19,6 +20,11 @@ public interface Tap {
   interface Frames extends AutoCloseable {
     /** Returns or throws within a few seconds. The last frame is an {@link VerdictFrame.End}. */
     VerdictFrame next() throws IOException;
+
+    /** The epoch before which the partition says that it may lack verdicts. */
+    default OptionalLong missingBefore() {
+      return OptionalLong.empty();
+    }
 
     @Override
     default void close() {}

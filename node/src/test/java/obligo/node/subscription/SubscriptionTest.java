@@ -1,5 +1,7 @@
 package obligo.node.subscription;
 
+import java.util.OptionalLong;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +50,36 @@ class SubscriptionTest {
     subscription.add(partition(1), List.of(replica(5, 99)), LONG);
 
     assertThat(numbersByPartition()).containsExactly(upTo(20), upTo(5));
+  }
+
+  @Test
+  void aPartitionThatJoinsWithALossThatWasNotNamedEndsTheRead() throws Exception {
+    var joins = new CompletableFuture<Void>();
+    subscription.add(partition(0), List.of(lacking(7, replica(1, 99))), LONG);
+    Tap late = lacking(9, replica(1, 99));
+    subscription.add(partition(1), List.of(query -> joins.thenApply(_ -> late).join().open(query)), LONG);
+    subscription.awaitAnyOpen(LONG);
+
+    assertThat(subscription.nameLosses(Map.of(1, 5L))).isEqualTo(Map.of(0, 7L, 1, 5L));
+    joins.complete(null);
+    assertThatThrownBy(this::numbersByPartition).hasMessageContaining("partition 1 has lost");
+  }
+
+  private static Tap lacking(long before, Tap replica) {
+    return query -> {
+      Tap.Frames frames = replica.open(query);
+      return new Tap.Frames() {
+        @Override
+        public VerdictFrame next() throws IOException {
+          return frames.next();
+        }
+
+        @Override
+        public OptionalLong missingBefore() {
+          return OptionalLong.of(before);
+        }
+      };
+    };
   }
 
   @Test
