@@ -32,7 +32,7 @@ public final class ClusterOptions {
   @Option(
       names = "--journal",
       paramLabel = "MODE",
-      description = "replicated (the default) or local.")
+      description = "replicated (the default), sites or local.")
   @Nullable JournalMode journal;
 
   /**

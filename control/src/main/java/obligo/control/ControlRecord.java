@@ -1,5 +1,6 @@
 package obligo.control;
 
+import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
@@ -44,8 +45,16 @@ sealed interface ControlRecord {
   /** A partition keeps the grant, and any cut, that it had from the records that were lost. */
   record Inherited(int partition, long limit, ChainMark grant, long cut) implements ControlRecord {}
 
+  /** An operator has declared a site gone for good, with these processes. */
+  record SiteLost(String site, List<LostProcess> processes) implements ControlRecord {}
+
   default void write(ByteWriter out) {
     switch (this) {
+      case SiteLost(String site, List<LostProcess> processes) -> {
+        out.writeByte(9);
+        out.writeText(site);
+        Lists.write(processes, out, LostProcess::write);
+      }
       case Founded(long incarnation, int formatLevel, Roster roster) -> {
         out.writeByte(0);
         out.writeLong(incarnation);
@@ -102,6 +111,7 @@ sealed interface ControlRecord {
               in.readAtMost(Epochs.FOREVER),
               ChainMark.read(in),
               in.readAtMost(Epochs.FOREVER));
+      case 9 -> new SiteLost(in.readText(), Lists.read(in, LostProcess::read));
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

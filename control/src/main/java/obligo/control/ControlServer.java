@@ -49,11 +49,14 @@ public final class ControlServer {
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
 
+  private record SiteLoss(ControlRecord.SiteLost record, Consumer<Optional<String>> done) {}
+
   private final Roster roster;
   private final long nonce;
   private final Log log;
   private final LatestReports reports;
   private final Deque<Call> calls = new ArrayDeque<>();
+  private final Deque<SiteLoss> siteLosses = new ArrayDeque<>();
   private final Backoff texts = new Backoff();
 
   /**
@@ -142,6 +145,19 @@ public final class ControlServer {
   }
 
   /**
+   * Records that a site is gone for good. {@code done} gets the reason if that is refused, and is
+   * never called if the lead is lost first. Call {@link #step} afterwards.
+   */
+  public void loseSite(String site, List<LostProcess> processes, Consumer<Optional<String>> done) {
+    Optional<String> refusal = refusal().map(Refusal::reason);
+    if (refusal.isPresent() || state.lostProcesses().containsAll(processes)) {
+      done.accept(refusal);
+    } else {
+      siteLosses.add(new SiteLoss(new ControlRecord.SiteLost(site, processes), done));
+    }
+  }
+
+  /**
    * Why its state may not be shown as the cluster's. A new leader first gives the partitions time
    * to show that they are ahead of it.
    */
@@ -183,6 +199,10 @@ public final class ControlServer {
     if (change != null && change.proposal.base() != next.rulebook().version()) {
       endChange(outcomeOf(change.proposal));
     }
+    while (!siteLosses.isEmpty()
+        && next.lostProcesses().containsAll(siteLosses.getFirst().record.processes())) {
+      siteLosses.removeFirst().done.accept(Optional.empty());
+    }
     next.haltReason().ifPresent(reason -> endChange(new Proposal.Failed(reason)));
   }
 
@@ -200,6 +220,8 @@ public final class ControlServer {
       records.add(new ControlRecord.Halted(lossFound));
     } else if (state.roster().isEmpty()) {
       found(records);
+    } else if (!siteLosses.isEmpty()) {
+      records.add(siteLosses.getFirst().record);
     } else if (acceptance != null) {
       accept(acceptance, records);
     } else if (change != null) {

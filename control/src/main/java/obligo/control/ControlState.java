@@ -1,5 +1,7 @@
 package obligo.control;
 
+import java.util.stream.Stream;
+import obligo.control.ControlRecord.SiteLost;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -163,6 +165,13 @@ public final class ControlState {
         .toList();
   }
 
+  /** All that were ever lost with a site. */
+  public List<LostProcess> lostProcesses() {
+    return lasting.stream()
+        .flatMap(record -> record instanceof SiteLost lost ? lost.processes().stream() : Stream.empty())
+        .toList();
+  }
+
   /** Present from when the log's own loss is accepted until it is founded again. */
   Optional<Reopened> reopening() {
     return Optional.ofNullable(roster == null ? reopened : null);
@@ -232,6 +241,7 @@ public final class ControlState {
         accounts.set(
             partition, new PartitionAccount(grant, accountOf(partition).confirmed(), loss));
       }
+      case SiteLost _ -> lasting.add(record);
       case Reopened again -> {
         reopened = again;
         haltReason = null;

@@ -409,6 +409,18 @@ paths:
         "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/lost:
+    post:
+      operationId: loseSite
+      summary: Tell this process that a site is gone for good. The leader of the control log records it, and its other seats answer 503 until then. It cannot be undone.
+      x-role: operator
+      parameters:
+        - {name: site, in: path, required: true, schema: {type: string}, example: west}
+      responses:
+        "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
+        "503": {$ref: "#/components/responses/Refused"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/accepted-loss:
     post:
       operationId: acceptLoss
@@ -846,7 +858,7 @@ components:
       type: object
       required: [journal, epoch_ms, newest_epoch, processes, down, nodes, partitions, waits, costly, history]
       properties:
-        journal: {type: string, enum: [replicated, local]}
+        journal: {type: string, enum: [replicated, sites, local]}
         epoch_ms: {type: integer}
         newest_epoch: {type: integer, format: int64}
         processes: {type: integer}

@@ -101,6 +101,10 @@ final class Checks {
           what + " is in partition " + node.partition() + ", which does not exist");
       seats("the journal of " + what, node.seats(), deployment.settings().journal().seats());
       require(
+          deployment.settings().journal() != Settings.JournalMode.SITES
+              || node.seats().stream().map(seat -> deployment.process(seat).site()).distinct().count() == Address.REPLICAS,
+          "with the journal 'sites', the seats of " + what + " must be in three sites");
+      require(
           node.seats().getFirst().equals(node.name()),
           "the first seat of " + what + " must be the process of the same name");
     }

@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import obligo.node.deployment.Settings.JournalMode;
 import static java.util.Comparator.comparing;
 
 import java.util.ArrayList;
@@ -16,17 +17,19 @@ import obligo.node.deployment.Deployment.Role;
  */
 final class Journals {
   private final List<ProcessSpec> processes;
+  private final boolean spansSites;
   private final Map<String, List<String>> seats = new HashMap<>();
   private final Map<String, Integer> replicas = new HashMap<>();
   private final Map<String, Integer> unseatedOnMachine = new HashMap<>();
 
-  Journals(List<ProcessSpec> processes, int seatCount) {
+  Journals(List<ProcessSpec> processes, JournalMode mode) {
     this.processes = processes;
+    spansSites = mode == JournalMode.SITES;
     List<ProcessSpec> nodes = processes.stream().filter(this::isUnseated).toList();
     nodes.forEach(node -> unseatedOnMachine.merge(node.machine(), 1, Integer::sum));
     for (ProcessSpec node : nodes.stream().sorted(comparing(node -> !node.busy())).toList()) {
       if (isUnseated(node)) {
-        seatTogether(companyFor(node, seatCount));
+        seatTogether(companyFor(node, mode.seats()));
       }
     }
   }
@@ -45,7 +48,11 @@ final class Journals {
         comparing(
                 (ProcessSpec other) ->
                     company.stream().anyMatch(seated -> seated.machine().equals(other.machine())))
-            .thenComparing(other -> !other.site().equals(node.site()))
+            .thenComparing(
+                other ->
+                    spansSites
+                        ? company.stream().anyMatch(seated -> seated.site().equals(other.site()))
+                        : !other.site().equals(node.site()))
             .thenComparing(other -> other.role() != Role.NODE)
             .thenComparing(other -> other.busy() != node.busy())
             .thenComparingInt(other -> replicas.getOrDefault(other.name(), 0))
@@ -62,7 +69,7 @@ final class Journals {
     ProcessSpec first = company.getFirst();
     List<String> order = new ArrayList<>(company.stream().map(ProcessSpec::name).toList());
     for (ProcessSpec member : company) {
-      if (isUnseated(member) && member.site().equals(first.site())) {
+      if (isUnseated(member) && (spansSites || member.site().equals(first.site()))) {
         seats.put(member.name(), List.copyOf(order));
         order.forEach(process -> replicas.merge(process, 1, Integer::sum));
         unseatedOnMachine.merge(member.machine(), -1, Integer::sum);

@@ -190,6 +190,11 @@ public final class Placement {
     if (homes.isEmpty() || machines.isEmpty()) {
       throw new BadInput("a deployment needs a node and a machine");
     }
+    if (settings.journal() == Settings.JournalMode.SITES
+        && machines.stream().map(Machine::site).distinct().count() < Address.REPLICAS) {
+      throw new BadInput(
+          "a journal of the kind 'sites' needs machines in three sites. One may be a --witness");
+    }
     Placement placement = new Placement(machines, ports);
     for (Home home : homes) {
       placement.add(home.node(), Role.NODE, home.machine(), home.busy());
@@ -208,7 +213,7 @@ public final class Placement {
     List<Deployment.Partition> partitions =
         PartitionSeats.acrossSites(placement.partitions, placement.processes);
     placement.sizeFollowersLikeLeaders(partitions);
-    Journals journals = new Journals(placement.processes, settings.journal().seats());
+    Journals journals = new Journals(placement.processes, settings.journal());
     List<Deployment.Node> nodes =
         homes.stream()
             .map(Home::node)

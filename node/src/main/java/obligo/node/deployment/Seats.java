@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import obligo.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ public final class Seats {
   private final Deployment deployment;
   private final Roster roster;
   private final Map<String, List<Address>> held = new HashMap<>();
+  private final Map<String, List<Address>> withStandIns = new HashMap<>();
 
   public Seats(Deployment deployment) {
     this.deployment = deployment;
@@ -24,6 +26,15 @@ public final class Seats {
       for (int seat = 0; seat < seats.size(); seat++) {
         held.computeIfAbsent(seats.get(seat), _ -> new ArrayList<>())
             .add(new Address(participant, seat));
+      }
+    }
+    Layout layout = deployment.layout();
+    for (int node = 0; node < layout.nodes(); node++) {
+      List<String> ofItsHub = deployment.seats(layout.hubOf(node));
+      for (int seat = 0; seat < ofItsHub.size(); seat++) {
+        withStandIns
+            .computeIfAbsent(ofItsHub.get(seat), process -> new ArrayList<>(heldBy(process)))
+            .add(new Address(node, seat));
       }
     }
     held.replaceAll((_, addresses) -> List.copyOf(addresses));
@@ -37,6 +48,16 @@ public final class Seats {
   /** The processes that hold a participant's replicas, by seat. */
   public List<String> of(int participant) {
     return deployment.seats(participant);
+  }
+
+  /** The processes that stand in for a node once its journal is lost: those of its partition. */
+  public List<String> ofStandIn(int node) {
+    return deployment.partitions().get(deployment.nodes().get(node).partition()).seats();
+  }
+
+  /** As {@link #heldBy}, followed by the addresses under which the process may stand in. */
+  public List<Address> heldOrStoodInForBy(String process) {
+    return withStandIns.getOrDefault(process, heldBy(process));
   }
 
   /** What the control log records of the cluster. */

@@ -70,11 +70,13 @@ public record Settings(
   public enum JournalMode {
     @JsonProperty("replicated")
     REPLICATED,
+    @JsonProperty("sites")
+    SITES,
     @JsonProperty("local")
     LOCAL;
 
     public int seats() {
-      return this == REPLICATED ? Address.REPLICAS : 1;
+      return this == LOCAL ? 1 : Address.REPLICAS;
     }
   }
 

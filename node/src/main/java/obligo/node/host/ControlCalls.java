@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import obligo.control.LostProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request = TAG is-passed-on (0 report | 1 process position has-seen-a-halt)
- * reply   = answer | position halt-reason cut*
+ * reply   = answer | position halt-reason count lost-process* cut*
  * </pre>
  */
 final class ControlCalls {
@@ -50,7 +51,7 @@ final class ControlCalls {
    * @param haltReason empty unless it has halted
    * @param cuts see {@link ControlState#cuts}
    */
-  record Sighting(ControlPosition position, String haltReason, List<Long> cuts) {}
+  record Sighting(ControlPosition position, String haltReason, List<LostProcess> lost, List<Long> cuts) {}
 
   private final String self;
   private final Cluster cluster;
@@ -119,11 +120,15 @@ final class ControlCalls {
           var in = new ByteReader(reply);
           ControlPosition reached = ControlPosition.read(in);
           String haltReason = in.readText();
+          List<LostProcess> lost = new ArrayList<>();
+          for (int left = in.readCount(); left > 0; left--) {
+            lost.add(LostProcess.read(in));
+          }
           List<Long> cuts = new ArrayList<>();
           while (in.hasMore()) {
             cuts.add(in.readVarint());
           }
-          onSighting.accept(new Sighting(reached, haltReason, cuts));
+          onSighting.accept(new Sighting(reached, haltReason, lost, cuts));
         });
   }
 
@@ -220,6 +225,9 @@ final class ControlCalls {
         var out = new ByteWriter();
         state.position().write(out);
         out.writeText(state.haltReason().orElse(""));
+        List<LostProcess> lost = state.lostProcesses();
+        out.writeVarint(lost.size());
+        lost.forEach(each -> each.write(out));
         state.cuts().forEach(out::writeVarint);
         return CompletableFuture.completedFuture(out.toByteArray());
       }

@@ -1,5 +1,7 @@
 package obligo.node.host;
 
+import obligo.control.LostProcess;
+import java.util.List;
 import obligo.node.report.Diagnosis;
 import obligo.node.report.Trouble;
 import java.io.IOException;
@@ -97,6 +99,17 @@ public final class ControlReplica implements AutoCloseable {
     return this.<Optional<String>>ask(
             (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
+  }
+
+  /**
+   * Has the loss of a site recorded, if this replica leads, and waits. Returns why it is not.
+   */
+  Optional<String> loseSite(String site, List<LostProcess> processes) {
+    if (state().lostProcesses().containsAll(processes)) {
+      return Optional.empty();
+    }
+    return this.<Optional<String>>ask((leading, done) -> leading.loseSite(site, processes, done))
+        .orElse(Optional.of("the control log has yet to record it"));
   }
 
   /** Why the control log does not serve, if this replica knows of more than a failover. */

@@ -48,6 +48,7 @@ final class ControlWitness implements AutoCloseable {
   private final long startedNanos = System.nanoTime();
   private final Path file;
   private final ControlCalls calls;
+  private final LostProcesses lost;
   private volatile ControlPosition seen;
   private boolean lastWriteFailed;
   private volatile boolean isAnswered;
@@ -55,7 +56,8 @@ final class ControlWitness implements AutoCloseable {
   private volatile String haltReason = "";
   private volatile List<Long> cuts = List.of();
 
-  ControlWitness(Path folder, ControlCalls calls) {
+  ControlWitness(Path folder, ControlCalls calls, LostProcesses lost) {
+    this.lost = lost;
     this.calls = calls;
     file = folder.resolve("control-position");
     seen = load(file);
@@ -153,6 +155,10 @@ final class ControlWitness implements AutoCloseable {
   private void note(ControlCalls.Sighting sighting) {
     if (sighting.position().mark().index() >= seen.mark().index()) {
       cuts = sighting.cuts();
+    }
+    // A replica that has just started, with an empty disk, has nothing to say yet.
+    if (!sighting.position().equals(ControlPosition.NONE)) {
+      lost.heard(sighting.lost());
     }
     haltReason = sighting.haltReason();
     isAnswered = true;

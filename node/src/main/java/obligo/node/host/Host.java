@@ -1,5 +1,8 @@
 package obligo.node.host;
 
+import obligo.node.deployment.SiteLoss;
+import obligo.monitor.Tuning;
+import obligo.control.LostProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,12 +72,14 @@ public final class Host implements AutoCloseable {
   private final Map<Address, Wire> wires = new ConcurrentHashMap<>();
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
+  private final LostProcesses lost;
   private final RpcProtocol calls;
   private final ControlCalls control;
   private final IngestLease lease;
   private final AgreedClock clock;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
+  private volatile @Nullable StandIns standIns;
   private volatile @Nullable Store store;
   private volatile @Nullable ControlWitness witness;
 
@@ -88,21 +93,22 @@ public final class Host implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     replacements = new Replacements(identity, directory, fatal::complete);
+    lost = new LostProcesses(directory, replacements);
     Credentials credentials = new Credentials(identity, cluster.digestForPeers());
     boolean datagrams = directory.deployment().settings().datagrams();
     monitoring =
         new Links(
             credentials,
             process -> directory.process(process).monitoringPort(),
-            replacements,
+            lost.generations(),
             datagrams);
     copy =
         new Links(
-            credentials, process -> directory.process(process).copyPort(), replacements, false);
+            credentials, process -> directory.process(process).copyPort(), lost.generations(), false);
     calls = new RpcProtocol(copy, timeOfDayMs);
     clock =
         new AgreedClock(peers(), calls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
-    control = new ControlCalls(name, cluster, calls);
+    control = new ControlCalls(name, cluster, lost.sparing(calls));
     lease =
         new IngestLease(
             witnesses(),
@@ -144,8 +150,9 @@ public final class Host implements AutoCloseable {
   public void open() {
     Deployment deployment = directory.deployment();
     replacements.requireCurrent();
+    lost.load();
     // Holding a port first keeps a second process of this name away from the folder.
-    PacketProtocol packets = new PacketProtocol(monitoring, cluster.seats(), this::deliver);
+    PacketProtocol packets = new PacketProtocol(monitoring, cluster.seats(), this::hasAStandIn, this::deliver);
     Path folder = Path.of(deployment.process(name).data());
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
@@ -164,7 +171,7 @@ public final class Host implements AutoCloseable {
     if (seats.stream().noneMatch(seat -> cluster.layout().isHub(seat.participant()))) {
       settings = settings.withJournalBuffers(heap.partOf(HeapShare.JOURNAL_BUFFERS));
     }
-    Store opened = new Store(settings, calls);
+    Store opened = new Store(settings, lost.sparing(calls));
     store = opened;
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     calls.listen(
@@ -173,7 +180,7 @@ public final class Host implements AutoCloseable {
                 ? control.serve(caller, request)
                 : opened.serve(caller, request));
     control.open(opened);
-    var ownWitness = new ControlWitness(folder, control);
+    var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
     ownWitness.start();
     for (Address seat : seats) {
@@ -184,12 +191,21 @@ public final class Host implements AutoCloseable {
           cluster.layout().isHub(seat.participant())
               ? new PartitionReplica(
                   cluster, seat, deployment.settings(), opened, heap, wire, control)
-              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire, time));
+              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire, time, lost));
     }
     for (Replica replica : replicas.values()) {
       replica.witness = ownWitness;
       var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
     }
+    Tuning tuning = deployment.settings().tuning();
+    standIns =
+        new StandIns(
+            cluster,
+            lost,
+            partitions().toList(),
+            (seat, partition) ->
+                new StandIn(seat, partition, tuning, opened, heap, wires.computeIfAbsent(seat, packets::wire)));
+    lost.names().forEach(opened::giveUpOn);
   }
 
   /** Why it may not answer ledgers now, if it lacks the {@link IngestLease}. It waits briefly. */
@@ -225,8 +241,20 @@ public final class Host implements AutoCloseable {
             deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));
   }
 
+  private boolean hasAStandIn(int participant) {
+    return !cluster.layout().isHub(participant)
+        && lost.haveLostTheirMajority(cluster.seats().of(participant));
+  }
+
+  /** A stand-in takes the place of any replica that is left of its node. */
+  private @Nullable Replica monitorsOf(int participant) {
+    StandIns own = standIns;
+    Replica seated = replicas.get(participant);
+    return own == null ? seated : own.of(participant).orElse(seated);
+  }
+
   private void deliver(Address from, Address to, byte[] packet) {
-    Replica replica = replicas.get(to.participant());
+    Replica replica = monitorsOf(to.participant());
     Wire wire = wires.get(to);
     if (wire != null && Relay.takes(packet)) {
       Relay.forward(cluster.layout(), to, from, packet, wire);
@@ -344,7 +372,7 @@ public final class Host implements AutoCloseable {
   private boolean dialHubs() {
     boolean areUp = true;
     for (String hub : hubsDialledAhead) {
-      areUp &= hub.equals(name) || monitoring.prepare(hub);
+      areUp &= hub.equals(name) || lost.isLost(hub) || monitoring.prepare(hub);
     }
     return areUp;
   }
@@ -356,6 +384,19 @@ public final class Host implements AutoCloseable {
       LOG.warn("An operator says that {} is gone for good", process);
       opened.giveUpOn(process);
     }
+  }
+
+  /**
+   * Goes on without a site, on an operator's word, and has the control log record that if it has a
+   * seat here. Returns why that log does not have it yet.
+   */
+  public Optional<String> loseSite(String site) {
+    List<LostProcess> processes =
+        SiteLoss.processesOf(site, directory.deployment(), name).stream()
+            .map(process -> new LostProcess(process.name(), process.generation()))
+            .toList();
+    lost.add(processes);
+    return controlLog().flatMap(log -> log.loseSite(site, processes));
   }
 
   /** See {@link JournalReplica#acceptLoss}. */
@@ -377,6 +418,8 @@ public final class Host implements AutoCloseable {
     replacements.review();
     var _ = lease.refusal();
     clock.tend();
+    Optional.ofNullable(store).ifPresent(opened -> lost.names().forEach(opened::giveUpOn));
+    Optional.ofNullable(standIns).ifPresent(StandIns::tend);
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       var _ = dialHubs();
@@ -385,8 +428,10 @@ public final class Host implements AutoCloseable {
 
   public ProcessReport report(Depth depth) {
     boolean askMonitors = depth != Depth.COUNTERS;
+    List<Replica> all = new ArrayList<>(replicas.values());
+    Optional.ofNullable(standIns).ifPresent(own -> all.addAll(own.all()));
     List<CompletableFuture<ProcessReport.Replica>> seats =
-        replicas.values().stream()
+        all.stream()
             .map(
                 replica ->
                     askMonitors && replica.leading()
@@ -410,14 +455,15 @@ public final class Host implements AutoCloseable {
             .reduce(ObligationCounts.ZERO, ObligationCounts::plus),
         answers,
         askMonitors ? activity() : null,
-        askMonitors ? troubles(answers) : List.of());
+        askMonitors ? troubles(all, answers) : List.of());
   }
 
-  private List<Trouble> troubles(List<ProcessReport.Replica> answers) {
+  private List<Trouble> troubles(List<Replica> asked, List<ProcessReport.Replica> answers) {
     var diagnosis = new Diagnosis(directory.deployment().settings().tuning().epochMs(), cluster);
     List<Trouble> all = new ArrayList<>();
-    for (ProcessReport.Replica answer : answers) {
-      Replica replica = Objects.requireNonNull(replicas.get(answer.participant()));
+    for (int each = 0; each < asked.size(); each++) {
+      Replica replica = asked.get(each);
+      ProcessReport.Replica answer = answers.get(each);
       diagnosis.of(answer, replica.status().leaderSeat().isPresent()).ifPresent(all::add);
       replica.sourceStatus().ifPresent(source -> all.addAll(Diagnosis.of(answer.name(), source)));
     }
@@ -448,11 +494,13 @@ public final class Host implements AutoCloseable {
   private Activity activity() {
     return new Activity(
         journals().map(JournalReplica::intake).toList(),
-        IntStream.range(0, cluster.layout().partitions())
-            .boxed()
-            .flatMap(number -> partition(number).stream())
-            .map(PartitionReplica::output)
-            .toList());
+        partitions().map(PartitionReplica::output).toList());
+  }
+
+  private Stream<PartitionReplica> partitions() {
+    return IntStream.range(0, cluster.layout().partitions())
+        .boxed()
+        .flatMap(number -> partition(number).stream());
   }
 
   private Stream<JournalReplica> journals() {
@@ -462,6 +510,7 @@ public final class Host implements AutoCloseable {
   @Override
   public void close() {
     journals().forEach(journal -> journal.source().ifPresent(HttpSource::close));
+    Optional.ofNullable(standIns).ifPresent(StandIns::close);
     replicas.values().forEach(replica -> replica.monitors.close());
     Optional.ofNullable(witness).ifPresent(ControlWitness::close);
     Store opened = store;

@@ -61,6 +61,7 @@ public final class JournalReplica extends Replica {
   private final Journal journal;
   private final Optional<HttpSource> source;
   private final JournalLoss loss;
+  private final AfterStandIn afterStandIn;
   private final NodeCore core;
   private final LedgersClock ledgersClock = new LedgersClock();
   private final LedgerRefusals refusals = new LedgerRefusals();
@@ -82,7 +83,8 @@ public final class JournalReplica extends Replica {
       Store store,
       ProcessHeap heap,
       Wire wire,
-      SourceTime time) {
+      SourceTime time,
+      LostProcesses lost) {
     super(cluster, address, settings.tuning(), store, heap);
     epochMs = settings.tuning().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
@@ -96,8 +98,9 @@ public final class JournalReplica extends Replica {
     loss = new JournalLoss(journal);
     core =
         cluster.core() == Core.NEW
-            ? new NewNodeCore(this, journal.store(), wire)
+            ? new NewNodeCore(this, journal.store()::open, wire)
             : new OldNodeCore(this, wire);
+    afterStandIn = new AfterStandIn(this, journal, lost);
     monitors.start(
         (term, inbox, budget) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
@@ -255,6 +258,14 @@ public final class JournalReplica extends Replica {
 
   /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
   Optional<String> whyUnsound() {
+    // A source ends its lost epochs as a gap anyway.
+    Optional<String> handover =
+        cluster.sources().at(address.participant()).isPresent()
+            ? Optional.empty()
+            : afterStandIn.step(/* isLossAccepted= */ () -> whatIsLost().isEmpty());
+    if (handover.isPresent()) {
+      return handover;
+    }
     // It goes by who is elected, since it can save batches a moment before its monitor starts.
     if (isLocal() || !status().leaderSeat().equals(OptionalInt.of(address.replica()))) {
       return Optional.empty();

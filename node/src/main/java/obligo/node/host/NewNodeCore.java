@@ -1,5 +1,8 @@
 package obligo.node.host;
 
+import obligo.engine.store.StateStore;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
 import obligo.engine.Monitor;
@@ -11,19 +14,18 @@ import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.explain.Travel;
-import obligo.storage.JournalStore;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 
 /** A node's monitors of {@link obligo.engine}. */
 final class NewNodeCore implements NodeCore {
   private final Replica replica;
-  private final JournalStore store;
+  private final Function<Executor, StateStore> stores;
   private final Wire wire;
   private volatile Optional<Standing> standing = Optional.empty();
 
-  NewNodeCore(Replica replica, JournalStore store, Wire wire) {
-    this.store = store;
+  NewNodeCore(Replica replica, Function<Executor, StateStore> stores, Wire wire) {
+    this.stores = stores;
     this.replica = replica;
     this.wire = wire;
   }
@@ -31,7 +33,7 @@ final class NewNodeCore implements NodeCore {
   @Override
   public Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal) {
     boolean isReplicated = replica.group().seats().size() > 1;
-    var durability = new Durability(store.open(inbox), isReplicated, Durability.USUAL_AGE_EPOCHS);
+    var durability = new Durability(stores.apply(inbox), isReplicated, Durability.USUAL_AGE_EPOCHS);
     var made =
         new NodeMonitor(
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);

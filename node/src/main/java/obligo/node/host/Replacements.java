@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import obligo.control.LostProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,18 @@ final class Replacements implements Generations, IngestLease.Predecessors {
     return of(witness) > 0;
   }
 
+  synchronized void noteLost(LostProcess process) {
+    note(lostMark(process));
+  }
+
+  boolean isMarkedLost(LostProcess process) {
+    return exists(lostMark(process), process.name());
+  }
+
+  private Path lostMark(LostProcess process) {
+    return marks.resolve(process.name() + "." + process.generation() + ".lost");
+  }
+
   private Path outlastedMark() {
     return marks.resolve("outlasted-by-" + own);
   }
@@ -128,14 +141,18 @@ final class Replacements implements Generations, IngestLease.Predecessors {
   }
 
   private boolean isMarked(String process, int generation) {
+    return exists(mark(process, generation), process);
+  }
+
+  private static boolean exists(Path mark, String process) {
     try {
-      return DurableFiles.exists(mark(process, generation));
+      return DurableFiles.exists(mark);
     } catch (IOException e) {
       throw new BadInput("cannot tell whether " + process + " has been replaced: " + e, e);
     }
   }
 
   private BadInput replaced() {
-    return new BadInput(name + " stops for good: its machine has been replaced by another");
+    return new BadInput(name + " stops for good: its machine has been replaced by another, or its site declared lost");
   }
 }

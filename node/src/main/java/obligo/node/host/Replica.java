@@ -26,7 +26,7 @@ import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** One of this process's seats: what is stored there, and its monitor while it leads. */
-public abstract sealed class Replica permits JournalReplica, PartitionReplica {
+public abstract sealed class Replica permits JournalReplica, PartitionReplica, StandIn {
   /** How long a report waits for a monitor that is busy. */
   static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -181,18 +181,22 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   }
 
   private ClockThrottle newThrottle() {
-    var fresh =
-        new ClockThrottle(
-            address.participant(),
-            cluster.layout().nodes(),
-            tuning.epochMs(),
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-            this::reachOf);
+    ClockThrottle fresh = throttleOfItsOwn();
     throttle = fresh;
     return fresh;
   }
 
-  private CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {
+  /** One like its monitors', for somebody else. */
+  final ClockThrottle throttleOfItsOwn() {
+    return new ClockThrottle(
+        address.participant(),
+        cluster.layout().nodes(),
+        tuning.epochMs(),
+        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+        this::reachOf);
+  }
+
+  final CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {
     var group = new Group(node, cluster.seats().of(node));
     return store
         .frontierOf(group, failures % group.seats().size())

@@ -288,6 +288,7 @@ final class Metrics {
         }
         case PartitionReplica partition ->
             verdicts(String.valueOf(partition.number()), partition.verdictsByRule());
+        default -> {}
       }
     }
 

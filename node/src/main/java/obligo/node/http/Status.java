@@ -119,6 +119,14 @@ final class Status {
     request.json("{}");
   }
 
+  void loseSite(Request request, String site) throws IOException {
+    Optional<String> refusal = host.loseSite(site);
+    if (refusal.isPresent()) {
+      throw Problem.unavailable(refusal.get());
+    }
+    request.json("{}");
+  }
+
   ClusterStatus of(Deployment deployment, List<ProcessReport> reports) {
     return new Census(deployment, reports).status();
   }

@@ -1,5 +1,6 @@
 package obligo.node.link;
 
+import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import obligo.model.BadInput;
@@ -11,7 +12,7 @@ import obligo.transport.Wire;
 /**
  * Carries packets between monitors. A frame's tag is its route: which of the sender's replicas it
  * comes from, and which of the receiver's it is for. That takes one byte, and leaves a process no
- * way to name a replica that is not its own.
+ * way to name a replica that is not its own. The routes of stand-ins come after all the others.
  */
 public final class PacketProtocol {
   private static final long MAX_QUEUED_BYTES = 16L * Wire.MAX_PACKET_BYTES;
@@ -25,12 +26,19 @@ public final class PacketProtocol {
 
   private final Links links;
   private final Seats seats;
+  private final IntPredicate hasAStandIn;
   private final String self;
   private final Receiver receiver;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Starts listening. */
   public PacketProtocol(Links links, Seats seats, Receiver receiver) {
+    this(links, seats, _ -> false, receiver);
+  }
+
+  /** The same, where the packets of some nodes go to their stand-ins. That may change at any time. */
+  public PacketProtocol(Links links, Seats seats, IntPredicate hasAStandIn, Receiver receiver) {
+    this.hasAStandIn = hasAStandIn;
     this.links = links;
     this.seats = seats;
     this.self = links.credentials().process();
@@ -43,7 +51,7 @@ public final class PacketProtocol {
     return new Wire() {
       @Override
       public void send(Address to, byte[] packet) {
-        List<String> processes = seats.of(to.participant());
+        List<String> processes = processesOf(to.participant());
         for (int replica = 0; replica < processes.size(); replica++) {
           if (to.replica() == replica || to.replica() == Address.EVERY_REPLICA) {
             post(from, new Address(to.participant(), replica), processes.get(replica), packet);
@@ -53,7 +61,7 @@ public final class PacketProtocol {
 
       @Override
       public boolean prepare(Address to) {
-        List<String> processes = seats.of(to.participant());
+        List<String> processes = processesOf(to.participant());
         // Where the leader is not known, the first replica is the likeliest.
         String process = processes.get(Math.clamp(to.replica(), 0, processes.size() - 1));
         return process.equals(self) || links.prepare(process);
@@ -66,13 +74,28 @@ public final class PacketProtocol {
     };
   }
 
+  private List<String> processesOf(int participant) {
+    return hasAStandIn.test(participant) ? seats.ofStandIn(participant) : seats.of(participant);
+  }
+
+  private long routeOf(Address from, Address to, String process) {
+    List<Address> ours = seats.heldBy(self);
+    List<Address> theirs = seats.heldBy(process);
+    long first = 0;
+    if (!ours.contains(from) || !theirs.contains(to)) {
+      first = (long) ours.size() * theirs.size();
+      ours = seats.heldOrStoodInForBy(self);
+      theirs = seats.heldOrStoodInForBy(process);
+    }
+    return first + (long) ours.indexOf(from) * theirs.size() + theirs.indexOf(to);
+  }
+
   private void post(Address from, Address to, String process, byte[] packet) {
     if (process.equals(self)) {
       receiver.receive(from, to, packet);
       return;
     }
-    List<Address> theirs = seats.heldBy(process);
-    long route = (long) seats.heldBy(self).indexOf(from) * theirs.size() + theirs.indexOf(to);
+    long route = routeOf(from, to, process);
     long cost = (long) packet.length + QUEUE_ENTRY_BYTES;
     if (queuedBytes.get() < MAX_QUEUED_BYTES) {
       queuedBytes.addAndGet(cost);
@@ -98,10 +121,16 @@ public final class PacketProtocol {
     void route(String peer, Frame frame) {
       List<Address> theirs = seats.heldBy(peer);
       List<Address> ours = seats.heldBy(self);
-      if (frame.tag() >= (long) theirs.size() * ours.size()) {
+      long tag = frame.tag();
+      if (tag >= (long) theirs.size() * ours.size()) {
+        tag -= (long) theirs.size() * ours.size();
+        theirs = seats.heldOrStoodInForBy(peer);
+        ours = seats.heldOrStoodInForBy(self);
+      }
+      if (tag >= (long) theirs.size() * ours.size()) {
         throw new BadInput(peer + " sent a packet from a replica that it does not hold");
       }
-      int route = (int) frame.tag();
+      int route = (int) tag;
       receiver.receive(
           theirs.get(route / ours.size()), ours.get(route % ours.size()), frame.body());
     }

@@ -1,0 +1,46 @@
+package obligo.node.deployment;
+
+import java.util.List;
+import obligo.model.BadInput;
+
+/** Whether a cluster can go on without one of its sites. */
+public final class SiteLoss {
+  private SiteLoss() {}
+
+  /** The processes of a site. Throws {@link BadInput} unless the log can do without them. */
+  public static List<ProcessSpec> processesOf(String site, Deployment deployment) {
+    List<ProcessSpec> lost =
+        deployment.processes().stream().filter(process -> process.site().equals(site)).toList();
+    if (lost.isEmpty()) {
+      throw new BadInput(
+          "the deployment has no site named %s. Its sites are %s"
+              .formatted(
+                  site, deployment.processes().stream().map(ProcessSpec::site).distinct().toList()));
+    }
+    List<String> names = lost.stream().map(ProcessSpec::name).toList();
+    requireAMajority("the control log", Seats.controlSeats(deployment), names, site);
+    for (int partition = 0; partition < deployment.partitions().size(); partition++) {
+      List<String> seats = deployment.partitions().get(partition).seats();
+      requireAMajority("partition " + partition + " of the verdict log", seats, names, site);
+    }
+    return lost;
+  }
+
+  /** The same, at a process that knows better if it is in that site. */
+  public static List<ProcessSpec> processesOf(String site, Deployment deployment, String asked) {
+    if (deployment.process(asked).site().equals(site)) {
+      throw new BadInput("the site " + site + " is not lost: " + asked + " runs there");
+    }
+    return processesOf(site, deployment);
+  }
+
+  private static void requireAMajority(
+      String group, List<String> seats, List<String> lost, String site) {
+    if (2 * seats.stream().filter(lost::contains).count() > seats.size()) {
+      throw new BadInput(
+          ("%s has most of its replicas in the site %s, and cannot go on without it. Replace the"
+                  + " site's machines and run './obligo accept-loss', or restore a backup")
+              .formatted(group, site));
+    }
+  }
+}

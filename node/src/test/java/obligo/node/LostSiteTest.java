@@ -1,0 +1,183 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.Json;
+import obligo.node.deployment.Core;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The west has the journals of a and b, and the first seat of the control log. */
+@Timeout(180)
+class LostSiteTest {
+  private static final List<String> WEST = List.of("a", "b", "log-0");
+  private static final List<String> OTHERS = List.of("c", "log-1", "log-2");
+  private static final Map<String, List<String>> SEATS =
+      Map.of("a", WEST, "b", List.of("b", "a", "log-0"), "c", OTHERS);
+  private static final String RULES =
+      """
+      event ask(id: int)
+      event reply(id: int)
+      rule answered on q: ask at all expect eventually[0,2] reply(id == q.id) at b
+      """;
+
+  @TempDir Path folder;
+  private int epoch;
+
+  @ParameterizedTest
+  @EnumSource(Core.class)
+  void theRestTrimAndRestartAndTheSitesSuccessorsGoOnAfterAGap(Core core) throws IOException {
+    try (LocalServers cluster = inThreeSites(core).startAll()) {
+      save(cluster, "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
+      save(cluster, "{'node':'b','epoch':0,'events':[{'type':'reply','id':1}]}");
+      save(cluster, "{'node':'c','epoch':0,'events':[{'type':'ask','id':2}]}");
+      Await.until("one is met", () -> verdicts(cluster).equals(List.of("a 0.0 met")));
+      WEST.parallelStream().forEach(cluster::stop);
+
+      OTHERS.forEach(process -> Await.until("it is recorded", () -> lose(cluster, process, "west").statusCode() == 200));
+      Await.until("the journal of c is trimmed", () -> tradeAtC(cluster).body().contains("retention"));
+      assertThat(verdicts(cluster))
+          .containsExactlyInAnyOrder("a 0.0 met", "a 0.1 undecided", "c 0.0 undecided");
+      assertThat(cluster.status("c").stopped().get("a")).contains("lost with its site");
+
+      cluster.stop("log-1");
+      cluster.start("log-1");
+      int asked = askAt(cluster, "c", epoch + 1);
+      Await.until("the log works again", () -> verdicts(cluster).contains("c " + asked + ".0 undecided"));
+
+      replaceTheWest(cluster);
+      int ofB = positionOnceAccepted(cluster, "b");
+      assertThat(ofB).isGreaterThan(asked);
+      int ofA = askAt(cluster, "a", positionOnceAccepted(cluster, "a"));
+      save(cluster, "{'node':'b','epoch':%d,'through':%d}".formatted(ofB, Math.max(ofA, ofB) + 9));
+      int last = askAt(cluster, "a", ofA + 4);
+      Await.until("b is heard again", () -> verdicts(cluster).contains("a " + last + ".0 broken"));
+      assertThat(verdicts(cluster)).hasSize(6).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aSiteThatAnswersOrIsUnknownIsNotLostAndOneThatIsLostNeverRunsAgain() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.OLD)) {
+      List.of("a", "c").forEach(cluster::start);
+      assertThat(lose(cluster, "a", "west").body()).contains("400", "a runs there");
+      assertThat(lose(cluster, "c", "south").body()).contains("400", "no site named south");
+
+      assertThat(lose(cluster, "c", "west").statusCode()).isEqualTo(200);
+      cluster.start("log-1");
+      assertThat(lose(cluster, "log-1", "west").statusCode()).isEqualTo(503);
+      assertThat(cluster.server("a").host().awaitFatal()).hasMessageContaining("stops for good");
+    }
+  }
+
+  private LocalServers inThreeSites(Core core) throws IOException {
+    Settings usual = Settings.DEFAULT.withCore(core);
+    var cluster = new LocalServers(folder, usual, RULES);
+    Deployment placed = cluster.deployment().withProcesses(LostSiteTest::inItsSite);
+    var deployment =
+        new Deployment(
+            placed.rules(),
+            placed.secrets(),
+            placed.digestSecret(),
+            placed.settings(),
+            placed.processes(),
+            placed.nodes().stream()
+                .map(it -> new Deployment.Node(it.name(), it.partition(), SEATS.getOrDefault(it.name(), OTHERS)))
+                .toList(),
+            placed.partitions());
+    DeploymentFile.write(deployment, cluster.file);
+    Files.writeString(
+        cluster.file,
+        Files.readString(cluster.file)
+            .replaceFirst("(\"journal_retention_epochs\" ?: ?)\\d+", "$10")
+            .replaceFirst("(\"checkpoint_epochs\" ?: ?)\\d+", "$15"));
+    return cluster;
+  }
+
+  private static ProcessSpec inItsSite(ProcessSpec it) {
+    String site = WEST.contains(it.name()) ? "west" : it.name().equals("log-2") ? "north" : "east";
+    return new ProcessSpec(it.name(), it.role(), site, site, it.host(), it.ports(), it.data(), false, 0);
+  }
+
+  private static void replaceTheWest(LocalServers cluster) throws IOException {
+    Deployment replaced =
+        cluster
+            .deployment()
+            .replacing("west", "new", "127.0.0.1")
+            .withProcesses(it -> WEST.contains(it.name()) ? it.withData(it.data() + "-new") : it);
+    cluster.secrets.certify(replaced.processesOn("new"));
+    DeploymentFile.write(replaced, cluster.file);
+    WEST.forEach(cluster::start);
+  }
+
+  /** It gives no position before the gap, which the ledger could fill with events. */
+  private static int positionOnceAccepted(LocalServers cluster, String node) {
+    String path = "/v1/nodes/" + node + "/position";
+    Await.until(
+        "it asks for the operator's word",
+        () -> {
+          HttpResponse<String> answer = cluster.get(node, path);
+          return answer.body().contains("accept-loss") || answer.statusCode() == 200;
+        });
+    Await.until(
+        node + " has a position",
+        () -> {
+          post(cluster, node, "/v1/accepted-loss");
+          return cluster.get(node, path).statusCode() == 200;
+        });
+    return (int) Json.parse(cluster.get(node, path).body()).get("epoch").integer();
+  }
+
+  /** Ends one more epoch, and sends the first again. */
+  private HttpResponse<String> tradeAtC(LocalServers cluster) {
+    save(cluster, "{'node':'c','epoch':%d}".formatted(++epoch));
+    return cluster.postToLeader("{'node':'c','epoch':0,'events':[{'type':'ask','id':2}]}");
+  }
+
+  private static int askAt(LocalServers cluster, String node, int at) {
+    save(cluster, "{'node':'%s','epoch':%d,'events':[{'type':'ask','id':9}]}".formatted(node, at));
+    save(cluster, "{'node':'%s','epoch':%d,'through':%d}".formatted(node, at + 1, at + 3));
+    return at;
+  }
+
+  private static HttpResponse<String> lose(LocalServers cluster, String process, String site) {
+    return post(cluster, process, "/v1/sites/" + site + "/lost");
+  }
+
+  private static HttpResponse<String> post(LocalServers cluster, String process, String path) {
+    return cluster.send(cluster.request(process, path, cluster.token).POST(BodyPublishers.ofString("{}")));
+  }
+
+  private static void save(LocalServers cluster, String batch) {
+    HttpResponse<String> answer = cluster.postToLeader(batch);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+  }
+
+  private static List<String> verdicts(LocalServers cluster) {
+    HttpResponse<String> answer = cluster.get("c", "/v1/verdicts");
+    return answer
+        .body()
+        .lines()
+        .filter(line -> answer.statusCode() == 200 && line.contains("\"verdict\""))
+        .map(Json::parse)
+        .map(
+            it ->
+                "%s %d.%d %s"
+                    .formatted(it.get("node").text(), it.get("epoch").integer(), it.get("index").integer(), it.get("verdict").text()))
+        .toList();
+  }
+}
