@@ -19,7 +19,10 @@ import obligo.formats.VerdictBlock;
  * too leaves them equal. Any difference stops the replica.
  *
  * <p>A verdict is <b>confirmed</b> once such a command covers it. Only then may it be served, since
- * until then a crash would leave the next build free to make another of the same entry.
+ * until then a crash would leave the next build free to make another of the same entry. The leader
+ * need not wait for that command to be committed, which would take a second round trip between
+ * sites. Its own disk will do: another build comes only with a restart, and the gate lets a replica
+ * that has restarted back nobody whose log is behind that disk.
  */
 final class OutputChecksum {
   /** The checksum after the entry at this index, which is the last that changed it. */
@@ -44,6 +47,7 @@ final class OutputChecksum {
 
   private final CRC32C ofEntry = new CRC32C();
   private boolean entryHasVerdicts;
+  private long savedEnd;
 
   OutputChecksum() {
     marks.add(new Reached(Mark.START, 0));
@@ -72,9 +76,17 @@ final class OutputChecksum {
     return marks.getFirst().mark;
   }
 
-  /** The number after the last verdict that it covers. */
+  /** The number after the last verdict that is confirmed. */
   synchronized long confirmedEnd() {
-    return marks.getFirst().end;
+    return Math.max(marks.getFirst().end, savedEnd);
+  }
+
+  synchronized void savedHere(Mark saved) {
+    for (Reached reached : marks) {
+      if (reached.mark.equals(saved)) {
+        savedEnd = Math.max(savedEnd, reached.end);
+      }
+    }
   }
 
   synchronized void add(VerdictBlock block) {

@@ -25,7 +25,7 @@ final class Proposer implements Partition {
 
   private final Tenure tenure;
   private final ScheduledExecutorService writer;
-  private final Supplier<OutputChecksum.Mark> checksum;
+  private final PartitionMachine machine;
 
   /** Not the Raft term, which comes again once the replicas are restored from a copy. */
   private final int leader = new SecureRandom().nextInt(Integer.MAX_VALUE);
@@ -39,7 +39,7 @@ final class Proposer implements Partition {
   private long pendingBytes;
 
   Proposer(Tenure tenure, ScheduledExecutorService writer, PartitionMachine machine) {
-    this.checksum = machine::checksum;
+    this.machine = machine;
     this.logged = machine.confirmedChecksum();
     this.tenure = tenure;
     this.writer = writer;
@@ -77,9 +77,9 @@ final class Proposer implements Partition {
     byte[] command;
     List<Consumer<byte[]>> waiting;
     int proposalBytes;
+    OutputChecksum.Mark latest = machine.checksum();
     synchronized (this) {
-      logged = checksum.get();
-      command = PartitionMachine.command(leader, logged, gathered);
+      command = PartitionMachine.command(leader, latest, gathered);
       proposalBytes = gathered.size();
       waiting = callbacks;
       gathered = new ByteWriter();
@@ -87,6 +87,7 @@ final class Proposer implements Partition {
       submittedNanos = System.nanoTime();
     }
     var _ = tenure.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
+    noteLogged(latest);
   }
 
   /** Verdicts are not served until a command carries their checksum, so that one goes at once. */
@@ -99,10 +100,17 @@ final class Proposer implements Partition {
   }
 
   private void confirm() {
-    OutputChecksum.Mark latest = checksum.get();
+    OutputChecksum.Mark latest = machine.checksum();
+    if (!latest.equals(logged)) {
+      var _ = tenure.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
+      noteLogged(latest);
+    }
+  }
+
+  private void noteLogged(OutputChecksum.Mark latest) {
     if (!latest.equals(logged)) {
       logged = latest;
-      var _ = tenure.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
+      tenure.whenSavedHere(writer, () -> machine.savedHere(latest));
     }
   }
 

@@ -1,5 +1,7 @@
 package obligo.storage.raft;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,6 +33,8 @@ public final class Tenure {
    * last.
    */
   private static final byte[] BARRIER = {};
+
+  private static final int SYNC_POLL_MS = 2;
 
   private final Peers peers;
   private final Division division;
@@ -101,6 +105,25 @@ public final class Tenure {
     }
     wakeSenders.run();
     return confirmed;
+  }
+
+  /**
+   * Runs a task on the writer once all that has been submitted is on this replica's own disk,
+   * unless the tenure ends first. Ratis tells nobody of its syncs, so this looks.
+   */
+  public void whenSavedHere(ScheduledExecutorService writer, Runnable task) {
+    whenSavedHere(division.getRaftLog().getNextIndex() - 1, writer, task);
+  }
+
+  private void whenSavedHere(long index, ScheduledExecutorService writer, Runnable task) {
+    boolean isSaved = division.getRaftLog().getFlushIndex() >= index;
+    if (isOver() || division.getInfo().getCurrentTerm() != term) {
+      return;
+    } else if (isSaved) {
+      task.run();
+    } else if (!writer.isShutdown()) {
+      var _ = writer.schedule(() -> whenSavedHere(index, writer, task), SYNC_POLL_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   long confirmationsAsked() {
