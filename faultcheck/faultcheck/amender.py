@@ -18,6 +18,7 @@ class Amender(threading.Thread):
         super().__init__(daemon=True)
         self._deployment, self._recorder, self._random = deployment, recorder, random.Random(seed)
         self._caller, self._stopping = Caller(deployment), threading.Event()
+        self.among = list(deployment.processes)  # whom it asks
         self._workload, self.asking = workload, threading.Event()  # set as each change is first sent
 
     def stop(self):
@@ -32,7 +33,7 @@ class Amender(threading.Thread):
                 self._try_rival(version)
 
     def _post(self, version, addition="", caller=None, **fields):
-        business, process = self._deployment.business, self._random.choice(list(self._deployment.processes))
+        business, process = self._deployment.business, self._random.choice(self.among)
         files = [{"name": "rules.obl", "text": business.text(version) + addition}]
         body = json.dumps({"topology": business.topology(version), "files": files, **fields})
         return process, (caller or self._caller).call(process, "/v1/rules", self._deployment.tokens["operator"], body.encode(), timeout=10)

@@ -9,6 +9,7 @@ from .delay_checks import check_delays
 from .ledger import TRY_AGAIN
 from .oracle import abandonments, version_starts
 from .record import received_by
+from .site_checks import check_sites
 from .trace import Instance, Trace, position_after
 
 ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
@@ -44,6 +45,7 @@ def check_exchanges(record, node, retention, violations):
     sent_at = [entry["at"] for entry in sent]
     told = sorted((x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x))
     told_at = [at for at, _ in told]
+    skipped_to = [tuple(skip["position"]) for skip in record.read("skips") if skip["node"] == node]
     for exchange in exchanges:
         may_conflict = _expired(exchange, retention) or (bool(losses) and losses[0] < exchange["at"])
         _check_status(node, exchange, may_conflict, violations)
@@ -60,7 +62,7 @@ def check_exchanges(record, node, retention, violations):
             floor = max(floor, tuple(exchange["end"]))
         if position < floor:
             violations.add("position-never-goes-back", f"{node} had saved up to {floor}, then {exchange}")
-        if position > position_after(sent[max(0, bisect_left(sent_at, exchange["at"]) - 1)]["batch"]):
+        if position > position_after(sent[max(0, bisect_left(sent_at, exchange["at"]) - 1)]["batch"]) and position not in skipped_to:
             violations.add("only-what-was-sent-is-saved", f"{node}: {exchange}")
 
 
@@ -236,5 +238,6 @@ def check(deployment, record, owed):
     check_logs(deployment, record, violations)
     check_secrets(deployment, violations)
     check_delays(deployment, record, trace, owed, first_heard, violations)
+    check_sites(deployment, record, owed, first_heard, violations)
     check_attacks(record, owed, first_heard, violations)
     return violations, first_heard

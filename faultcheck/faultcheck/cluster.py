@@ -121,6 +121,9 @@ class Cluster:
     def echo_datagrams(self, seconds, seed):
         return self._network.echo_datagrams(seconds, seed)
 
+    def bytes_between_sites(self):
+        return self._network.bytes_between_sites()
+
     def heal(self):
         self._network.heal()
 
@@ -182,15 +185,16 @@ class Cluster:
         data = self._deployment.data(name)
         sh(f"rm -f '{data}/ballast' && mount -o remount,size=8g '{data}'")
 
-    def replace(self, name):
-        """The process, which must be dead, moves to a new and empty host."""
-        self.wipe(name)
-        address = self._network.add_host(self._deployment.processes[name]["site"])
-        done = self.command("replace", self._deployment.file, self._deployment.processes[name]["machine"],
-                            f"m{address.rpartition('.')[2]}-new", "--host", address)
-        done.check_returncode()
-        self._deployment.reload()
-        self.start(name)
+    def replace(self, *names):
+        """Each process, which must be dead, moves to a new and empty host."""
+        for name in names:
+            self.wipe(name)
+            address = self._network.add_host(self._deployment.processes[name]["site"])
+            done = self.command("replace", self._deployment.file, self._deployment.processes[name]["machine"],
+                                f"m{address.rpartition('.')[2]}-new", "--host", address)
+            done.check_returncode()
+            self._deployment.reload()
+        self.start(*names)
 
     def unmount(self):
         for data in map(self._deployment.data, self._deployment.processes):

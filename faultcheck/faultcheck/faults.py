@@ -113,7 +113,7 @@ class Nemesis:
             yield
         finally:
             recorder.write("faults", fault=name, began=began, victims=victims, nodes=nodes, partitions=partitions,
-                           takeover=takeover and (self._deployment.journal == "replicated" or not nodes))
+                           takeover=takeover and (self._deployment.journal != "local" or not nodes))
 
     def _note_status(self, missing):
         """Keeps what `obligo status` says while these nodes have no one to serve them."""

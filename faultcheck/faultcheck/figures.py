@@ -3,6 +3,7 @@ from collections import Counter
 
 from .attack_checks import canary_delays
 from .delay_checks import PROMISE_S, describe
+from .site_checks import site_figures
 
 WARM_UP_S = 6
 AFTERMATH_S = 5
@@ -128,6 +129,6 @@ def attack_figures(record, owed, first_heard):
 
 def figures(deployment, record, owed, first_heard):
     return [*delay_figures(deployment, record, owed, first_heard), *spell_figures(record, owed, first_heard),
-            *status_figures(record), *story_figures(record),
+            *site_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
             *change_figures(record), *datagram_figures(record), *revocation_figures(record),
             *ingest_figures(deployment, record), *attack_figures(record, owed, first_heard)]

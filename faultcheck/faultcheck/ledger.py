@@ -30,7 +30,7 @@ class Ledger(threading.Thread):
         self.sent, self.acknowledged = [], 0  # the batches sent at least once, and how many of them are saved
         self.silent = self.closing = self.closed = False
         self.ahead_through = 0  # epochs up to this one are sent without waiting for the clock
-        self.after_loss = None  # or "resend", or "gap"
+        self.after_loss = None  # or "resend", "gap" or "skip"
 
     def position(self):
         return position_after(self.sent[self.acknowledged - 1]) if self.acknowledged else (self._workload.first_epoch, 0)
@@ -89,7 +89,21 @@ class Ledger(threading.Thread):
             time.sleep(0.03)
         return reply
 
+    def _skip(self, position):
+        """Its site was lost, and its node has ended all before this position as a gap. It may be beyond all that was sent."""
+        while position_after(self.sent[-1]) < position or self.sent[-1]["end"] == "more":
+            self._append(self._workload.batch(self.node, len(self.sent)))
+        self._recorder.write("skips", node=self.node, position=position)
+        gap = {"node": self.node, "offset": 0, "end": "gap", "events": [], "through": last_epoch_of(self.sent[-1])}
+        self._recorder.write("gaps", gap={**gap, "epoch": self._workload.first_epoch})
+        while position[0] <= gap["through"] and self._post([{**gap, "epoch": position[0]}]).status in TRY_AGAIN:
+            pass
+        self.acknowledged, self.after_loss = len(self.sent), None
+
     def _repair(self, position):
+        if self.after_loss == "skip":
+            self._skip(position)
+            return
         starts = [(batch["epoch"], batch["offset"]) for batch in self.sent]
         if self.after_loss == "resend":
             self.acknowledged = starts.index(position)

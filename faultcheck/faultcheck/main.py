@@ -27,6 +27,7 @@ from .oracle import Oracle
 from .record import Record, Recorder
 from .restores import RESTORES, Restorer
 from .rules import Business
+from .sites import SITE_FAULTS, SiteNemesis
 from .suite import SUITES, run_suite
 from .workload import topology
 
@@ -43,10 +44,10 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *RESTORES, *ATTACKS, "all", *SUITES], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *SITE_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
-    option("--journal", choices=["replicated", "local"], help="default: replicated, unless the scenario needs local")
+    option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--calm", type=float, default=SPELL_S, metavar="SECONDS", help="leave the cluster alone for this long after each fault")
@@ -65,6 +66,7 @@ def parse_options():
     option("--first-epoch", type=int, default=0)
     option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--latency", type=float, default=0, metavar="MS", help="each way, between the first site and every other")
+    option("--apart", type=float, default=0, metavar="MS", help="instead: a round trip between any two sites")
     option("--out-of-phase", action="store_true", help="each ledger ends its epochs at a moment of its own, up to an epoch late")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
@@ -92,6 +94,10 @@ def parse_options():
         parser.error("--counts needs --orders, and --visits needs --accounts")
     if options.scenario in RESTORES and (options.change_rules or options.rivals or options.orders or options.client or options.explain):
         parser.error(f"{options.scenario} undoes verdicts and versions, so it goes with no changes of rules, --orders, --client or --explain")
+    if options.scenario in SITE_FAULTS and (options.sites < 3 or not options.apart or options.change_rules or options.rivals or options.orders):
+        parser.error(f"{options.scenario} needs --sites 3 or more and --apart. It changes the rules itself, so it goes with no others, or --orders")
+    if options.scenario == "site-lost" and not (options.retention and options.lean):
+        parser.error("site-lost needs a --retention, to see journals trimmed, and --lean")
     options.change_rules |= options.scenario == "amend" or options.rivals
     options.client |= options.scenario == "cut-source"
     if options.scenario in ATTACKS:
@@ -162,13 +168,14 @@ def place_apart(options, folder, journal, hosts, tuning=()):
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(shlex.join(["faultcheck/run", *sys.argv[1:], *([] if "--seed" in sys.argv else ["--seed", str(options.seed)])]), flush=True)
-    hosts = network.Network(options.latency)
+    hosts = network.Network(options.latency, options.apart)
     deployment, recorder = place_apart(options, folder, journal, hosts, options.tuning), Recorder(folder / "record")
     if options.timed:
         recorder.write("timed")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
     driver_type = HostileDriver if options.scenario in ATTACKS else Driver
     nemesis_type = Assault if options.scenario in ATTACKS else Restorer if options.scenario in RESTORES else Nemesis
+    nemesis_type = SiteNemesis if options.scenario in SITE_FAULTS else nemesis_type
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
     try:
         cluster.start(*deployment.processes)

@@ -1,4 +1,5 @@
 """Machines on one machine: a network namespace for each, joined by a bridge that leads nowhere else."""
+import json
 import os
 import subprocess
 import sys
@@ -26,15 +27,18 @@ def host(number):
 
 
 class Network:
-    def __init__(self, latency_ms=0):
-        """With a latency, every site but the first has a bridge of its own, that far from the first one's."""
-        self._hosts, self._latency_ms, self._wires = [], latency_ms, {}
+    def __init__(self, latency_ms=0, apart_ms=0):
+        """With a latency, every site but the first has a bridge of its own, that far from the first one's.
+
+        Sites that are `apart` all have one, and a round trip between any two takes that long.
+        """
+        self._hosts, self._latency_ms, self._wires, self._are_apart = [], latency_ms or apart_ms / 4, {}, bool(apart_ms)
         sh("mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && ip link set lo up")
         sh(f"ip link add hub type bridge && ip addr add {SUBNET}.1/24 dev hub && ip link set hub address 02:00:00:00:00:01 up")
 
     def _bridge_of(self, site):
         """The bridge, and the address that clients have on it. They are at every site, so only the processes see the latency."""
-        if site == FIRST_SITE or not self._latency_ms:
+        if (site == FIRST_SITE and not self._are_apart) or not self._latency_ms:
             return "hub", f"{SUBNET}.1"
         if site not in self._wires:
             self._add_site(site, 2 + len(self._wires))
@@ -57,6 +61,11 @@ class Network:
            f" && ip link set {link} master {bridge} up && ip -n {address} addr add {address}/24 dev eth0"
            f" && ip -n {address} link set eth0 up && ip -n {address} link set lo up && ip route add {address} dev {bridge} src {clients}")
         return address
+
+    def bytes_between_sites(self):
+        """Frames that have left a site, with their Ethernet headers. It needs sites that are apart."""
+        links = (json.loads(subprocess.check_output(["ip", "-j", "-s", "link", "show", f"{site}-far"])) for site in self._wires)
+        return sum(link[0]["stats64"]["tx"]["bytes"] for link in links)
 
     def enter(self, address):
         return ["ip", "netns", "exec", address]

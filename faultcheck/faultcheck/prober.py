@@ -44,12 +44,12 @@ class Prober(threading.Thread):
         self._ask("position", f"/v1/nodes/{self._ledger.node}/position", self._token)
 
     def _repeat(self):
-        if self._deployment.journal == "replicated":
+        if self._deployment.journal != "local":
             self._ask("repeat", "/v1/batches", self._token, self._saved_batch())
 
     def _contradict(self):
         batch = self._saved_batch()
-        if self._deployment.journal == "replicated" and batch["events"]:  # a lost local disk could not know better
+        if self._deployment.journal != "local" and batch["events"]:  # a lost local disk could not know better
             changes = [{"events": [POISON, *batch["events"][1:]]}]
             if batch["end"] != "more":
                 changes.append({"end": "gap" if batch["end"] == "seal" else "seal"})

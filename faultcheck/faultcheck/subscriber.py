@@ -20,17 +20,17 @@ class Subscriber(threading.Thread):
     One that is `partial` does not read to the end, and so is not owed every verdict.
     """
 
-    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None, partial=False, silence_s=1.5):
+    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None, partial=False, silence_s=1.5, only_at=None):
         super().__init__(daemon=True)
         self._stream, self._deployment, self._recorder = f"subscriber-{name}", deployment, recorder
         self._random, self._stay_s, self._stall_s, self._query = random.Random(f"{seed}{name}"), stay_s, stall_s, query or {}
         self._cursor, self._stopping, self._silence_s = None, threading.Event(), silence_s
-        self._socket = None
+        self._socket, self._only_at = None, only_at
         recorder.write(self._stream, query=self._query, partial=partial)
 
     def run(self):
         while not self._stopping.is_set():
-            self._read(self._random.choice(list(self._deployment.processes)), follow=True)
+            self._read(self._only_at or self._random.choice(list(self._deployment.processes)), follow=True)
             time.sleep(0.02)
 
     def stop(self):

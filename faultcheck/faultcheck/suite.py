@@ -77,8 +77,16 @@ TUNINGS = {
     "closing-counts": f"--scenario closing {LIGHT} --change-rules",
     "loss-random": f"--scenario loss {RANDOM} --retention 100",
 }
+APART = "--sites 3 --apart 40 --nodes 9 --rate 300 --lean"
+SITES = {
+    "site-cut": f"--scenario site-cut {APART} --seconds 600",
+    "site-lost": f"--scenario site-lost {APART} --retention 100",
+    "site-lost-spanning": f"--scenario site-lost {APART} --retention 100 --journal sites",
+    "site-cut-spanning": f"--scenario site-cut {APART} --seconds 30 --journal sites",
+    "site-calm": f"--scenario site-calm {APART} --timed",
+}
 SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
-          "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS}
+          "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS, "sites": SITES}
 # A long calm shows a verdict that is stuck, but lets each recovery end. These runs strike again before it has.
 SUITES["hurried"] = {f"{name}-hurried": f"{options} --hurried" for suite in ("faults", "hostile") for name, options in SUITES[suite].items()}
 SUITES["suite"] = {name: options for runs in SUITES.values() for name, options in runs.items()}

@@ -1,11 +1,10 @@
 package obligo.control;
 
-import java.util.stream.Stream;
-import obligo.control.ControlRecord.SiteLost;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import obligo.control.ControlRecord.Confirmed;
 import obligo.control.ControlRecord.Founded;
 import obligo.control.ControlRecord.GivenBack;
@@ -15,6 +14,7 @@ import obligo.control.ControlRecord.Inherited;
 import obligo.control.ControlRecord.LossAccepted;
 import obligo.control.ControlRecord.Reopened;
 import obligo.control.ControlRecord.RulesChanged;
+import obligo.control.ControlRecord.SiteLost;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -168,7 +168,8 @@ public final class ControlState {
   /** All that were ever lost with a site. */
   public List<LostProcess> lostProcesses() {
     return lasting.stream()
-        .flatMap(record -> record instanceof SiteLost lost ? lost.processes().stream() : Stream.empty())
+        .flatMap(
+            record -> record instanceof SiteLost lost ? lost.processes().stream() : Stream.empty())
         .toList();
   }
 

@@ -9,8 +9,7 @@
  * </pre>
  *
  * The invariant: a partition of the verdict log logs only epochs that it has been <b>granted</b>,
- * and a new version of the rules begins after all that is granted. So a change
- * needs no partition's consent, and no partition needs another's. {@code models/grant.pml} checks
- * this.
+ * and a new version of the rules begins after all that is granted. So a change needs no partition's
+ * consent, and no partition needs another's. {@code models/grant.pml} checks this.
  */
 package obligo.control;

@@ -18,6 +18,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class GoldenControlLogTest {
@@ -53,6 +54,29 @@ class GoldenControlLogTest {
     ControlState loaded = ControlState.load(Samples.FIRST, new ByteReader(snapshot));
     assertThat(loaded.snapshot()).isEqualTo(snapshot);
     assertThat(loaded.rulebook().inForceAt(301).ruleSet().rulesByName()).containsOnlyKeys("second");
+  }
+
+  @Test
+  void theFirstVersionIsStillRead() {
+    Golden old = Golden.of("control-log.1");
+    ControlState replayed =
+        empty
+            .apply(old.sample("first-command", Assertions::fail))
+            .apply(old.sample("next-command", Assertions::fail));
+    var saved = new ByteReader(old.sample("snapshot", Assertions::fail));
+
+    assertThat(ControlState.load(Samples.FIRST, saved).snapshot()).isEqualTo(replayed.snapshot());
+    assertThat(replayed.cuts()).containsExactly(22L, 950L);
+  }
+
+  @Test
+  void soIsTheLossOfASite() {
+    var lost = List.of(new LostProcess("a", 0), new LostProcess("log-2", 3));
+    byte[] command = empty.command(List.of(new ControlRecord.SiteLost("west", lost)));
+    GOLDEN.pin("site-lost", command);
+
+    var saved = new ByteReader(empty.apply(command).snapshot());
+    assertThat(ControlState.load(Samples.FIRST, saved).lostProcesses()).isEqualTo(lost);
   }
 
   @Test

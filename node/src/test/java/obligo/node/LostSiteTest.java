@@ -42,14 +42,19 @@ class LostSiteTest {
   @EnumSource(Core.class)
   void theRestTrimAndRestartAndTheSitesSuccessorsGoOnAfterAGap(Core core) throws IOException {
     try (LocalServers cluster = inThreeSites(core).startAll()) {
-      save(cluster, "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
+      save(
+          cluster, "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
       save(cluster, "{'node':'b','epoch':0,'events':[{'type':'reply','id':1}]}");
       save(cluster, "{'node':'c','epoch':0,'events':[{'type':'ask','id':2}]}");
       Await.until("one is met", () -> verdicts(cluster).equals(List.of("a 0.0 met")));
       WEST.parallelStream().forEach(cluster::stop);
 
-      OTHERS.forEach(process -> Await.until("it is recorded", () -> lose(cluster, process, "west").statusCode() == 200));
-      Await.until("the journal of c is trimmed", () -> tradeAtC(cluster).body().contains("retention"));
+      OTHERS.forEach(
+          process ->
+              Await.until(
+                  "it is recorded", () -> lose(cluster, process, "west").statusCode() == 200));
+      Await.until(
+          "the journal of c is trimmed", () -> tradeAtC(cluster).body().contains("retention"));
       assertThat(verdicts(cluster))
           .containsExactlyInAnyOrder("a 0.0 met", "a 0.1 undecided", "c 0.0 undecided");
       assertThat(cluster.status("c").stopped().get("a")).contains("lost with its site");
@@ -57,7 +62,8 @@ class LostSiteTest {
       cluster.stop("log-1");
       cluster.start("log-1");
       int asked = askAt(cluster, "c", epoch + 1);
-      Await.until("the log works again", () -> verdicts(cluster).contains("c " + asked + ".0 undecided"));
+      Await.until(
+          "the log works again", () -> verdicts(cluster).contains("c " + asked + ".0 undecided"));
 
       replaceTheWest(cluster);
       int ofB = positionOnceAccepted(cluster, "b");
@@ -96,7 +102,10 @@ class LostSiteTest {
             placed.settings(),
             placed.processes(),
             placed.nodes().stream()
-                .map(it -> new Deployment.Node(it.name(), it.partition(), SEATS.getOrDefault(it.name(), OTHERS)))
+                .map(
+                    it ->
+                        new Deployment.Node(
+                            it.name(), it.partition(), SEATS.getOrDefault(it.name(), OTHERS)))
                 .toList(),
             placed.partitions());
     DeploymentFile.write(deployment, cluster.file);
@@ -110,7 +119,8 @@ class LostSiteTest {
 
   private static ProcessSpec inItsSite(ProcessSpec it) {
     String site = WEST.contains(it.name()) ? "west" : it.name().equals("log-2") ? "north" : "east";
-    return new ProcessSpec(it.name(), it.role(), site, site, it.host(), it.ports(), it.data(), false, 0);
+    return new ProcessSpec(
+        it.name(), it.role(), site, site, it.host(), it.ports(), it.data(), false, 0);
   }
 
   private static void replaceTheWest(LocalServers cluster) throws IOException {
@@ -159,7 +169,8 @@ class LostSiteTest {
   }
 
   private static HttpResponse<String> post(LocalServers cluster, String process, String path) {
-    return cluster.send(cluster.request(process, path, cluster.token).POST(BodyPublishers.ofString("{}")));
+    return cluster.send(
+        cluster.request(process, path, cluster.token).POST(BodyPublishers.ofString("{}")));
   }
 
   private static void save(LocalServers cluster, String batch) {
@@ -177,7 +188,11 @@ class LostSiteTest {
         .map(
             it ->
                 "%s %d.%d %s"
-                    .formatted(it.get("node").text(), it.get("epoch").integer(), it.get("index").integer(), it.get("verdict").text()))
+                    .formatted(
+                        it.get("node").text(),
+                        it.get("epoch").integer(),
+                        it.get("index").integer(),
+                        it.get("verdict").text()))
         .toList();
   }
 }

@@ -1,6 +1,5 @@
 package obligo.node;
 
-import obligo.node.deployment.ProcessSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +28,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.host.Host;
 import org.junit.jupiter.api.AfterEach;
@@ -227,11 +227,18 @@ class ServerTest {
     PortPlan ports = PortPlan.free();
     Path astray = cluster.file.resolveSibling("astray.json");
     DeploymentFile.write(
-        cluster.deployment().withProcesses(it -> it.role() == Deployment.Role.LOG ? withCopyPort(it, ports) : it),
+        cluster
+            .deployment()
+            .withProcesses(it -> it.role() == Deployment.Role.LOG ? withCopyPort(it, ports) : it),
         astray);
     cluster.stop("c");
     cluster.start("c", astray);
-    assertThat(cluster.get("c", "/v1/verdicts").headers().firstValue("Obligo-Accepted-Loss").orElse(""))
+    assertThat(
+            cluster
+                .get("c", "/v1/verdicts")
+                .headers()
+                .firstValue("Obligo-Accepted-Loss")
+                .orElse(""))
         .contains("partition 0 may lack verdicts of the epochs before " + cut);
   }
 

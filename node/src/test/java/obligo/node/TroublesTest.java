@@ -1,12 +1,12 @@
 package obligo.node;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,13 +49,18 @@ class TroublesTest {
       String stopped = series.replace("no_leader", "stopped");
       Await.until(
           "the metrics say so",
-          () -> Stream.of(series, stopped).anyMatch(cluster.get("log-0", "/metrics").body()::contains));
-      assertThat(cluster.status("a").troubles()).anyMatch(it -> it.subject().equals("the control log"));
+          () ->
+              Stream.of(series, stopped)
+                  .anyMatch(cluster.get("log-0", "/metrics").body()::contains));
+      assertThat(cluster.status("a").troubles())
+          .anyMatch(it -> it.subject().equals("the control log"));
 
       List.of("log-1", "log-2").forEach(cluster::start);
       Await.until(
           "that is over",
-          () -> cluster.status("a").troubles().stream().noneMatch(it -> it.subject().equals("the control log")));
+          () ->
+              cluster.status("a").troubles().stream()
+                  .noneMatch(it -> it.subject().equals("the control log")));
     }
   }
 

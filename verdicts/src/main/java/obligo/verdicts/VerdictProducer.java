@@ -172,7 +172,9 @@ public final class VerdictProducer {
       }
       if (outbox.dueMs() <= nowMs) {
         hasWarned = false;
-        if (toldReach == 0 || outbox.isOverdue(nowMs) || lease.pending.next() >= toldReach + REACH_EPOCHS) {
+        if (toldReach == 0
+            || outbox.isOverdue(nowMs)
+            || lease.pending.next() >= toldReach + REACH_EPOCHS) {
           tellReach(lease, toHub);
         }
       }

@@ -1,16 +1,15 @@
 package obligo.cli.deploy;
 
-import obligo.node.deployment.Seats;
-import java.util.stream.Gatherers;
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -18,12 +17,10 @@ import obligo.client.Operator;
 import obligo.client.Unavailable;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
-import obligo.node.report.MissingVerdicts;
-import obligo.node.report.ReportJson;
+import obligo.node.deployment.Seats;
+import obligo.node.deployment.SiteLoss;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import java.util.List;
-import obligo.node.deployment.SiteLoss;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo lose-site}. */
@@ -63,17 +60,22 @@ public final class LoseSiteCommand implements Subcommand {
               + " undecided. Verdicts that are logged stand. To go on, repeat this with --yes");
     }
     List<String> alive =
-        inParallel(lost, process -> answers(process, cluster)).stream().map(ProcessSpec::name).toList();
+        inParallel(lost, process -> answers(process, cluster)).stream()
+            .map(ProcessSpec::name)
+            .toList();
     if (!alive.isEmpty()) {
       throw new BadInput("the site " + site + " is not lost, since these answer: " + alive);
     }
     List<ProcessSpec> others =
         cluster.deployment().processes().stream().filter(it -> !lost.contains(it)).toList();
     List<String> told =
-        inParallel(others, process -> tell(process, cluster)).stream().map(ProcessSpec::name).toList();
+        inParallel(others, process -> tell(process, cluster)).stream()
+            .map(ProcessSpec::name)
+            .toList();
     // A seat of the control log answers only once that has the record, and then passes it on.
     if (Seats.controlSeats(cluster.deployment()).stream().noneMatch(told::contains)) {
-      System.err.println("The control log has not recorded it. Start its processes, and repeat this");
+      System.err.println(
+          "The control log has not recorded it. Start its processes, and repeat this");
       return 1;
     }
     System.out.println("The site " + site + " is recorded as lost");

@@ -102,7 +102,11 @@ final class Checks {
       seats("the journal of " + what, node.seats(), deployment.settings().journal().seats());
       require(
           deployment.settings().journal() != Settings.JournalMode.SITES
-              || node.seats().stream().map(seat -> deployment.process(seat).site()).distinct().count() == Address.REPLICAS,
+              || node.seats().stream()
+                      .map(seat -> deployment.process(seat).site())
+                      .distinct()
+                      .count()
+                  == Address.REPLICAS,
           "with the journal 'sites', the seats of " + what + " must be in three sites");
       require(
           node.seats().getFirst().equals(node.name()),

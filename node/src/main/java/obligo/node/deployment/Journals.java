@@ -1,6 +1,5 @@
 package obligo.node.deployment;
 
-import obligo.node.deployment.Settings.JournalMode;
 import static java.util.Comparator.comparing;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import obligo.node.deployment.Deployment.Role;
+import obligo.node.deployment.Settings.JournalMode;
 
 /**
  * Chooses the seats of journals. Nodes form threes that hold each other's journals, so a process

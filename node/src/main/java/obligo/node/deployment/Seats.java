@@ -1,6 +1,5 @@
 package obligo.node.deployment;
 
-import obligo.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.Roster;
+import obligo.model.Layout;
 import obligo.transport.Address;
 
 /** Who sits where, both ways round. It stays the same for the life of a cluster. */

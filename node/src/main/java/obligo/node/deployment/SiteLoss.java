@@ -15,7 +15,8 @@ public final class SiteLoss {
       throw new BadInput(
           "the deployment has no site named %s. Its sites are %s"
               .formatted(
-                  site, deployment.processes().stream().map(ProcessSpec::site).distinct().toList()));
+                  site,
+                  deployment.processes().stream().map(ProcessSpec::site).distinct().toList()));
     }
     List<String> names = lost.stream().map(ProcessSpec::name).toList();
     requireAMajority("the control log", Seats.controlSeats(deployment), names, site);

@@ -1,9 +1,9 @@
 package obligo.node.host;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import obligo.model.Position;
 import obligo.storage.Journal;

@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import obligo.control.LostProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import obligo.control.ControlAnswer;
 import obligo.control.ControlLink;
 import obligo.control.ControlPosition;
 import obligo.control.ControlState;
+import obligo.control.LostProcess;
 import obligo.control.PartitionReport;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -51,7 +51,8 @@ final class ControlCalls {
    * @param haltReason empty unless it has halted
    * @param cuts see {@link ControlState#cuts}
    */
-  record Sighting(ControlPosition position, String haltReason, List<LostProcess> lost, List<Long> cuts) {}
+  record Sighting(
+      ControlPosition position, String haltReason, List<LostProcess> lost, List<Long> cuts) {}
 
   private final String self;
   private final Cluster cluster;
@@ -234,7 +235,9 @@ final class ControlCalls {
       own.witnessed(process, position);
       return passOn()
           .orElseGet(
-              () -> CompletableFuture.failedFuture(new IOException("the control log is not there yet")));
+              () ->
+                  CompletableFuture.failedFuture(
+                      new IOException("the control log is not there yet")));
     }
 
     private Optional<CompletableFuture<byte[]>> passOn() {

@@ -1,13 +1,10 @@
 package obligo.node.host;
 
-import obligo.control.LostProcess;
-import java.util.List;
-import obligo.node.report.Diagnosis;
-import obligo.node.report.Trouble;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -25,10 +22,13 @@ import obligo.control.ControlPosition;
 import obligo.control.ControlServer;
 import obligo.control.ControlState;
 import obligo.control.LossAcceptance;
+import obligo.control.LostProcess;
 import obligo.control.PartitionReport;
 import obligo.control.Proposal;
 import obligo.control.Roster;
 import obligo.language.Rulebook;
+import obligo.node.report.Diagnosis;
+import obligo.node.report.Trouble;
 import obligo.storage.ControlLog;
 import obligo.storage.Leadership;
 import obligo.storage.Store;
@@ -101,9 +101,7 @@ public final class ControlReplica implements AutoCloseable {
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
   }
 
-  /**
-   * Has the loss of a site recorded, if this replica leads, and waits. Returns why it is not.
-   */
+  /** Has the loss of a site recorded, if this replica leads, and waits. Returns why it is not. */
   Optional<String> loseSite(String site, List<LostProcess> processes) {
     if (state().lostProcesses().containsAll(processes)) {
       return Optional.empty();

@@ -1,15 +1,11 @@
 package obligo.node.host;
 
-import obligo.node.deployment.SiteLoss;
-import obligo.monitor.Tuning;
-import obligo.control.LostProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.control.LostProcess;
 import obligo.formats.PrivateFiles;
 import obligo.formats.UnreadableData;
 import obligo.language.RuleSet;
@@ -26,11 +23,13 @@ import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.HeapShare;
 import obligo.monitor.ProcessHeap;
+import obligo.monitor.Tuning;
 import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.Seats;
+import obligo.node.deployment.SiteLoss;
 import obligo.node.link.Credentials;
 import obligo.node.link.Links;
 import obligo.node.link.PacketProtocol;
@@ -152,7 +151,8 @@ public final class Host implements AutoCloseable {
     replacements.requireCurrent();
     lost.load();
     // Holding a port first keeps a second process of this name away from the folder.
-    PacketProtocol packets = new PacketProtocol(monitoring, cluster.seats(), this::hasAStandIn, this::deliver);
+    PacketProtocol packets =
+        new PacketProtocol(monitoring, cluster.seats(), this::hasAStandIn, this::deliver);
     Path folder = Path.of(deployment.process(name).data());
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
@@ -204,7 +204,13 @@ public final class Host implements AutoCloseable {
             lost,
             partitions().toList(),
             (seat, partition) ->
-                new StandIn(seat, partition, tuning, opened, heap, wires.computeIfAbsent(seat, packets::wire)));
+                new StandIn(
+                    seat,
+                    partition,
+                    tuning,
+                    opened,
+                    heap,
+                    wires.computeIfAbsent(seat, packets::wire)));
     lost.names().forEach(opened::giveUpOn);
   }
 

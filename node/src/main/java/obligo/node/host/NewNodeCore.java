@@ -1,14 +1,14 @@
 package obligo.node.host;
 
-import obligo.engine.store.StateStore;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import obligo.engine.Monitor;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
+import obligo.engine.store.StateStore;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;

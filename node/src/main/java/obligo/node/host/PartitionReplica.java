@@ -1,9 +1,8 @@
 package obligo.node.host;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.control.ControlLink;
@@ -28,6 +27,7 @@ import obligo.transport.Address;
 import obligo.transport.Wire;
 import obligo.verdicts.Partition;
 import obligo.verdicts.VerdictStateMachine;
+import org.jspecify.annotations.Nullable;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
@@ -56,11 +56,12 @@ public final class PartitionReplica extends Replica {
         store.openPartition(
             group(),
             () ->
-                machine = new VerdictStateMachine(
-                    cluster.layout(),
-                    number(),
-                    cluster.rulebook(),
-                    heap.partOf(HeapShare.PENDING_SETS)),
+                machine =
+                    new VerdictStateMachine(
+                        cluster.layout(),
+                        number(),
+                        cluster.rulebook(),
+                        heap.partOf(HeapShare.PENDING_SETS)),
             cluster.offset(),
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));

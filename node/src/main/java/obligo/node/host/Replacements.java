@@ -1,12 +1,12 @@
 package obligo.node.host;
 
-import obligo.control.LostProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import obligo.control.LostProcess;
 import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
@@ -153,6 +153,8 @@ final class Replacements implements Generations, IngestLease.Predecessors {
   }
 
   private BadInput replaced() {
-    return new BadInput(name + " stops for good: its machine has been replaced by another, or its site declared lost");
+    return new BadInput(
+        name
+            + " stops for good: its machine has been replaced by another, or its site declared lost");
   }
 }

@@ -1,19 +1,19 @@
 package obligo.node.host;
 
-import obligo.engine.store.MemoryStateStore;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import obligo.engine.Standing;
-import obligo.transport.Address;
-import obligo.model.Position;
+import obligo.engine.store.MemoryStateStore;
 import obligo.language.Rulebook;
+import obligo.model.Position;
 import obligo.monitor.ProcessHeap;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Core;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.transport.Address;
 import obligo.transport.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,10 @@ final class StandIn extends Replica {
     super(partition.cluster, address, tuning, store, heap);
     this.partition = partition;
     witness = partition.witness;
-    core = cluster.core() == Core.NEW ? new NewNodeCore(this, thread -> new MemoryStateStore().open(thread::execute), wire) : new OldNodeCore(this, wire);
+    core =
+        cluster.core() == Core.NEW
+            ? new NewNodeCore(this, thread -> new MemoryStateStore().open(thread::execute), wire)
+            : new OldNodeCore(this, wire);
     monitors.start(
         (term, inbox, budget) -> {
           var gap = new GapJournal(cluster.offset().firstEpoch(), inbox);

@@ -77,7 +77,10 @@ public final class Api {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
-            post("/v1/sites/([^/]+)/lost", OPERATOR, (request, path) -> status.loseSite(request, path.group(1))),
+            post(
+                "/v1/sites/([^/]+)/lost",
+                OPERATOR,
+                (request, path) -> status.loseSite(request, path.group(1))),
             post("/v1/accepted-loss", OPERATOR, (request, _) -> status.acceptLoss(request)),
             post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),

@@ -1,7 +1,5 @@
 package obligo.node.http;
 
-import obligo.node.subscription.Halted;
-import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -9,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import obligo.formats.Cursor;
@@ -21,6 +20,7 @@ import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
 import obligo.node.report.MissingVerdicts;
+import obligo.node.subscription.Halted;
 import obligo.node.subscription.LocalTap;
 import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Subscription;

@@ -1,8 +1,8 @@
 package obligo.node.link;
 
-import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import obligo.model.BadInput;
 import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
@@ -36,7 +36,9 @@ public final class PacketProtocol {
     this(links, seats, _ -> false, receiver);
   }
 
-  /** The same, where the packets of some nodes go to their stand-ins. That may change at any time. */
+  /**
+   * The same, where the packets of some nodes go to their stand-ins. That may change at any time.
+   */
   public PacketProtocol(Links links, Seats seats, IntPredicate hasAStandIn, Receiver receiver) {
     this.hasAStandIn = hasAStandIn;
     this.links = links;

@@ -1,10 +1,9 @@
 package obligo.node.report;
 
-import obligo.node.deployment.Seats;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Seats;
 import obligo.node.report.ClusterStatus.CostlyRule;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.ProcessReport.Replica;
@@ -82,7 +82,9 @@ public final class Census {
 
   private List<Trouble> troubles() {
     Set<String> led =
-        leaders.values().stream().map(it -> it.replica().name()).collect(Collectors.toCollection(HashSet::new));
+        leaders.values().stream()
+            .map(it -> it.replica().name())
+            .collect(Collectors.toCollection(HashSet::new));
     if (Seats.controlSeats(deployment).stream().anyMatch(this::hearsTheControlLog)) {
       led.add(Diagnosis.CONTROL_LOG);
     }

@@ -1,10 +1,10 @@
 package obligo.node.subscription;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -68,7 +68,10 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     }
     Optional<String> unfit = replica.awaitWhyUnfit();
     if (unfit.isPresent()) {
-      throw replica.whyReadersAreRefused().<IOException>map(Halted::new).orElse(new IOException(unfit.get()));
+      throw replica
+          .whyReadersAreRefused()
+          .<IOException>map(Halted::new)
+          .orElse(new IOException(unfit.get()));
     }
   }
 

@@ -1,6 +1,5 @@
 package obligo.node.subscription;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds one partition into a subscription, and goes on at another replica when one fails. */
 final class Tail implements Runnable {

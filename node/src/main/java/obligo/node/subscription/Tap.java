@@ -1,7 +1,7 @@
 package obligo.node.subscription;
 
-import java.util.OptionalLong;
 import java.io.IOException;
+import java.util.OptionalLong;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 

@@ -1,7 +1,5 @@
 package obligo.node.subscription;
 
-import java.util.OptionalLong;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -57,7 +57,8 @@ class SubscriptionTest {
     var joins = new CompletableFuture<Void>();
     subscription.add(partition(0), List.of(lacking(7, replica(1, 99))), LONG);
     Tap late = lacking(9, replica(1, 99));
-    subscription.add(partition(1), List.of(query -> joins.thenApply(_ -> late).join().open(query)), LONG);
+    subscription.add(
+        partition(1), List.of(query -> joins.thenApply(_ -> late).join().open(query)), LONG);
     subscription.awaitAnyOpen(LONG);
 
     assertThat(subscription.nameLosses(Map.of(1, 5L))).isEqualTo(Map.of(0, 7L, 1, 5L));

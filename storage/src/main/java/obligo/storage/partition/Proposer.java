@@ -8,7 +8,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import obligo.formats.ByteWriter;
 import obligo.storage.raft.Tenure;
 import obligo.verdicts.Partition;

@@ -1,13 +1,13 @@
 package obligo.storage.raft;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import obligo.storage.disk.Pieces;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -122,7 +122,9 @@ public final class Tenure {
     } else if (isSaved) {
       task.run();
     } else if (!writer.isShutdown()) {
-      var _ = writer.schedule(() -> whenSavedHere(index, writer, task), SYNC_POLL_MS, TimeUnit.MILLISECONDS);
+      var _ =
+          writer.schedule(
+              () -> whenSavedHere(index, writer, task), SYNC_POLL_MS, TimeUnit.MILLISECONDS);
     }
   }
 
