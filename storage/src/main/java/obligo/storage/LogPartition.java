@@ -20,6 +20,9 @@ public interface LogPartition {
   /** The versions that this replica's state machine knows. */
   Rulebook rulebook();
 
+  /** See {@link obligo.verdicts.VerdictStateMachine#cut}. */
+  long lossCut();
+
   /** The number of the oldest verdict that is kept. */
   long first();
 

@@ -36,7 +36,7 @@ final class GrantedEpochs {
   private long commands;
   private ChainMark grant = ChainMark.NONE;
   private long limit;
-  private volatile long cut;
+  private long cut;
   private boolean expectsChange;
   private String haltReason = "";
 

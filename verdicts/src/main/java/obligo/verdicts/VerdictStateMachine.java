@@ -47,7 +47,7 @@ public final class VerdictStateMachine {
   private final PendingRoom room;
   private Cabinet cabinet = new Cabinet(new HeapShelfFiles(), ShelfSizes.USUAL);
   private RuleVersionLog versionLog;
-  private volatile GrantedEpochs granted;
+  private GrantedEpochs granted;
   private long leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
@@ -112,7 +112,7 @@ public final class VerdictStateMachine {
     return versionLog.rulebook();
   }
 
-  /** The cut of its last accepted loss, or 0. Any thread may ask. */
+  /** The cut of its last accepted loss, or 0. */
   public long cut() {
     return granted.cut();
   }

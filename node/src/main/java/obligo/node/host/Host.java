@@ -103,7 +103,10 @@ public final class Host implements AutoCloseable {
             datagrams);
     copy =
         new Links(
-            credentials, process -> directory.process(process).copyPort(), lost.generations(), false);
+            credentials,
+            process -> directory.process(process).copyPort(),
+            lost.generations(),
+            false);
     calls = new RpcProtocol(copy, timeOfDayMs);
     clock =
         new AgreedClock(peers(), calls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
@@ -191,7 +194,8 @@ public final class Host implements AutoCloseable {
           cluster.layout().isHub(seat.participant())
               ? new PartitionReplica(
                   cluster, seat, deployment.settings(), opened, heap, wire, control)
-              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire, time, lost));
+              : new JournalReplica(
+                  cluster, seat, deployment.settings(), opened, heap, wire, time, lost));
     }
     for (Replica replica : replicas.values()) {
       replica.witness = ownWitness;

@@ -27,7 +27,6 @@ import obligo.transport.Address;
 import obligo.transport.Wire;
 import obligo.verdicts.Partition;
 import obligo.verdicts.VerdictStateMachine;
-import org.jspecify.annotations.Nullable;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
@@ -39,9 +38,6 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
-
-  /** The replica makes a new one at each of its starts. */
-  private volatile @Nullable VerdictStateMachine machine;
 
   PartitionReplica(
       Cluster cluster,
@@ -56,12 +52,11 @@ public final class PartitionReplica extends Replica {
         store.openPartition(
             group(),
             () ->
-                machine =
-                    new VerdictStateMachine(
-                        cluster.layout(),
-                        number(),
-                        cluster.rulebook(),
-                        heap.partOf(HeapShare.PENDING_SETS)),
+                new VerdictStateMachine(
+                    cluster.layout(),
+                    number(),
+                    cluster.rulebook(),
+                    heap.partOf(HeapShare.PENDING_SETS)),
             cluster.offset(),
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
@@ -113,10 +108,8 @@ public final class PartitionReplica extends Replica {
 
   /** The epoch before which this replica may lack verdicts, if a loss of it was accepted. */
   public OptionalLong verdictsMissingBefore() {
-    VerdictStateMachine current = machine;
-    return current == null || current.cut() == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(cluster.offset().external(current.cut()));
+    long cut = log.lossCut();
+    return cut == 0 ? OptionalLong.empty() : OptionalLong.of(cluster.offset().external(cut));
   }
 
   /** Why it serves no reader until an operator acts: it has halted, or the control log has. */

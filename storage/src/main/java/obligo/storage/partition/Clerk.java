@@ -30,6 +30,11 @@ public interface Clerk {
     return ShelfManifest.NONE;
   }
 
+  /** As {@link VerdictStateMachine#cut}. */
+  default long cut() {
+    return 0;
+  }
+
   /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
       VerdictStateMachine stateMachine, EpochOffset offset, Consumer<Rulebook> onRulebook) {
@@ -39,6 +44,11 @@ public interface Clerk {
         byte[] reply = stateMachine.apply(command, offset.feeding(sink), onRejected);
         onRulebook.accept(stateMachine.rulebook());
         return reply;
+      }
+
+      @Override
+      public long cut() {
+        return stateMachine.cut();
       }
 
       @Override

@@ -51,6 +51,7 @@ final class PartitionMachine implements Machine {
   private final Runnable onVerdicts;
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
+  private volatile long lossCut;
   private long snapshotIndex;
   private long commandBytes;
   private long shelfBytesAtTheCut;
@@ -77,6 +78,7 @@ final class PartitionMachine implements Machine {
       Format.VERDICT_LOG.readHeader(in);
       output = new OutputChecksum(in);
       clerk.load(in.readRope());
+      lossCut = clerk.cut();
     }
     this.archive = new Archive(disk, snapshot.catalog(), settings.filesInList(), repairs);
     this.onVerdicts = onVerdicts;
@@ -91,6 +93,10 @@ final class PartitionMachine implements Machine {
     checksum.write(out);
     out.writeRaw(proposals);
     return out.toByteArray();
+  }
+
+  long lossCut() {
+    return lossCut;
   }
 
   Archive archive() {
@@ -150,6 +156,7 @@ final class PartitionMachine implements Machine {
     if (block.count() > 0) {
       archiveBlock();
     }
+    lossCut = clerk.cut();
     output.endEntry(command.span().last(), archive.end(), rejected.size());
     commandBytes += command.bytes().length;
     cutIfDue(command.span());

@@ -82,6 +82,11 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   }
 
   @Override
+  public long lossCut() {
+    return Optional.ofNullable(machine).map(PartitionMachine::lossCut).orElse(0L);
+  }
+
+  @Override
   public long first() {
     return archive().map(Archive::first).orElse(0L);
   }

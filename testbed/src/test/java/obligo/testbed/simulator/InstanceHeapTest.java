@@ -219,14 +219,18 @@ class InstanceHeapTest {
     String first = "rule asking on r: req at s expect once[0,5] req(k == r.k) at a\n";
     var cluster = new SmallCluster(NODES, first, Budget.forHeap(HEAP));
     cluster.idle(10, 0, 1);
+    cluster.virtual.runFor(2_000);
+    // The log has granted the epochs before 60, and hears of no more while the monitor sleeps.
+    cluster.virtual.leader(0).orElseThrow().pause(1_000);
+    IntStream.range(10, 60).forEach(_ -> cluster.seal(0, List.of()));
     cluster.virtual.save(
-        0, new Batch(10, 0, events(REQ, 20_000, i -> i), Batch.End.MORE, 10, false, false));
-    cluster.virtual.runFor(2_000); // An idle log starts a version at once.
+        0, new Batch(60, 0, events(REQ, 20_000, i -> i), Batch.End.MORE, 60, false, false));
     cluster.change(
         IntStream.range(0, 300)
             .mapToObj(n -> "rule added" + n + " on r: req at a expect not ack(k == r.k) at s")
             .collect(joining("\n", first, "")));
-    cluster.virtual.save(0, new Batch(10, 20_000, List.of(), Batch.End.SEAL, 10, false, false));
+    cluster.virtual.save(0, new Batch(60, 20_000, List.of(), Batch.End.SEAL, 60, false, false));
+    IntStream.range(10, 60).forEach(_ -> cluster.seal(1, List.of()));
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(50, 0, 1);
     return cluster;
