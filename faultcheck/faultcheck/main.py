@@ -48,6 +48,7 @@ def parse_options():
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
+    option("--core", choices=["old", "new"], help="the core that monitors. Default: the program's")
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--calm", type=float, default=SPELL_S, metavar="SECONDS", help="leave the cluster alone for this long after each fault")
@@ -154,7 +155,7 @@ def place_apart(options, folder, journal, hosts, tuning=()):
     for _ in range(PLACEMENTS):
         machines += [f"m{n},{site},{hosts.add_host(site)}" for n, site in enumerate(wanted, len(machines))]
         prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
-                options.router_threads, tuning)
+                options.router_threads, tuning, options.core)
         deployment = Deployment(folder)
         crowds = Counter((process["host"], process["site"]) for process in deployment.processes.values())
         wanted = [site for (_, site), count in crowds.items() for _ in range(count - 1)]
@@ -209,7 +210,7 @@ def main():
     options = parse_options()
     if options.step == "prepare":
         prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention,
-                options.rendezvous, options.router_threads, options.tuning)
+                options.rendezvous, options.router_threads, options.tuning, options.core)
         return True
     if options.step == "drive":
         drive(options)

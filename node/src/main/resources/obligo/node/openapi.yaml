@@ -412,6 +412,7 @@ paths:
   /v1/sites/{site}/lost:
     post:
       operationId: loseSite
+      x-needs-three-sites: true
       summary: Tell this process that a site is gone for good. The leader of the control log records it, and its other seats answer 503 until then. It cannot be undone.
       x-role: operator
       parameters:

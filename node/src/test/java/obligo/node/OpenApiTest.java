@@ -149,7 +149,12 @@ class OpenApiTest {
   @ParameterizedTest
   @MethodSource("operations")
   void itsExampleSucceedsAsDescribed(Operation operation) {
-    check(operation, send(operation, "a", operation.body(), cluster.token), 200);
+    check(operation, send(operation, "a", operation.body(), cluster.token), successOf(operation));
+  }
+
+  /** This cluster has no site to lose. {@link LostSiteTest} has. */
+  private static int successOf(Operation operation) {
+    return operation.description.has("x-needs-three-sites") ? 400 : 200;
   }
 
   @ParameterizedTest
@@ -160,7 +165,10 @@ class OpenApiTest {
     List<String> refused = Objects.requireNonNull(REFUSED.get(role));
     tokens.forEach(
         (holder, token) -> {
-          int status = !refused.contains(holder) ? 200 : holder.equals("unknown") ? 401 : 403;
+          int status =
+              !refused.contains(holder)
+                  ? successOf(operation)
+                  : holder.equals("unknown") ? 401 : 403;
           check(operation, send(operation, "a", operation.body(), token), status);
         });
   }

@@ -85,7 +85,7 @@ class DeploymentFileTest {
       delimiter = '|',
       textBlock =
           """
-          "local"          | "fast"           | settings.journal must be one of [replicated, local]
+          "local"          | "fast"           | settings.journal must be one of [replicated, sites, local]
           "local"          | "replicated"     | the journal of node a needs 3 seats
           "relay"          | "rely"           | settings.tuning.rely is not a known field
           "host": "h2",    | ''               | processes[2].host is missing

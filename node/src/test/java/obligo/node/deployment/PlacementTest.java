@@ -3,6 +3,7 @@ package obligo.node.deployment;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
@@ -71,6 +72,43 @@ class PlacementTest {
       assertThat(seats).extracting(ProcessSpec::machine).doesNotHaveDuplicates();
       assertThat(seats).allMatch(seat -> seat.busy() || !seats.getFirst().busy());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 9", "10, 3", "7, 12", "2, 3"})
+  void aJournalOfTheKindSitesHasASeatInEachOfThree(int nodeCount, int machineCount) {
+    List<Machine> machines =
+        IntStream.range(0, machineCount)
+            .mapToObj(n -> new Machine("m" + n, "s" + n % 3, "10.0.0." + n))
+            .toList();
+    List<String> nodes = IntStream.range(0, nodeCount).mapToObj(n -> "n" + n).toList();
+    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.SITES);
+
+    Deployment placed =
+        Placement.plan(
+            ".",
+            Placement.spread(nodes, Set.of(), machines),
+            machines,
+            settings,
+            PortPlan.counting());
+
+    Checks.check(placed);
+    assertThat(placed.nodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.seats())
+                    .map(seat -> placed.process(seat).site())
+                    .containsExactlyInAnyOrder("s0", "s1", "s2"));
+    List<Machine> two = machines.subList(0, 2);
+    assertThatThrownBy(
+            () ->
+                Placement.plan(
+                    ".",
+                    Placement.spread(nodes, Set.of(), two),
+                    two,
+                    settings,
+                    PortPlan.counting()))
+        .hasMessageContaining("three sites");
   }
 
   @Test
