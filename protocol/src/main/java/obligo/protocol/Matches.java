@@ -120,6 +120,14 @@ public final class Matches {
     return sorted;
   }
 
+  /** Empties it, to be filled again. */
+  public void clear() {
+    Arrays.fill(words, 0, size * WIDTH, 0);
+    size = 0;
+    hasKeys = false;
+    reports = null;
+  }
+
   public boolean hasKeys() {
     return hasKeys;
   }

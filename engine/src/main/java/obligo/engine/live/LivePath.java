@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
@@ -23,6 +24,7 @@ public final class LivePath {
   private final LiveContext context;
   private final CatchUp catchUp;
   private final Places places;
+  private final Inbox inbox = new Inbox();
   private final SlabOpener opener;
   private final SlabJudge judge;
 
@@ -41,7 +43,7 @@ public final class LivePath {
     this.context = context;
     this.catchUp = catchUp;
     places = new Places(context.layout().nodes());
-    opener = new SlabOpener(context, places);
+    opener = new SlabOpener(context, places, inbox);
     judge = new SlabJudge(context, catchUp, mostEvaluations);
   }
 
@@ -99,16 +101,17 @@ public final class LivePath {
   }
 
   public boolean hasNews() {
-    return !withNews.isEmpty();
+    return !withNews.isEmpty() || !inbox.isEmpty();
   }
 
   /** Does up to about so much work, and returns how much. */
   public int judgeSome(int budget) {
+    inbox.open();
     int work = 0;
-    while (work < budget && hasNews()) {
+    while (work < budget && !withNews.isEmpty()) {
       Slab slab = withNews.remove();
       work += judge.judgeSome(slab, budget - work);
-      if (!slab.woken.isEmpty()) {
+      if (slab.hasNews()) {
         withNews.add(slab);
       }
     }
@@ -121,7 +124,8 @@ public final class LivePath {
   /** How many instances of epochs before this one were opened after this time, and are open. */
   public long backlog(long epoch, long sinceMs) {
     long open = 0;
-    for (Slab slab : slabs.reversed()) {
+    for (Iterator<Slab> newer = slabs.descendingIterator(); newer.hasNext(); ) {
+      Slab slab = newer.next();
       if (slab.startedMs <= sinceMs) {
         break;
       }
@@ -132,6 +136,7 @@ public final class LivePath {
 
   /** Parks what was opened by this time, and awaits only windows that ended before this epoch. */
   public void park(long openedByMs, long overdueBefore) {
+    inbox.open();
     for (Slab slab : slabs) {
       if (slab.startedMs <= openedByMs && slab.firstWindowEnd < overdueBefore) {
         slab.firstWindowEnd = Epochs.FOREVER;
@@ -145,7 +150,7 @@ public final class LivePath {
     long end = Awaited.lastEpoch(awaited);
     if (end >= 0
         && end < overdueBefore
-        && !slab.woken.get(instance)
+        && !slab.isWoken(instance)
         && catchUp.park(slab.instance(instance), awaited)) {
       return true;
     }
@@ -227,10 +232,11 @@ public final class LivePath {
 
   /** Names the instances that have no news, though their answers prove a verdict. */
   public List<String> auditSleepers() {
+    inbox.open();
     List<String> sleepers = new ArrayList<>();
     for (Slab slab : slabs) {
       openIn(slab)
-          .filter(each -> !slab.woken.get(each) && judge.forecast(slab, each).isProved())
+          .filter(each -> !slab.isWoken(each) && judge.forecast(slab, each).isProved())
           .forEach(
               each ->
                   sleepers.add(

@@ -1,21 +1,25 @@
 package obligo.engine.live;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import obligo.logic.Forecast;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The forecast of every instance of one shape that has had certain matches, and no gap. Its epochs
- * are counted from the instance's. Outlooks form a tree: each match leads on to another.
+ * The forecast of every instance of one formula that has had certain matches, and no gap. Its
+ * epochs are counted from the instance's. Outlooks form a tree: each match leads on to another.
  */
 final class Outlook {
   /** In {@link #needs}, for a slot whose silence is not needed. */
   static final long NOTHING = Long.MIN_VALUE;
 
-  /** The matches that lead here, as {@link Outlooks} packs them. */
-  final long[] matches;
+  private static final long[] NO_MATCHES = {};
+  private static final Outlook[] NO_OUTLOOKS = {};
+
+  final OutlookTree tree;
+
+  /** The matches that lead here, as the tree packs them. */
+  final long[] path;
 
   final boolean isProved;
   final boolean isMet;
@@ -29,10 +33,12 @@ final class Outlook {
    */
   final long @Nullable [] needs;
 
-  private @Nullable Long2ObjectMap<Outlook> next;
+  private long[] matches = NO_MATCHES;
+  private Outlook[] next = NO_OUTLOOKS;
 
-  Outlook(long[] matches, Forecast forecast, long due, long @Nullable [] needs) {
-    this.matches = matches;
+  Outlook(OutlookTree tree, long[] path, Forecast forecast, long due, long @Nullable [] needs) {
+    this.tree = tree;
+    this.path = path;
     this.due = due;
     this.needs = needs;
     isProved = forecast.isProved();
@@ -40,13 +46,28 @@ final class Outlook {
   }
 
   @Nullable Outlook after(long match) {
-    return next == null ? null : next.get(match);
+    for (int i = 0; i < matches.length; i++) {
+      if (matches[i] == match) {
+        return next[i];
+      }
+    }
+    return null;
   }
 
-  void link(long match, Outlook following) {
-    if (next == null) {
-      next = new Long2ObjectOpenHashMap<>(2, 0.5f);
-    }
-    next.put(match, following);
+  int branches() {
+    return matches.length;
+  }
+
+  void addBranch(long match, Outlook following) {
+    int count = matches.length;
+    matches = Arrays.copyOf(matches, count + 1);
+    next = Arrays.copyOf(next, count + 1);
+    matches[count] = match;
+    next[count] = following;
+  }
+
+  /** Reads what the next match will: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return matches.length + next.length + tree.prefetch();
   }
 }

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import obligo.engine.live.LiveLookup.Tabling;
 import obligo.engine.rules.Plans;
 import obligo.language.Place;
+import obligo.logic.Formula;
 import obligo.model.Epochs;
 import obligo.planner.KeyPart;
 import obligo.planner.Lookup;
@@ -23,9 +25,11 @@ final class Shapes {
   /** The same values have one digest as the key of a state, and another as that of an event. */
   private record Key(List<KeyPart> parts, boolean isOfAState) {}
 
+  /** Rules with the same formula share their outlooks, whatever its slots stand for. */
+  private record Form(Formula formula, List<Tabling> slots) {}
+
   final Plan plan;
   final int version;
-  final Outlooks outlooks;
   private final Plans plans;
   private final int node;
   private final Places places;
@@ -34,6 +38,8 @@ final class Shapes {
   private final @Nullable Shape[] byRule;
 
   private final Map<List<Lookup>, Shape> byLookups = new IdentityHashMap<>();
+  private final Map<Form, OutlookTree> trees = new HashMap<>();
+  private final OutlookTree.Workshop workshop = new OutlookTree.Workshop();
   private final Map<Question, Question> questions = new HashMap<>();
   private final Map<Key, Lookup> byKey = new HashMap<>();
 
@@ -43,7 +49,6 @@ final class Shapes {
     plans = context.plans();
     node = context.node();
     plan = plans.version(version);
-    outlooks = new Outlooks(context.evaluator());
     byRule = new Shape[plan.rules().size()];
   }
 
@@ -74,7 +79,14 @@ final class Shapes {
   }
 
   private Shape shapeOf(RulePlan rule) {
-    return new Shape(rule, rule.lookups().stream().map(this::prepare).toArray(LiveLookup[]::new));
+    LiveLookup[] lookups = rule.lookups().stream().map(this::prepare).toArray(LiveLookup[]::new);
+    if (rule.readsTrigger() || Shape.reachBack(rule.formula()) > Epochs.MAX) {
+      return new Shape(rule, lookups, null);
+    }
+    var form = new Form(rule.formula(), Stream.of(lookups).map(LiveLookup::tabling).toList());
+    OutlookTree tree =
+        trees.computeIfAbsent(form, _ -> new OutlookTree(workshop, rule.formula(), lookups));
+    return new Shape(rule, lookups, tree.root);
   }
 
   private LiveLookup prepare(Lookup lookup) {

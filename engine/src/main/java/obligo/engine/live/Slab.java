@@ -1,7 +1,7 @@
 package obligo.engine.live;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,15 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class Slab {
   static final int NONE = -1;
 
-  /** In {@link #due}, for an instance that has left. */
-  static final int LEFT = Integer.MIN_VALUE;
+  /** An alarm must be able to name each. */
+  static final int MOST_INSTANCES = 1 << SlabBatch.INSTANCE_BITS;
 
   private static final int ENTRY = 0;
   private static final int INDEX = 1;
   private static final int RULE = 2;
   private static final int FIRST_LINK = 3;
   private static final int EVALUATIONS = 4;
-  private static final int ROW_WIDTH = 5;
+  private static final int STAMP = 5;
+  private static final int ROW_WIDTH = 6;
 
   private static final int INSTANCE = 0;
   private static final int BATCH = 1;
@@ -36,17 +37,13 @@ final class Slab {
   private static final int EARLIER_READER = 3;
   private static final int LINK_WIDTH = 4;
 
+  private static final int USUAL_BATCHES = 32;
+
   final long epoch;
   final long startedMs;
   final Shapes shapes;
   final Shape[] shape;
   final @Nullable Outlook[] outlook;
-
-  /** No silence can decide an instance before a node answers through this {@link #offsetOf}. */
-  final int[] due;
-
-  /** The instances that have news. */
-  final BitSet woken;
 
   /** No instance can be parked until this epoch is overdue. */
   long firstWindowEnd = -1;
@@ -57,11 +54,22 @@ final class Slab {
   private final int[] rows;
   private final int[] links;
   private final @Nullable Event[] triggers;
-  private final List<@Nullable SlabBatch> batches = new ArrayList<>();
+
+  /** For each 64 instances a word of those that are open, and a word of those that have news. */
+  private final long[] bits;
+
+  /** Null once no open instance reads it. */
+  private @Nullable SlabBatch[] batches;
+
+  /** By batch, how many links of open instances it has. */
+  private int[] readers;
+
   private final Consumer<Slab> whenWoken;
   private int size;
   private int linkCount;
+  private int batchCount;
   private int open;
+  private int woken;
 
   Slab(
       long epoch, long nowMs, Shapes shapes, int instances, int lookups, Consumer<Slab> whenWoken) {
@@ -69,13 +77,14 @@ final class Slab {
     this.shapes = shapes;
     this.whenWoken = whenWoken;
     startedMs = nowMs;
-    shape = new Shape[instances];
+    shape = new Shape[Objects.checkIndex(instances, MOST_INSTANCES + 1)];
     outlook = new Outlook[instances];
-    due = new int[instances];
-    woken = new BitSet(instances);
+    bits = new long[2 * Math.ceilDiv(instances, Long.SIZE)];
     rows = new int[instances * ROW_WIDTH];
     links = new int[lookups * LINK_WIDTH];
     triggers = new Event[instances];
+    batches = new SlabBatch[Math.min(lookups, USUAL_BATCHES)];
+    readers = new int[batches.length];
   }
 
   int size() {
@@ -95,6 +104,7 @@ final class Slab {
     rows[at + FIRST_LINK] = linkCount;
     shape[size] = ofRule;
     triggers[size] = trigger;
+    bits[2 * (size >>> 6)] |= 1L << size;
     open++;
     return size++;
   }
@@ -106,12 +116,39 @@ final class Slab {
     links[at + BATCH] = batch;
     links[at + OBLIGATION] = obligation;
     links[at + EARLIER_READER] = earlierReader;
+    if (batch != NONE) {
+      readers[batch]++;
+    }
     return linkCount++;
   }
 
   int addBatch(SlabBatch batch) {
-    batches.add(batch);
-    return batches.size() - 1;
+    if (batchCount == batches.length) {
+      batches = Arrays.copyOf(batches, 2 * batchCount);
+      readers = Arrays.copyOf(readers, 2 * batchCount);
+    }
+    batches[batchCount] = batch;
+    return batchCount++;
+  }
+
+  int readersOf(int batch) {
+    return readers[batch];
+  }
+
+  /** Reads what waking any instance will: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return (long) bits.length
+        + rows.length
+        + links.length
+        + outlook.length
+        + readers.length
+        + batches.length;
+  }
+
+  /** The same for judging one. */
+  long prefetch(int instance) {
+    int link = firstLink(instance);
+    return link < linkCount ? links[link * LINK_WIDTH + BATCH] : 0;
   }
 
   int entry(int instance) {
@@ -146,7 +183,7 @@ final class Slab {
   /** Null if an open instance had nothing to ask for this link. */
   @Nullable SlabBatch batchOf(int link) {
     int batch = links[link * LINK_WIDTH + BATCH];
-    return batch == NONE ? null : batches.get(batch);
+    return batch == NONE ? null : batches[batch];
   }
 
   int obligationOf(int link) {
@@ -168,26 +205,64 @@ final class Slab {
 
   /** An epoch less this slab's. Those that are very far away all have the same offset. */
   int offsetOf(long other) {
-    return Math.clamp(other - epoch, LEFT + 1, Integer.MAX_VALUE);
+    return Math.clamp(other - epoch, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** The first epoch that has an offset. */
+  long epochOf(int offset) {
+    return offset == Integer.MIN_VALUE ? -1 : epoch + offset;
   }
 
   boolean isOpen(int instance) {
-    return due[instance] != LEFT;
+    return (bits[2 * (instance >>> 6)] & 1L << instance) != 0;
   }
 
-  /** Gives an instance an outlook, or leaves it to the evaluator from now on. */
-  void setOutlook(int instance, @Nullable Outlook next) {
-    outlook[instance] = next;
-    if (next != null) {
-      due[instance] = offsetOf(epoch + next.due);
+  /** Whether it may need answers, to be judged or explained. One that is proved met does not. */
+  boolean readsOn(int instance) {
+    Outlook its = outlook[instance];
+    return isOpen(instance) && !(its != null && its.isProved && its.isMet);
+  }
+
+  /** Makes an instance's alarms stale, and returns the stamp for its new ones. */
+  int newStamp(int instance) {
+    int at = instance * ROW_WIDTH + STAMP;
+    rows[at] = (rows[at] + 1) & ((1 << SlabBatch.STAMP_BITS) - 1);
+    return rows[at];
+  }
+
+  void ring(int instance, int stamp) {
+    if (rows[instance * ROW_WIDTH + STAMP] == stamp) {
+      wake(instance);
     }
+  }
+
+  boolean hasNews() {
+    return woken > 0;
+  }
+
+  boolean isWoken(int instance) {
+    return (bits[2 * (instance >>> 6) + 1] & 1L << instance) != 0;
   }
 
   void wake(int instance) {
-    if (woken.isEmpty()) {
-      whenWoken.accept(this);
+    if (!isWoken(instance)) {
+      bits[2 * (instance >>> 6) + 1] |= 1L << instance;
+      if (woken++ == 0) {
+        whenWoken.accept(this);
+      }
     }
-    woken.set(instance);
+  }
+
+  /** Moves as many woken instances as there is room for to an array, and returns how many. */
+  int takeWoken(int[] into) {
+    int count = 0;
+    for (int word = 1; word < bits.length && count < into.length; word += 2) {
+      for (; bits[word] != 0 && count < into.length; bits[word] &= bits[word] - 1) {
+        into[count++] = word / 2 * Long.SIZE + Long.numberOfTrailingZeros(bits[word]);
+      }
+    }
+    woken -= count;
+    return count;
   }
 
   OpenInstance instance(int instance) {
@@ -201,9 +276,8 @@ final class Slab {
     for (LiveLookup lookup : shape[instance].lookups) {
       SlabBatch batch = batchOf(link);
       int row = obligationOf(link++);
-      if (batch != null && !batch.asked.isComplete(row)) {
-        all.add(
-            new Awaited(batch.participant, batch.asked, row, firstRead(lookup), lastRead(lookup)));
+      if (batch != null && !batch.isComplete(row)) {
+        all.add(new Awaited(batch.participant, batch, row, firstRead(lookup), lastRead(lookup)));
       }
     }
     return all;
@@ -212,14 +286,15 @@ final class Slab {
   /** Forgets an instance, and any batch that it was the last to read. */
   void leave(int instance, InstanceState next) {
     (isOpen(instance) ? InstanceState.LIVE : InstanceState.DECIDED).requireMoveTo(next);
-    due[instance] = LEFT;
+    bits[2 * (instance >>> 6)] &= ~(1L << instance);
     triggers[instance] = null;
     open--;
     int end = instance + 1 < size ? firstLink(instance + 1) : linkCount;
     for (int link = firstLink(instance); link < end; link++) {
-      SlabBatch batch = batchOf(link);
-      if (batch != null && batch.release()) {
-        batches.set(batch.number, null);
+      int batch = links[link * LINK_WIDTH + BATCH];
+      if (batch != NONE && --readers[batch] == 0) {
+        Objects.requireNonNull(batches[batch]).cancel();
+        batches[batch] = null;
       }
     }
   }

@@ -9,178 +9,154 @@ import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Gap;
 import obligo.protocol.KeyDigest;
-import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
-/** What a slab asks of one participant. It moves instances on as answers come, and wakes them. */
-final class SlabBatch implements Peers.Listener {
-  final AskedBatch asked;
+/**
+ * What a slab asks of one participant. Most answers bring only coverage that nobody awaits, and
+ * those touch no object but this. The rest go to the {@link Inbox}.
+ */
+final class SlabBatch extends AskedBatch {
+  /** An alarm is an offset of an epoch, a stamp of so many bits, and an instance. */
+  static final int STAMP_BITS = 8;
+
+  static final int INSTANCE_BITS = Integer.SIZE - STAMP_BITS;
+
+  final Slab slab;
   final int participant;
 
   /** Its place among its slab's batches. */
   final int number;
 
-  private final Slab slab;
+  private final Inbox inbox;
   private @Nullable SharedRows unsent;
   private Peers.@Nullable Inquiry inquiry;
 
   /** By obligation, the newest link that reads it. */
   private int[] newestReader;
 
-  /** An instance and the offset of its window's end, for each link that may still await silence. */
-  private long[] waiting;
+  private long[] alarms;
+  private int alarmCount;
 
-  private int waitingCount;
-  private int openReaders;
+  /** No alarm rings before some node answers through this epoch. */
+  private long firstAlarm = Long.MAX_VALUE;
 
-  SlabBatch(Slab slab, int participant, Obligations empty, int expectedLinks) {
+  SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedLinks) {
+    super(empty);
     this.slab = slab;
+    this.inbox = inbox;
     this.participant = participant;
-    asked = new AskedBatch(empty);
     unsent = new SharedRows(empty, expectedLinks);
     newestReader = new int[expectedLinks];
-    waiting = new long[expectedLinks];
+    alarms = new long[expectedLinks];
     number = slab.addBatch(this);
   }
 
-  /**
-   * Gives the slab's newest instance its next link. It is an error to call this once it is sent.
-   */
-  void link(int instance, LiveLookup lookup, int[] place, KeyDigest key, Values arguments) {
-    Obligations all = asked.obligations();
-    int known = all.size();
-    long to = slab.lastRead(lookup);
+  /** Gives the slab's newest instance its next link. It is an error once the batch is sent. */
+  void link(LiveLookup lookup, int[] place, KeyDigest key, Values arguments) {
+    int known = obligations().size();
     int row =
         Objects.requireNonNull(unsent)
             .add(
                 place,
-                all.number(lookup.question()),
+                obligations().number(lookup.question()),
                 key,
                 arguments,
                 slab.firstRead(lookup),
-                to,
+                slab.lastRead(lookup),
                 lookup.isDueAtEnd());
-    newestReader = IntArrays.grow(newestReader, row + 1);
-    newestReader[row] = slab.addLink(number, row, row < known ? newestReader[row] : Slab.NONE);
-    await(instance, to);
-    openReaders++;
-  }
-
-  private void await(int instance, long to) {
-    waiting = LongArrays.grow(waiting, waitingCount + 1);
-    waiting[waitingCount++] = (long) slab.offsetOf(to) << Integer.SIZE | instance;
-  }
-
-  /** Returns how many links it has. */
-  int send(Peers peers) {
-    unsent = null;
-    inquiry = peers.ask(participant, asked.obligations(), this);
-    return openReaders;
-  }
-
-  /** Notes that a reader has left. With the last, the batch is cancelled and this is true. */
-  boolean release() {
-    if (--openReaders > 0) {
-      return false;
+    if (row >= newestReader.length) {
+      newestReader = IntArrays.grow(newestReader, row + 1);
     }
+    newestReader[row] = slab.addLink(number, row, row < known ? newestReader[row] : Slab.NONE);
+  }
+
+  void send(Peers peers) {
+    unsent = null;
+    inquiry = peers.ask(participant, obligations(), this);
+  }
+
+  void cancel() {
     Objects.requireNonNull(inquiry).cancel();
-    return true;
+  }
+
+  int newestReader(int row) {
+    return newestReader[row];
+  }
+
+  /** Has an instance woken by the next answer in which some node is through this epoch. */
+  void setAlarm(long epoch, int instance, int stamp) {
+    if (alarmCount == alarms.length) {
+      alarms = LongArrays.grow(alarms, alarmCount + 1);
+    }
+    int offset = slab.offsetOf(epoch);
+    alarms[alarmCount++] = ((long) offset << STAMP_BITS | stamp) << INSTANCE_BITS | instance;
+    firstAlarm = Math.min(firstAlarm, slab.epochOf(offset));
   }
 
   @Override
   public void answered(Answers answers) {
-    Matches matches = answers.matches();
-    for (int i = 0; i < matches.size(); i++) {
-      if (tellReaders(matches.obligation(i), matches.epoch(i) - slab.epoch, matches.value(i))) {
-        asked.keep(matches, i);
-      }
-    }
-    asked.noteCoverage(answers);
+    inbox.add(this, answers.matches());
+    noteCoverage(answers);
     for (int i = 0; i < answers.gaps().size(); i++) {
       noteGap(answers.gaps().get(i));
     }
-    noteSilence(
-        slab.offsetOf(answers.coverage().through()), slab.offsetOf(answers.coverage().least()));
-  }
-
-  /** Returns whether some reader may need the match again, to be evaluated or explained. */
-  private boolean tellReaders(int row, long offset, long value) {
-    boolean isNeeded = false;
-    for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
-      int instance = slab.instanceOf(link);
-      Outlook outlook = slab.outlook[instance];
-      if (!slab.isOpen(instance) || isMet(outlook)) {
-        continue;
-      }
-      if (outlook != null) {
-        int slot = link - slab.firstLink(instance);
-        outlook = slab.shapes.outlooks.after(slab.shape[instance], outlook, slot, offset, value);
-        slab.setOutlook(instance, outlook);
-      }
-      slab.wake(instance);
-      isNeeded |= !isMet(outlook);
+    if (through() >= firstAlarm) {
+      firstAlarm = Long.MAX_VALUE;
+      inbox.addRinging(this);
     }
-    return isNeeded;
   }
 
-  private static boolean isMet(@Nullable Outlook outlook) {
-    return outlook != null && outlook.isProved && outlook.isMet;
+  /** Reads what {@link #ring} will: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return alarms.length + slab.prefetch();
+  }
+
+  /** Wakes the instances whose alarms are due, and drops those of instances that have left. */
+  void ring() {
+    int through = slab.offsetOf(through());
+    int first = Integer.MAX_VALUE;
+    int kept = 0;
+    for (int i = 0; i < alarmCount; i++) {
+      long alarm = alarms[i];
+      int instance = (int) alarm & ((1 << INSTANCE_BITS) - 1);
+      int offset = (int) (alarm >> Integer.SIZE);
+      if (slab.isOpen(instance) && offset <= through) {
+        slab.ring(instance, (int) alarm >>> INSTANCE_BITS);
+      } else if (slab.isOpen(instance)) {
+        alarms[kept++] = alarm;
+        first = Math.min(first, offset);
+      }
+    }
+    alarmCount = kept;
+    firstAlarm = kept == 0 ? Long.MAX_VALUE : slab.epochOf(first);
   }
 
   private void noteGap(Gap gap) {
-    for (int row = 0; row < asked.obligations().size(); row++) {
-      if (asked.touches(gap, row)) {
-        for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
-          var _ = dropOutlook(slab.instanceOf(link));
-        }
+    for (int row = 0; row < obligations().size(); row++) {
+      if (touches(gap, row)) {
+        dropOutlooks(row);
       }
     }
-  }
-
-  /** Has an instance evaluated from all its answers. False if it needs no more of them. */
-  private boolean dropOutlook(int instance) {
-    if (!slab.isOpen(instance) || isMet(slab.outlook[instance])) {
-      return false;
-    }
-    slab.setOutlook(instance, null);
-    slab.wake(instance);
-    return true;
-  }
-
-  /**
-   * Wakes the instances for which a node has reached their due epoch, or the end of their window.
-   * Those for which some other node is late are woken by each answer, until it too is through.
-   */
-  private void noteSilence(int through, int least) {
-    int kept = 0;
-    for (int i = 0; i < waitingCount; i++) {
-      long link = waiting[i];
-      int last = (int) (link >> Integer.SIZE);
-      int due = slab.due[(int) link];
-      if (due != Slab.LEFT) {
-        if (through >= Math.min(due, last)) {
-          slab.wake((int) link);
-        }
-        waiting[kept] = link;
-        kept += least < last || last == Integer.MAX_VALUE ? 1 : 0;
-      }
-    }
-    waitingCount = kept;
   }
 
   @Override
   public void voided() {
-    asked.voided();
-    waitingCount = 0;
-    for (int row = 0; row < asked.obligations().size(); row++) {
-      for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
-        int instance = slab.instanceOf(link);
-        if (dropOutlook(instance)) {
-          LiveLookup lookup = slab.shape[instance].lookups[link - slab.firstLink(instance)];
-          await(instance, slab.lastRead(lookup));
-        }
+    // Matches that are still in the inbox would be kept, and then come again.
+    inbox.open();
+    super.voided();
+    for (int row = 0; row < obligations().size(); row++) {
+      dropOutlooks(row);
+    }
+  }
+
+  private void dropOutlooks(int row) {
+    for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
+      int instance = slab.instanceOf(link);
+      if (slab.readsOn(instance)) {
+        slab.outlook[instance] = null;
+        slab.wake(instance);
       }
     }
   }

@@ -6,9 +6,11 @@ import obligo.engine.owner.OpenInstance;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.model.Epochs;
+import obligo.model.Prefetch;
 import obligo.model.Verdict;
 import obligo.planner.RulePlan;
 import obligo.verdicts.pending.EpochInstances;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the instances that have news: by their outlooks if it can, and else by the evaluator. */
 final class SlabJudge {
@@ -19,6 +21,7 @@ final class SlabJudge {
   private final Facts facts;
   private final CatchUp catchUp;
   private final int mostEvaluations;
+  private final int[] bunch = new int[Prefetch.BUNCH];
   private long factsRead;
 
   SlabJudge(LiveContext context, CatchUp catchUp, int mostEvaluations) {
@@ -32,60 +35,94 @@ final class SlabJudge {
   int judgeSome(Slab slab, int budget) {
     EpochInstances pending = context.pending().epochInstances(slab.epoch);
     long before = factsRead;
-    long enough = before + (long) budget * FACTS_A_UNIT;
-    int next = slab.woken.nextSetBit(0);
-    for (; next >= 0 && factsRead < enough; next = slab.woken.nextSetBit(next + 1)) {
-      factsRead++;
-      if (!slab.isOpen(next)) {
-        continue;
+    while (slab.hasNews() && factsRead - before < (long) budget * FACTS_A_UNIT) {
+      int count = slab.takeWoken(bunch);
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        Outlook outlook = slab.outlook[bunch[i]];
+        sum += slab.prefetch(bunch[i]) + (outlook == null ? 0 : outlook.due);
+        sum += pending == null ? 0 : pending.prefetch(slab.entry(bunch[i]));
       }
-      Outlook outlook = slab.outlook[next];
-      if (outlook != null && !mayBeProved(slab, next, outlook)) {
-        continue;
+      Prefetch.keep(sum);
+      for (int i = 0; i < count; i++) {
+        judge(slab, bunch[i], pending);
       }
-      if (outlook != null && outlook.isMet && (outlook.isProved || outlook.needs != null)) {
-        slab.leave(next, InstanceState.DECIDED);
-        OpenInstance.decide(
-            context.pending(), pending, slab.entry(next), slab.rule(next), Verdict.MET, null);
-      } else {
-        evaluate(slab, next);
-      }
+      factsRead += count;
     }
-    slab.woken.clear(0, next < 0 ? slab.size() : next);
     return (int) Math.ceilDiv(factsRead - before, FACTS_A_UNIT);
   }
 
-  /** If the outlook knows its needs, this is true exactly when its verdict is proved. */
-  private static boolean mayBeProved(Slab slab, int instance, Outlook outlook) {
+  private void judge(Slab slab, int instance, @Nullable EpochInstances pending) {
+    Outlook outlook = slab.outlook[instance];
+    if (!slab.isOpen(instance) || (outlook != null && putToSleep(slab, instance, outlook))) {
+      return;
+    }
+    if (outlook != null && outlook.isMet && (outlook.isProved || outlook.needs != null)) {
+      slab.leave(instance, InstanceState.DECIDED);
+      OpenInstance.decide(
+          context.pending(), pending, slab.entry(instance), slab.rule(instance), Verdict.MET, null);
+    } else {
+      evaluate(slab, instance);
+    }
+  }
+
+  /**
+   * Sets an instance's alarms and returns true, unless its verdict may be proved. If its outlook
+   * knows its needs, that means that it is proved.
+   */
+  static boolean putToSleep(Slab slab, int instance, Outlook outlook) {
     if (outlook.isProved) {
-      return true;
-    }
-    int firstLink = slab.firstLink(instance);
-    long[] needs = outlook.needs;
-    if (needs == null) {
-      for (int slot = 0; slot < slab.shape[instance].lookups.length; slot++) {
-        SlabBatch batch = Objects.requireNonNull(slab.batchOf(firstLink + slot));
-        if (batch.asked.coverage().through() >= Epochs.plus(slab.epoch, outlook.due)) {
-          return true;
-        }
-      }
       return false;
+    } else if (outlook.needs != null) {
+      return awaitLastNeed(slab, instance, outlook.needs);
     }
-    for (int slot = 0; slot < needs.length; slot++) {
-      int link = firstLink + slot;
-      if (needs[slot] != Outlook.NOTHING
-          && Objects.requireNonNull(slab.batchOf(link))
-                  .asked
-                  .answeredThrough(slab.obligationOf(link))
-              < slab.epoch + needs[slot]) {
+    long due = Epochs.plus(slab.epoch, outlook.due);
+    for (int slot = 0; slot < slab.shape[instance].lookups.length; slot++) {
+      if (Objects.requireNonNull(slab.batchOf(slab.firstLink(instance) + slot)).through() >= due) {
         return false;
       }
     }
+    awaitAnySlot(slab, instance, due);
     return true;
   }
 
+  /** All needs must be met, so one alarm will do. False if there is none left to wait for. */
+  private static boolean awaitLastNeed(Slab slab, int instance, long[] needs) {
+    SlabBatch awaited = null;
+    long latest = Outlook.NOTHING;
+    for (int slot = 0, link = slab.firstLink(instance); slot < needs.length; slot++, link++) {
+      if (needs[slot] > latest) {
+        SlabBatch batch = Objects.requireNonNull(slab.batchOf(link));
+        if (batch.answeredThrough(slab.obligationOf(link)) < slab.epoch + needs[slot]) {
+          awaited = batch;
+          latest = needs[slot];
+        }
+      }
+    }
+    if (awaited != null) {
+      awaited.setAlarm(slab.epoch + latest, instance, slab.newStamp(instance));
+    }
+    return awaited != null;
+  }
+
+  /**
+   * While some nodes are past the due epoch and others are late, each answer wakes the instance.
+   */
+  private static void awaitAnySlot(Slab slab, int instance, long due) {
+    int stamp = slab.newStamp(instance);
+    int link = slab.firstLink(instance);
+    for (LiveLookup lookup : slab.shape[instance].lookups) {
+      SlabBatch batch = slab.batchOf(link);
+      long last = slab.lastRead(lookup);
+      if (batch != null && batch.answeredThrough(slab.obligationOf(link)) < last) {
+        batch.setAlarm(Math.min(due, last), instance, stamp);
+      }
+      link++;
+    }
+  }
+
   private void evaluate(Slab slab, int instance) {
-    slab.setOutlook(instance, null);
+    slab.outlook[instance] = null;
     Forecast forecast = forecast(slab, instance);
     if (forecast.isProved()) {
       Verdict verdict = forecast.verdict();
@@ -101,7 +138,7 @@ final class SlabJudge {
       catchUp.take(slab.instance(instance));
       slab.leave(instance, InstanceState.CATCH_UP);
     } else {
-      slab.due[instance] = slab.offsetOf(forecast.due());
+      awaitAnySlot(slab, instance, forecast.due());
     }
   }
 
@@ -120,7 +157,7 @@ final class SlabJudge {
       } else {
         factsRead +=
             1L
-                + batch.asked.copyTo(
+                + batch.copyTo(
                     facts,
                     slot,
                     lookup.source(),

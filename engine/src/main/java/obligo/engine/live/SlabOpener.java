@@ -2,11 +2,10 @@ package obligo.engine.live;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import obligo.model.Epochs;
 import obligo.model.Event;
+import obligo.model.Layout;
 import obligo.planner.Lookup;
 import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
@@ -20,6 +19,7 @@ final class SlabOpener {
 
   private final LiveContext context;
   private final Places places;
+  private final Inbox inbox;
 
   /** By participant. */
   private final @Nullable SlabBatch[] batches;
@@ -27,7 +27,6 @@ final class SlabOpener {
   /** By participant, how many links the last slab had. It sizes the next batch. */
   private final int[] usualLinks;
 
-  private final Map<int[], @Nullable SlabBatch[]> toGroups = new IdentityHashMap<>();
   private final List<SlabBatch> unsent = new ArrayList<>();
 
   /** The digests of the current event's keys, and the lookups that they were made for. */
@@ -37,7 +36,8 @@ final class SlabOpener {
   private int keysMade;
   private int keyedIndex = Slab.NONE;
 
-  SlabOpener(LiveContext context, Places places) {
+  SlabOpener(LiveContext context, Places places, Inbox inbox) {
+    this.inbox = inbox;
     this.context = context;
     this.places = places;
     batches = new SlabBatch[context.layout().participants()];
@@ -60,12 +60,12 @@ final class SlabOpener {
         var _ = slab.addLink(Slab.NONE, 0, Slab.NONE);
         hasAskedAll = false;
       } else {
-        ask(slab, instance, lookup, trigger, index);
+        ask(slab, lookup, trigger, index);
       }
     }
-    Outlook start = hasAskedAll ? slab.shapes.outlooks.start(shape, slab.epoch) : null;
-    slab.setOutlook(instance, start);
-    if (start == null || start.isProved) {
+    Outlook start = hasAskedAll ? shape.outlookAt(slab.epoch) : null;
+    slab.outlook[instance] = start;
+    if (start == null || !SlabJudge.putToSleep(slab, instance, start)) {
       slab.wake(instance);
     }
   }
@@ -74,14 +74,14 @@ final class SlabOpener {
   void send() {
     for (SlabBatch batch : unsent) {
       batches[batch.participant] = null;
-      usualLinks[batch.participant] = batch.send(context.peers());
+      usualLinks[batch.participant] = batch.slab.readersOf(batch.number);
+      batch.send(context.peers());
     }
     unsent.clear();
-    toGroups.clear();
     keyedIndex = Slab.NONE;
   }
 
-  private void ask(Slab slab, int instance, LiveLookup lookup, Event trigger, int index) {
+  private void ask(Slab slab, LiveLookup lookup, Event trigger, int index) {
     KeyDigest key = keyOf(lookup.keyedLike(), trigger);
     int[] place = lookup.place();
     if (place == null) {
@@ -91,7 +91,7 @@ final class SlabOpener {
         lookup.isPlain()
             ? Values.NONE
             : lookup.source().arguments(trigger, context.node(), slab.epoch, index);
-    batchFor(slab, place, key).link(instance, lookup, place, key, arguments);
+    batchFor(slab, place, key).link(lookup, place, key, arguments);
   }
 
   @SuppressWarnings("ReferenceEquality") // Lookups with equal keys were given the same object.
@@ -110,20 +110,19 @@ final class SlabOpener {
 
   /** All owners ask the same hub about a key at a group, so that it can ask the members once. */
   private SlabBatch batchFor(Slab slab, int[] place, KeyDigest key) {
+    Layout layout = context.layout();
     int participant =
         place.length == 1
-            ? place[0]
-            : context.layout().hub(KeyDigest.partition(key.high(), context.layout().partitions()));
-    @Nullable SlabBatch[] ofPlace =
-        place.length == 1
-            ? batches
-            : toGroups.computeIfAbsent(place, _ -> new SlabBatch[batches.length]);
-    SlabBatch batch = ofPlace[participant];
+            ? context.peers().routeTo(place[0])
+            : layout.hub(KeyDigest.partition(key.high(), layout.partitions()));
+    SlabBatch batch = batches[participant];
     if (batch == null) {
-      int usual = place.length == 1 ? usualLinks[participant] : 0;
-      int expected = Math.min(usual + usual / 4, 4 * slab.due.length) + 2;
-      batch = new SlabBatch(slab, participant, new Obligations(place), expected);
-      ofPlace[participant] = batch;
+      int usual = usualLinks[participant];
+      int expected = Math.min(usual + usual / 4, 4 * slab.shape.length) + 2;
+      var empty = layout.isHub(participant) ? new Obligations() : new Obligations(place);
+      empty.reserve(expected);
+      batch = new SlabBatch(slab, inbox, participant, empty, expected);
+      batches[participant] = batch;
       unsent.add(batch);
     }
     return batch;

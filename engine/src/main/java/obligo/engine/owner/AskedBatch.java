@@ -18,12 +18,16 @@ import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
 /** A batch of obligations with all that has been answered, in a form that instances can read. */
-public final class AskedBatch implements Peers.Listener {
+public class AskedBatch implements Peers.Listener {
   private static final int NONE = -1;
 
   private final Obligations obligations;
   private List<Gap> gaps = List.of();
-  private Coverage coverage = Coverage.NOTHING;
+
+  /** Its coverage, held in parts so that reading it costs no second look into memory. */
+  private long through = Coverage.NOTHING.through();
+
+  private List<Coverage.Late> late = List.of();
 
   /** Null until there is a match to keep, which most batches of the live path never have. */
   private @Nullable Kept kept;
@@ -40,7 +44,12 @@ public final class AskedBatch implements Peers.Listener {
   }
 
   public Coverage coverage() {
-    return coverage;
+    return new Coverage(through, late);
+  }
+
+  /** The epoch through which all nodes have answered that are not late. */
+  public long through() {
+    return through;
   }
 
   @Override
@@ -69,21 +78,23 @@ public final class AskedBatch implements Peers.Listener {
       gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
       gaps.addAll(answers.gaps());
     }
-    coverage = answers.coverage();
+    through = answers.coverage().through();
+    if (!late.isEmpty() || !answers.coverage().late().isEmpty()) {
+      late = answers.coverage().late();
+    }
   }
 
   @Override
   public void voided() {
     gaps = List.of();
     kept = null;
-    coverage = Coverage.NOTHING;
+    through = Coverage.NOTHING.through();
+    late = List.of();
   }
 
   /** The epoch through which all nodes of a row's place have answered. */
   public long answeredThrough(int row) {
-    return coverage.late().isEmpty()
-        ? coverage.through()
-        : coverage.leastAt(obligations.nodesOf(row));
+    return late.isEmpty() ? through : coverage().leastAt(obligations.nodesOf(row));
   }
 
   /** Whether nothing more can come for an obligation that would matter. */
@@ -106,12 +117,11 @@ public final class AskedBatch implements Peers.Listener {
   /** Gives a slot what an obligation's answers say of some epochs. Returns the matches walked. */
   public int copyTo(Facts facts, int slot, Lookup lookup, int row, long from, long to) {
     // Coverage speaks only for the obligation's window, which may be shorter than the lookup's.
-    long through = Math.min(coverage.through(), Math.min(to, obligations.to(row)));
-    facts.heard(slot, through);
-    for (int i = 0; i < coverage.late().size(); i++) {
-      Coverage.Late late = coverage.late().get(i);
-      if (late.through() < through && isAbout(row, late.node())) {
-        facts.late(slot, late.node(), late.through());
+    long heard = Math.min(through, Math.min(to, obligations.to(row)));
+    facts.heard(slot, heard);
+    for (int i = 0; i < late.size(); i++) {
+      if (late.get(i).through() < heard && isAbout(row, late.get(i).node())) {
+        facts.late(slot, late.get(i).node(), late.get(i).through());
       }
     }
     return switch (lookup.query()) {

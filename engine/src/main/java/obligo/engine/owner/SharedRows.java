@@ -38,8 +38,8 @@ public final class SharedRows {
       long from,
       long to,
       boolean isDueAtEnd) {
-    int hash =
-        (int) key.low() + HashCommon.mix(31 * (31 * question + place[0]) + arguments.hashCode());
+    long mixed = HashCommon.mix(key.high() + key.low()) + 1021L * question + place[0];
+    int hash = (int) HashCommon.mix(31 * mixed + (arguments.isEmpty() ? 0 : arguments.hashCode()));
     int at = find(hash, place, question, key, arguments);
     int row = (int) table[at] - 1;
     if (row >= 0 && canServe(row, from, to)) {
