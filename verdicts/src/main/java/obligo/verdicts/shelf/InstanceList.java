@@ -28,6 +28,13 @@ public final class InstanceList {
   private final IntArrayList rules = new IntArrayList();
   private final IntArrayList indices = new IntArrayList();
 
+  void reserve(int instances) {
+    epochs.ensureCapacity(instances);
+    entries.ensureCapacity(instances);
+    rules.ensureCapacity(instances);
+    indices.ensureCapacity(instances);
+  }
+
   public int size() {
     return epochs.size();
   }
@@ -72,13 +79,6 @@ public final class InstanceList {
     entries.removeInt(place);
     rules.removeInt(place);
     indices.removeInt(place);
-  }
-
-  void clear() {
-    epochs.clear();
-    entries.clear();
-    rules.clear();
-    indices.clear();
   }
 
   /** Gives back its spare room. */
@@ -153,11 +153,46 @@ public final class InstanceList {
 
   /** Adds the instances of a list that was written. */
   public InstanceList read(ByteReader in) {
-    long epoch = 0;
-    int entry = 0;
-    int rule = 0;
-    int index = 0;
-    for (int left = in.readCount(); left > 0; left--) {
+    for (var reader = new Reader(in); reader.next(); ) {
+      reader.addTo(this);
+    }
+    return this;
+  }
+
+  /** Goes through a list that was written, and keeps only the instance in hand. */
+  static final class Reader {
+    private final ByteReader in;
+    private final int size;
+    private int place = -1;
+    private long epoch;
+    private int entry;
+    private int rule;
+    private int index;
+
+    Reader(ByteReader in) {
+      this.in = in;
+      size = in.readCount();
+    }
+
+    int place() {
+      return place;
+    }
+
+    int index() {
+      return index;
+    }
+
+    /** Negative if the key is before the instance in hand. */
+    int compareKey(ShelfKey key) {
+      return key.compareTo(epoch, entry, rule);
+    }
+
+    /** Returns false, and stays where it is, if the list has ended. */
+    boolean next() {
+      if (place + 1 == size) {
+        return false;
+      }
+      place++;
       long head = in.readVarint();
       if ((head & HAS_EPOCH) != 0) {
         epoch += in.readAtMost(Epochs.FOREVER - epoch);
@@ -167,8 +202,20 @@ public final class InstanceList {
       entry += (int) (head >>> FLAG_BITS);
       rule = (head & HAS_RULE) == 0 ? rule : in.readInt();
       index += (int) in.readZigzag();
-      add(epoch, entry, rule, index);
+      return true;
     }
-    return this;
+
+    /** Goes on to the first instance that is not before a key. Returns false if there is none. */
+    boolean skipTo(ShelfKey key) {
+      boolean isThere = place >= 0 || next();
+      while (isThere && compareKey(key) > 0) {
+        isThere = next();
+      }
+      return isThere;
+    }
+
+    void addTo(InstanceList list) {
+      list.add(epoch, entry, rule, index);
+    }
   }
 }

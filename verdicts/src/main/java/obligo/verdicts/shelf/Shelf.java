@@ -23,7 +23,7 @@ public final class Shelf {
   private final Cabinet cabinet;
   private final int owner;
   private final List<Volume> volumes = new ArrayList<>();
-  private final Volume.LastBlock lastBlock = new Volume.LastBlock();
+  private final Volume.Bookmark bookmark = new Volume.Bookmark();
   private InstanceList tail = new InstanceList();
   private long end;
   private long first;
@@ -128,7 +128,7 @@ public final class Shelf {
 
   private int close(ShelfKey key) {
     if (tail.size() == 0 || key.compareTo(tail.key(0)) < 0) {
-      return volumes.isEmpty() ? -1 : volumes.get(volumeWith(key)).close(key, lastBlock);
+      return volumes.isEmpty() ? -1 : volumes.get(volumeWith(key)).close(key, bookmark);
     }
     int place = tail.find(key);
     if (place < 0) {
@@ -190,7 +190,8 @@ public final class Shelf {
 
   private void takeOpen(Volume replaced, InstanceList to) {
     if (replaced.open() > 0) {
-      replaced.addOpen(replaced.first(), Integer.MAX_VALUE, to, lastBlock);
+      to.reserve(to.size() + replaced.open());
+      replaced.addOpen(replaced.first(), Integer.MAX_VALUE, to);
     }
     cabinet.release(replaced.file());
   }
@@ -198,7 +199,7 @@ public final class Shelf {
   private InstanceList openFrom(ShelfKey from, int most) {
     var found = new InstanceList();
     for (int place = volumeWith(from); place < volumes.size() && found.size() < most; place++) {
-      volumes.get(place).addOpen(from, most, found, lastBlock);
+      volumes.get(place).addOpen(from, most, found);
     }
     int place = tail.ceiling(from);
     found.addAll(tail, place, Math.min(tail.size(), place + most - found.size()));

@@ -39,11 +39,11 @@ final class Volume {
   /** Read when it is first needed. */
   private @Nullable InstanceList directory;
 
-  /** The block that was read last, since deadlines come in order. */
-  static final class LastBlock {
-    private final InstanceList instances = new InstanceList();
+  /** Where the last verdict was looked up, since deadlines come in order. */
+  static final class Bookmark {
     private @Nullable ShelfFile file;
-    private int number;
+    private int block;
+    private InstanceList.@Nullable Reader reader;
   }
 
   /** Writes the instances between two places of a list. */
@@ -114,29 +114,43 @@ final class Volume {
   }
 
   /** Marks an instance, and gives the index of its event. Gives -1 if it is not open here. */
-  int close(ShelfKey key, LastBlock last) {
-    int number = blockWith(key);
-    InstanceList block = block(number, last);
-    int place = block.find(key);
-    int mark = place < 0 ? 0 : searchMarks(number * blockSize + place);
+  int close(ShelfKey key, Bookmark last) {
+    int block = blockWith(key);
+    InstanceList.Reader reader = last.reader;
+    if (reader == null
+        || block != last.block
+        || !file.equals(last.file)
+        || reader.compareKey(key) < 0) {
+      reader = readerOf(block);
+      last.file = file;
+      last.block = block;
+      last.reader = reader;
+    }
+    if (!reader.skipTo(key) || reader.compareKey(key) != 0) {
+      return -1;
+    }
+    int place = block * blockSize + reader.place();
+    int mark = searchMarks(place);
     if (mark >= 0) {
       return -1;
     }
-    marks.add(-mark - 1, number * blockSize + place);
-    return block.index(place);
+    marks.add(-mark - 1, place);
+    return reader.index();
   }
 
   /** Adds its open instances from a key on, until the list has so many. */
-  void addOpen(ShelfKey from, int most, InstanceList to, LastBlock last) {
-    for (int number = blockWith(from); number < directory().size() && to.size() < most; number++) {
-      InstanceList block = block(number, last);
-      int base = number * blockSize;
-      int place = block.ceiling(from);
-      int found = searchMarks(base + place);
-      for (int mark = found < 0 ? -found - 1 : found; place < block.size(); mark++) {
-        int end = Math.min(block.size(), mark < marks.size() ? marks.getInt(mark) - base : size);
-        to.addAll(block, place, place + Math.min(end - place, most - to.size()));
-        place = end + 1;
+  void addOpen(ShelfKey from, int most, InstanceList to) {
+    for (int block = blockWith(from); block < directory().size() && to.size() < most; block++) {
+      InstanceList.Reader reader = readerOf(block);
+      boolean isThere = reader.skipTo(from);
+      int found = searchMarks(block * blockSize + reader.place());
+      int mark = found < 0 ? -found - 1 : found;
+      for (; isThere && to.size() < most; isThere = reader.next()) {
+        if (mark < marks.size() && marks.getInt(mark) == block * blockSize + reader.place()) {
+          mark++;
+        } else {
+          reader.addTo(to);
+        }
       }
     }
   }
@@ -158,16 +172,9 @@ final class Volume {
     return directory;
   }
 
-  private InstanceList block(int number, LastBlock last) {
-    if (number != last.number || !file.equals(last.file)) {
-      int end = number + 1 < directory().size() ? directory().index(number + 1) : directoryAt;
-      ByteReader in = readChecked(directory().index(number), end);
-      last.instances.clear();
-      last.instances.read(in);
-      last.file = file;
-      last.number = number;
-    }
-    return last.instances;
+  private InstanceList.Reader readerOf(int block) {
+    int end = block + 1 < directory().size() ? directory().index(block + 1) : directoryAt;
+    return new InstanceList.Reader(readChecked(directory().index(block), end));
   }
 
   private static void writeChecked(InstanceList instances, int from, int to, ByteWriter out) {
