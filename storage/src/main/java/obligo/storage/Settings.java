@@ -2,6 +2,7 @@ package obligo.storage;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * How one process keeps its replicas.
@@ -9,6 +10,7 @@ import java.time.Duration;
  * @param process this process's name, as in {@link Group#seats}
  * @param journalEpochs a journal keeps at least this many of its latest epochs
  * @param verdictBytes a partition keeps at least this many bytes of its latest verdicts
+ * @param verdictAge but none that were logged longer ago than this, unless it is zero
  * @param reserveBytes with less than this free on the disk, batches are refused
  * @param electionTimeout how long a follower waits for its leader, at least
  * @param segmentBytes the size of a log's files, which is also the step in which they are dropped
@@ -18,6 +20,7 @@ public record Settings(
     Path directory,
     long journalEpochs,
     long verdictBytes,
+    Duration verdictAge,
     long reserveBytes,
     Duration electionTimeout,
     int segmentBytes) {
@@ -37,6 +40,7 @@ public record Settings(
         directory,
         3_000,
         Long.MAX_VALUE,
+        Duration.ZERO,
         256L << 20,
         Duration.ofMillis(600),
         USUAL_SEGMENT_BYTES);
@@ -66,6 +70,7 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
+        verdictAge,
         reserveBytes,
         electionTimeout,
         Math.clamp(
@@ -85,9 +90,27 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
+        verdictAge,
         reserveBytes,
         electionTimeout,
         segmentBytes);
+  }
+
+  public Settings withVerdictAge(Duration verdictAge) {
+    return new Settings(
+        process,
+        directory,
+        journalEpochs,
+        verdictBytes,
+        verdictAge,
+        reserveBytes,
+        electionTimeout,
+        segmentBytes);
+  }
+
+  /** The verdicts that were logged by this time need not be kept. */
+  public Instant verdictsExpireAt() {
+    return verdictAge.isZero() ? Instant.MIN : Instant.now().minus(verdictAge);
   }
 
   public Settings withReserveBytes(long reserveBytes) {
@@ -96,6 +119,7 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
+        verdictAge,
         reserveBytes,
         electionTimeout,
         segmentBytes);

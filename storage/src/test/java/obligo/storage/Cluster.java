@@ -82,7 +82,15 @@ final class Cluster<R> implements AutoCloseable {
 
   void start(int seat) {
     Settings settings =
-        new Settings("p" + seat, disk(seat), 40, Long.MAX_VALUE, 0, Duration.ofMillis(150), 4096);
+        new Settings(
+            "p" + seat,
+            disk(seat),
+            40,
+            Long.MAX_VALUE,
+            Duration.ZERO,
+            0,
+            Duration.ofMillis(150),
+            4096);
     Store store =
         new Store(
             tuning.apply(settings),

@@ -108,6 +108,7 @@ class JournalTest {
                   settings.directory(),
                   40,
                   Long.MAX_VALUE,
+                  Duration.ZERO,
                   0,
                   Duration.ofSeconds(1),
                   4096);

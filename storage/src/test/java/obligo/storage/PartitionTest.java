@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -320,6 +323,29 @@ class PartitionTest {
       LogPosition oldest = cluster.at(2).beforeEnd(Long.MAX_VALUE);
       assertThat(oldest.count()).isEqualTo(3 * CHUNK);
       assertThat(contains(cluster, 2, oldest)).isTrue();
+    }
+  }
+
+  @Test
+  void retentionByAgeDropsChunksUpToTheFirstThatIsYoungEnough() throws IOException {
+    try (var cluster = Partitions.cluster(root)) {
+      cluster.tuning = settings -> settings.withVerdictAge(Duration.ofHours(2));
+      fill(cluster.startAll(), 0, 5);
+      assertHolds(cluster.at(2), 0, 5 * CHUNK);
+      int[] hoursOld = {4, 3, 1, 3};
+      for (int chunk = 0; chunk < hoursOld.length; chunk++) {
+        Files.setLastModifiedTime(
+            cluster.files(2, chunk * CHUNK + "\\.chunk").getFirst(),
+            FileTime.from(Instant.now().minus(Duration.ofHours(hoursOld[chunk]))));
+      }
+
+      fill(cluster, 5, 6);
+
+      await("the files are gone", () -> cluster.files(2, ".*chunk").size() == 4);
+      assertThat(cluster.at(2).first()).isEqualTo(2 * CHUNK);
+      assertHolds(cluster.at(2), 2 * CHUNK, 6 * CHUNK);
+      assertThatThrownBy(() -> cluster.at(2).read(0, 1)).isInstanceOf(CursorRefused.class);
+      assertHolds(cluster.at(1), 0, 6 * CHUNK);
     }
   }
 

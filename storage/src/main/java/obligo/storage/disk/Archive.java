@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -192,7 +193,12 @@ public final class Archive implements AutoCloseable {
   }
 
   /** Seals the growing chunk, forgets those that are not needed to keep so much, gives the rest. */
-  public synchronized Catalog seal(long keepBytes) throws IOException {
+  public Catalog seal(long keepBytes) throws IOException {
+    return seal(keepBytes, Instant.MIN);
+  }
+
+  /** The same, and it forgets those too that have had no verdict after a time. */
+  public synchronized Catalog seal(long keepBytes, Instant keepAfter) throws IOException {
     if (!growing.isEmpty()) {
       out.close();
       var chunk =
@@ -203,7 +209,7 @@ public final class Archive implements AutoCloseable {
       growing = new Index(chunk.end());
       out = new FileOutputStream(disk.chunkFile(chunk.end()).toFile());
     }
-    sealed = sealed.keeping(keepBytes, disk, repairs);
+    sealed = sealed.keeping(Math.min(keepBytes, sealed.bytesAfter(keepAfter, disk)), disk, repairs);
     return sealed;
   }
 

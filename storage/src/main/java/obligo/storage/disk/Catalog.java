@@ -1,6 +1,8 @@
 package obligo.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -21,6 +23,9 @@ import obligo.formats.LogPosition;
  */
 public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
   public static final Catalog EMPTY = new Catalog(List.of(), Boundary.START, Boundary.START);
+
+  /** If a retention has just been set, so many go with each snapshot. */
+  private static final int MOST_AGED_AT_ONCE = 256;
 
   /** Is shown files of a catalog, each before those that it lists. */
   @FunctionalInterface
@@ -77,6 +82,29 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
       return this;
     }
     return new Catalog(roots, file.start(), end);
+  }
+
+  /**
+   * The bytes from the oldest chunk on that was written to after a time. A copy that was fetched
+   * counts from then, so none is ever taken for older than it is.
+   */
+  long bytesAfter(Instant time, Disk disk) {
+    long verdict = first.count();
+    long offset = first.offset();
+    try {
+      for (int left = MOST_AGED_AT_ONCE; left > 0 && keeps(verdict); left--) {
+        ArchiveFile chunk = chunkWith(verdict, disk);
+        if (Files.getLastModifiedTime(disk.pathOf(chunk)).toInstant().isAfter(time)) {
+          break;
+        }
+        verdict = chunk.end();
+        offset += chunk.bytes();
+      }
+    } catch (IOException e) {
+      // More is kept until the file has been mended.
+      return end.offset() - offset;
+    }
+    return end.offset() - offset;
   }
 
   /** The chunk of a verdict that {@linkplain #keeps is kept}. */

@@ -192,7 +192,11 @@ final class PartitionMachine implements Machine {
         || shelfFiles.writtenBytes() - shelfBytesAtTheCut >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
       Snapshot snapshot =
-          new Snapshot(last, archive.seal(settings.verdictBytes()), state(), clerk.shelfManifest());
+          new Snapshot(
+              last,
+              archive.seal(settings.verdictBytes(), settings.verdictsExpireAt()),
+              state(),
+              clerk.shelfManifest());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
       due.set(new Cut(snapshot, snapshotIndex));
       snapshotIndex = span.last();

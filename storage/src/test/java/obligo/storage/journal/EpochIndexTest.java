@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class EpochIndexTest {
   private static final Settings SETTINGS =
-      new Settings("p", Path.of(""), 40, Long.MAX_VALUE, 0, Duration.ZERO, 4096);
+      new Settings("p", Path.of(""), 40, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 4096);
   private static final BatchBytes CODEC = BatchBytes.stored(Journals.SCHEMA);
   private static final int COMMANDS = 5000;
 

@@ -62,7 +62,7 @@ class GoldenPartitionTest {
 
   @Test
   void commandsTheArchiveAndTheSnapshotAreWrittenAndReadAsTheyWere() throws IOException {
-    var settings = new Settings("p", root, 0, Long.MAX_VALUE, 0, Duration.ZERO, 700);
+    var settings = new Settings("p", root, 0, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 700);
     var replica =
         new Replica(
             settings,

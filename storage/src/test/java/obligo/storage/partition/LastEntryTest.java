@@ -111,7 +111,8 @@ class LastEntryTest {
 
   private PartitionMachine start(Verdict makes, @Nullable Snapshot from) throws IOException {
     Path folder = Files.createDirectories(root.resolve(makes.name()));
-    var settings = new Settings("p", folder, 0, Long.MAX_VALUE, 0, Duration.ZERO, 1000);
+    var settings =
+        new Settings("p", folder, 0, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 1000);
     var peers =
         new Peers(new Group(0, List.of("p")), settings, (_, _, _) -> new CompletableFuture<>());
     var replica = new Replica(settings, peers, folder);
