@@ -118,7 +118,7 @@ class ShelfBenchmark implements VerdictLogServer.Listener {
 
   private void decideAtRandom(Cluster<LogPartition> cluster, int count) {
     for (int left = count; left > 0; left--) {
-      decide(random.nextLong(producer.shelved().end() * AN_EPOCH));
+      decide(random.nextLong((producer.shelved().end() - 1) * AN_EPOCH));
       if (left % A_RECORD == 0) {
         report(cluster, RECORDS_IN_FLIGHT);
       }

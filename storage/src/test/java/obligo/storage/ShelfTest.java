@@ -58,8 +58,9 @@ class ShelfTest {
     public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
       long end = number(command);
       var instances = new InstanceList();
-      LongStream.range(shelf.end(), end + AHEAD).forEach(epoch -> instances.add(epoch, 0, 0, 0));
-      var move = new ShelfReport.Move(shelf.end(), end + AHEAD, IntList.of(0), instances);
+      LongStream.range(shelf.hasBeenUsed() ? shelf.end().epoch() + 1 : 0, end + AHEAD)
+          .forEach(epoch -> instances.add(epoch, 0, 0, 0));
+      var move = new ShelfReport.Move(IntList.of(0), instances);
       shelf.follow(
           new ShelfReport(
               instances.size() == 0 ? null : move,

@@ -234,7 +234,7 @@ sealed interface Message {
           write(out, ack.isShort ? 32 : 3, ack.fencingToken, ack.offset, ack.windowBytes);
       case Ack ack -> {
         write(out, ack.isShort ? 49 : 48, ack.fencingToken, ack.offset, ack.windowBytes);
-        out.writeVarint(ack.shelf.first());
+        ack.shelf.first().write(out);
         out.writeVarint(ack.shelf.dropped());
       }
       case ShelfQuery(long fencingToken, ShelfKey from) -> {
@@ -346,7 +346,7 @@ sealed interface Message {
         in.readAtMost(Long.MAX_VALUE),
         isShort,
         hasShelf
-            ? new ShelfStanding(readEpoch(in), in.readAtMost(Long.MAX_VALUE))
+            ? new ShelfStanding(ShelfKey.read(in), in.readAtMost(Long.MAX_VALUE))
             : ShelfStanding.NONE);
   }
 

@@ -280,7 +280,7 @@ final class OwnerState {
 
   /** Only an owner that has ever shelved anything pays for it. */
   private void ifShelved(ByteWriter out, Consumer<ByteWriter> part) {
-    if (shelf.end() > 0) {
+    if (shelf.hasBeenUsed()) {
       Format.SHELF.writeHeader(out);
       part.accept(out);
     }

@@ -49,6 +49,7 @@ final class Log {
   final List<String> rejected = new ArrayList<>();
   Consumer<byte[]> onCommand = _ -> {};
   private final Rulebook rulebook;
+  private final ShelfSizes sizes;
   private VerdictStateMachine stateMachine;
   private int grants = 1;
 
@@ -58,9 +59,18 @@ final class Log {
 
   /** It has so much room for pending sets, until it is restored. */
   Log(Rulebook rulebook, long roomBytes) {
+    this(rulebook, roomBytes, SIZES);
+  }
+
+  Log(Rulebook rulebook, ShelfSizes sizes) {
+    this(rulebook, Long.MAX_VALUE, sizes);
+  }
+
+  private Log(Rulebook rulebook, long roomBytes, ShelfSizes sizes) {
+    this.sizes = sizes;
     this.rulebook = rulebook;
     stateMachine =
-        new VerdictStateMachine(Samples.LAYOUT, 0, rulebook, roomBytes).withShelfSizes(SIZES);
+        new VerdictStateMachine(Samples.LAYOUT, 0, rulebook, roomBytes).withShelfSizes(sizes);
   }
 
   Rulebook rulebook() {
@@ -99,7 +109,7 @@ final class Log {
   }
 
   void restore(byte[] snapshot) {
-    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook).withShelfSizes(SIZES);
+    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook).withShelfSizes(sizes);
     try {
       stateMachine.load(new ByteArrayInputStream(snapshot));
     } catch (IOException e) {

@@ -55,7 +55,7 @@ final class Recopier {
       } else if (page != null && (journal.closed() || page.epoch(place) < journal.next())) {
         ShelfKey key = page.key(place);
         copy(key, page.index(place++));
-        next = new ShelfKey(key.epoch(), key.entry(), key.rule() + 1);
+        next = key.next();
       } else {
         break; // It waits for the log, or for the ledger to send the epoch again.
       }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RecordCodec}, and share what that has learnt of evidence.
  *
  * <pre>
- * record   = count [from epochs rule-step...] count decision... check
+ * record   = count [first-epoch instances rule-step...] count decision... check
  * decision = epoch-step entry rule is-met [{@link FailureCodec failure}]
  * </pre>
  *
@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class ShelfCodec {
   private static final int CHECK_BITS = 16;
   private static final int MAX_COUNT = 1 << 20;
-  private static final Decision BLANK = new Decision(ShelfKey.firstOf(0), Verdict.MET, null);
+  private static final Decision BLANK = new Decision(ShelfKey.FIRST, Verdict.MET, null);
 
   private enum Count {
     MOVED_RULES,
     MOVED_AGE,
-    MOVED_EPOCHS,
+    MOVED,
     RULE_STEP,
     DECIDED,
     OLDEST_AGE,
@@ -74,21 +74,18 @@ public final class ShelfCodec {
   /**
    * Reads a record without changing the pending set.
    *
-   * @param shelved the epoch after the last that has been shelved
+   * @param shelved the key after the last that has been shelved
    * @throws BadInput if it is malformed, after which this codec is of no more use
    */
-  public ShelfReport decode(byte[] record, long shelved) {
+  public ShelfReport decode(byte[] record, ShelfKey shelved) {
     Coder coder = Coder.reader(record);
-    Move move = readMove(coder);
-    if (move != null && move.from() < shelved) {
-      throw new BadInput("it shelves an epoch again");
-    }
+    Move move = readMove(coder, shelved);
     List<Decision> decided = new ArrayList<>();
     for (long left = count(coder, Count.DECIDED, MAX_COUNT, 0); left > 0; left--) {
       decided.add(code(coder, decided.isEmpty() ? null : decided.getLast().key(), BLANK));
     }
-    if (decided.isEmpty() ? move == null : decided.getLast().key().epoch() >= shelved) {
-      throw new BadInput("it decides no shelved epoch");
+    if (decided.isEmpty() ? move == null : !decided.getLast().key().isBefore(shelved)) {
+      throw new BadInput("it decides what was never shelved");
     }
     var report = new ShelfReport(move, decided);
     if (coder.raw(CHECK_BITS, 0) != check(report)) {
@@ -109,29 +106,29 @@ public final class ShelfCodec {
   private void writeMove(Coder coder, @Nullable Move move) {
     count(coder, Count.MOVED_RULES, MAX_COUNT, move == null ? 0 : move.rules().size());
     if (move != null) {
-      long age = count(coder, Count.MOVED_AGE, pending.next(), pending.next() - move.from());
-      count(coder, Count.MOVED_EPOCHS, age, move.end() - move.from());
+      count(coder, Count.MOVED_AGE, pending.next(), pending.next() - move.firstEpoch());
+      count(coder, Count.MOVED, Move.MOST_INSTANCES - 1, move.instances().size() - 1);
       int least = 0;
       for (int rule : move.rules()) {
-        count(coder, Count.RULE_STEP, lastRuleAt(move.from()) - least, rule - least);
+        count(coder, Count.RULE_STEP, lastRuleAt(move.firstEpoch()) - least, rule - least);
         least = rule + 1;
       }
     }
   }
 
-  private @Nullable Move readMove(Coder coder) {
+  private @Nullable Move readMove(Coder coder, ShelfKey shelved) {
     long ruleCount = count(coder, Count.MOVED_RULES, MAX_COUNT, 0);
     if (ruleCount == 0) {
       return null;
     }
-    long age = count(coder, Count.MOVED_AGE, pending.next(), 0);
-    long from = pending.next() - age;
-    long end = from + count(coder, Count.MOVED_EPOCHS, age, 0);
+    long from = pending.next() - count(coder, Count.MOVED_AGE, pending.next(), 0);
+    int instances = 1 + (int) count(coder, Count.MOVED, Move.MOST_INSTANCES - 1, 0);
     var rules = new IntArrayList();
     for (int least = 0; rules.size() < ruleCount; least = rules.topInt() + 1) {
       rules.add(least + (int) count(coder, Count.RULE_STEP, lastRuleAt(from) - least, 0));
     }
-    return ShelfMoves.read(pending, from, end, rules);
+    return ShelfMoves.read(
+        pending, ShelfKey.max(shelved, ShelfKey.firstOf(from)), rules, instances);
   }
 
   /** The same code writes and reads, and a reader passes a placeholder. */
@@ -182,7 +179,7 @@ public final class ShelfCodec {
   /** A hash of what the record means, so it covers the instances that a move comes to. */
   private static long check(ShelfReport report) {
     Move move = report.move();
-    long hash = move == null ? 0 : mix(mix(move.from(), move.end()), move.instances().digest());
+    long hash = move == null ? 0 : mix(1, move.instances().digest());
     for (Decision decision : report.decided()) {
       ShelfKey key = decision.key();
       hash = mix(mix(hash, key.epoch()), (long) key.entry() << Integer.SIZE | key.rule());

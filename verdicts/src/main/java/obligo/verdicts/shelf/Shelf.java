@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.model.Epochs;
 import obligo.model.VerdictSink;
 
 /**
@@ -25,8 +24,8 @@ public final class Shelf {
   private final List<Volume> volumes = new ArrayList<>();
   private final Volume.Bookmark bookmark = new Volume.Bookmark();
   private InstanceList tail = new InstanceList();
-  private long end;
-  private long first;
+  private ShelfKey end = ShelfKey.FIRST;
+  private ShelfKey first = ShelfKey.FIRST;
   private long open;
   private long dropped;
   private long volumesHeapBytes;
@@ -36,13 +35,13 @@ public final class Shelf {
     this.owner = owner;
   }
 
-  /** The epoch after the last that has been shelved, or 0 if none has. */
-  public long end() {
+  /** The key after the last that has been shelved. */
+  public ShelfKey end() {
     return end;
   }
 
-  public long open() {
-    return open;
+  public boolean hasBeenUsed() {
+    return !end.equals(ShelfKey.FIRST);
   }
 
   public ShelfStanding standing() {
@@ -67,7 +66,7 @@ public final class Shelf {
         dropped++;
       } else {
         open--;
-        hasFirstChanged |= key.epoch() == first;
+        hasFirstChanged |= key.equals(first);
         sink.accept(key.rule(), owner, key.epoch(), index, decision.verdict(), decision.evidence());
       }
     }
@@ -80,8 +79,8 @@ public final class Shelf {
       add(report.move());
     }
     if (hasFirstChanged) {
-      InstanceList oldest = openFrom(ShelfKey.firstOf(first), 1);
-      first = oldest.size() == 0 ? end : oldest.epoch(0);
+      InstanceList oldest = openFrom(first, 1);
+      first = oldest.size() == 0 ? end : oldest.key(0);
     }
     weigh();
   }
@@ -93,9 +92,9 @@ public final class Shelf {
 
   /** What an owner needs to know of it with its lease. */
   public void describe(ByteWriter out) {
-    out.writeVarint(end);
+    end.write(out);
     out.writeVarint(open);
-    out.writeVarint(first);
+    first.write(out);
     out.writeVarint(dropped);
   }
 
@@ -109,9 +108,9 @@ public final class Shelf {
 
   /** Reads a snapshot into one that is new. It reads no file. */
   public void load(ByteReader in) {
-    end = in.readAtMost(Epochs.FOREVER);
+    end = ShelfKey.read(in);
     open = in.readVarint();
-    first = in.readAtMost(end);
+    first = ShelfKey.read(in);
     dropped = in.readVarint();
     cabinet.load(in);
     for (int left = in.readCount(); left > 0; left--) {

@@ -3,6 +3,7 @@ package obligo.verdicts.shelf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import obligo.model.BadInput;
 import obligo.verdicts.pending.EpochInstances;
@@ -14,33 +15,31 @@ public final class ShelfMoves {
   private ShelfMoves() {}
 
   /**
-   * A move of the chosen rules that ends at {@code end}, or sooner if that makes it too large or
-   * the version ends. It does not change the pending set.
+   * The first instances of the chosen rules from a key on, and before an epoch that {@link #limit}
+   * allows. It may have none. It does not change the pending set.
    */
-  static Move plan(PendingInstances pending, long from, long end, IntPredicate chosen, int enough) {
-    var instances = new InstanceList();
-    long reached = collect(pending, from, limit(pending, from, end), chosen, enough, instances);
+  static Move plan(PendingInstances pending, ShelfKey from, long end, IntPredicate chosen) {
+    InstanceList instances = collect(pending, from, end, chosen, Move.MOST_INSTANCES);
     var rules = new BitSet();
     for (int place = 0; place < instances.size(); place++) {
       rules.set(instances.rule(place));
     }
-    return new Move(from, reached, IntArrayList.toList(rules.stream()), instances);
+    return new Move(IntArrayList.toList(rules.stream()), instances);
   }
 
   /**
    * What a reader makes of a move. It does not change the pending set.
    *
-   * @throws BadInput if its epochs may yet gain instances, or are of two versions
+   * @throws BadInput if there are not so many instances
    */
-  public static Move read(PendingInstances pending, long from, long end, IntList rules) {
-    if (pending.isHub() || end <= from || end > limit(pending, from, end)) {
-      throw new BadInput("it shelves epochs that it cannot");
-    }
+  public static Move read(PendingInstances pending, ShelfKey from, IntList rules, int count) {
     var chosen = new BitSet();
     rules.forEach(chosen::set);
-    var instances = new InstanceList();
-    var _ = collect(pending, from, end, chosen::get, Integer.MAX_VALUE, instances);
-    return new Move(from, end, rules, instances);
+    InstanceList instances = collect(pending, from, limit(pending, from), chosen::get, count);
+    if (pending.isHub() || instances.size() < count) {
+      throw new BadInput("it shelves instances that are not open");
+    }
+    return new Move(rules, instances);
   }
 
   /** Takes its instances out of the pending set, which must have no unreported changes. */
@@ -51,29 +50,30 @@ public final class ShelfMoves {
     }
   }
 
-  private static long limit(PendingInstances pending, long from, long end) {
-    return Math.min(end, Math.min(pending.firstUndeclared(), pending.endOfVersionAt(from)));
+  /** The first epoch that has another version than a key, or may yet gain instances. */
+  static long limit(PendingInstances pending, ShelfKey from) {
+    return Math.min(pending.firstUndeclared(), pending.endOfVersionAt(from.epoch()));
   }
 
-  /** Returns the epoch after the last that it has looked at. */
-  private static long collect(
-      PendingInstances pending,
-      long from,
-      long end,
-      IntPredicate chosen,
-      int enough,
-      InstanceList to) {
-    long epoch = pending.firstPendingFrom(from);
-    for (; epoch < end && to.size() < enough; epoch = pending.firstPendingFrom(epoch + 1)) {
-      EpochInstances open = pending.epochInstances(epoch);
-      for (int entry = 0; open != null && entry < open.size(); entry++) {
-        for (int slot = 0; slot < open.slots(entry); slot++) {
-          if (open.isOpen(entry, slot) && chosen.test(open.rule(entry, slot))) {
-            to.add(epoch, entry, open.rule(entry, slot), open.index(entry));
+  private static InstanceList collect(
+      PendingInstances pending, ShelfKey from, long end, IntPredicate chosen, int most) {
+    var found = new InstanceList();
+    for (long epoch = pending.firstPendingFrom(from.epoch());
+        epoch < end && found.size() < most;
+        epoch = pending.firstPendingFrom(epoch + 1)) {
+      EpochInstances open = Objects.requireNonNull(pending.epochInstances(epoch));
+      int entry = epoch == from.epoch() ? from.entry() : 0;
+      for (; entry < open.size() && found.size() < most; entry++) {
+        for (int slot = 0; slot < open.slots(entry) && found.size() < most; slot++) {
+          int rule = open.rule(entry, slot);
+          if (open.isOpen(entry, slot)
+              && chosen.test(rule)
+              && from.compareTo(epoch, entry, rule) <= 0) {
+            found.add(epoch, entry, rule, open.index(entry));
           }
         }
       }
     }
-    return Math.min(epoch, end);
+    return found;
   }
 }

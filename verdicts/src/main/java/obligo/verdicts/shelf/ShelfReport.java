@@ -13,13 +13,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record ShelfReport(@Nullable Move move, List<Decision> decided) {
   /**
-   * Takes the open instances of some rules out of the pending epochs from one up to another, which
-   * is left out. They lie within one version.
+   * Takes the first so many open instances of some rules out of the pending set, from an epoch on
+   * and after all that were shelved before. They lie within one version.
    *
    * @param rules ascending
-   * @param instances what that comes to. It does not travel, since each end can work it out
+   * @param instances not empty. Only their number travels, since each end can work them out
    */
-  public record Move(long from, long end, IntList rules, InstanceList instances) {}
+  public record Move(IntList rules, InstanceList instances) {
+    /** It is small, so that neither end needs much heap or time for it. */
+    public static final int MOST_INSTANCES = 1 << 16;
+
+    public long firstEpoch() {
+      return instances.epoch(0);
+    }
+
+    /** The first key that a later move may have. */
+    ShelfKey end() {
+      return instances.key(instances.size() - 1).next();
+    }
+  }
 
   /** A verdict, which counts only if its instance is still open. */
   public record Decision(ShelfKey key, Verdict verdict, @Nullable Evidence evidence) {}

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * log sees to it that none gets two verdicts.
  */
 public final class ShelvedSet {
-  /** A report takes no more epochs or verdicts than bring it to this. */
-  private static final int INSTANCES_A_REPORT = 1 << 16;
+  private static final int VERDICTS_A_REPORT = 1 << 16;
 
   /** A backlog moves over several records, so that young verdicts do not wait for it. */
   private static final int MOST_MOVES_A_CUT = 4;
@@ -33,10 +32,11 @@ public final class ShelvedSet {
   private LongFunction<IntPredicate> chosen = _ -> _ -> false;
   private long wantedEnd;
 
-  /** The epochs from {@link #end} up to this one had nothing to move. */
-  private long examined;
+  /** There was nothing to move from {@link #end} up to this key. */
+  private ShelfKey examined = ShelfKey.FIRST;
 
-  private long end;
+  /** The key after the last that has been shelved. */
+  private ShelfKey end = ShelfKey.FIRST;
 
   /** As if the log were to drop no further verdict. */
   private long open;
@@ -49,15 +49,15 @@ public final class ShelvedSet {
 
   /** Reads what {@link Shelf#describe} wrote. */
   public void load(ByteReader in) {
-    end = in.readAtMost(Epochs.FOREVER);
+    end = ShelfKey.read(in);
     examined = end;
     open = in.readVarint();
-    standing = new ShelfStanding(in.readAtMost(end), in.readVarint());
+    standing = new ShelfStanding(ShelfKey.read(in), in.readVarint());
   }
 
-  /** The epoch after the last that has been shelved, or 0 if none has. */
+  /** The epoch after the last of which anything has been shelved, or 0. */
   public long end() {
-    return end;
+    return end.equals(ShelfKey.FIRST) ? 0 : end.epoch() + 1;
   }
 
   /** It is exact once the log has acknowledged all verdicts. */
@@ -67,7 +67,7 @@ public final class ShelvedSet {
 
   /** No earlier epoch has a shelved instance. {@link Epochs#FOREVER} if none has. */
   public long firstEpoch() {
-    return standing.first() < end ? standing.first() : Epochs.FOREVER;
+    return standing.first().isBefore(end) ? standing.first().epoch() : Epochs.FOREVER;
   }
 
   /**
@@ -83,7 +83,7 @@ public final class ShelvedSet {
 
   /** Gives an instance a verdict, unless it turns out not to be shelved or to have one already. */
   public void decide(ShelfKey key, Verdict verdict, @Nullable Evidence given) {
-    if (key.epoch() >= standing.first() && key.epoch() < end) {
+    if (!key.isBefore(standing.first()) && key.isBefore(end)) {
       unreported.add(
           new Decision(key, verdict, verdict == Verdict.MET ? null : evidence.of(given)));
       open--;
@@ -99,26 +99,28 @@ public final class ShelvedSet {
     open += Math.max(0, told.dropped() - standing.dropped());
     standing =
         new ShelfStanding(
-            Math.max(standing.first(), told.first()), Math.max(standing.dropped(), told.dropped()));
+            ShelfKey.max(standing.first(), told.first()),
+            Math.max(standing.dropped(), told.dropped()));
   }
 
   /** Reports the verdicts, and makes the moves that are due. The pending set must just be cut. */
   public void cut(Consumer<ShelfReport> reports) {
     unreported.sort(Comparator.comparing(Decision::key));
-    for (int from = 0; from < unreported.size(); from += INSTANCES_A_REPORT) {
-      int to = Math.min(unreported.size(), from + INSTANCES_A_REPORT);
+    for (int from = 0; from < unreported.size(); from += VERDICTS_A_REPORT) {
+      int to = Math.min(unreported.size(), from + VERDICTS_A_REPORT);
       reports.accept(new ShelfReport(null, List.copyOf(unreported.subList(from, to))));
     }
     unreported.clear();
-    long limit = Math.min(wantedEnd, pending.firstUndeclared());
-    for (int left = MOST_MOVES_A_CUT; left > 0 && examined < limit; left--) {
-      Move move =
-          ShelfMoves.plan(pending, examined, limit, chosen.apply(examined), INSTANCES_A_REPORT);
-      examined = move.end();
-      if (move.instances().size() > 0) {
+    long wanted = Math.min(wantedEnd, pending.firstUndeclared());
+    for (int left = MOST_MOVES_A_CUT; left > 0 && examined.epoch() < wanted; left--) {
+      long limit = Math.min(wanted, ShelfMoves.limit(pending, examined));
+      Move move = ShelfMoves.plan(pending, examined, limit, chosen.apply(examined.epoch()));
+      int moved = move.instances().size();
+      examined = moved < Move.MOST_INSTANCES ? ShelfKey.firstOf(limit) : move.end();
+      if (moved > 0) {
         ShelfMoves.make(move, pending);
         end = move.end();
-        open += move.instances().size();
+        open += moved;
         reports.accept(new ShelfReport(move, List.of()));
       }
     }
