@@ -146,7 +146,7 @@ class ReplicatedStateStoreTest {
 
     assertThatThrownBy(() -> cluster.at(cluster.leader()).store().open(_ -> {}))
         .isInstanceOf(BadInput.class)
-        .hasMessageContaining("is lost");
+        .hasMessageContainingAll("is lost", "accept-loss");
     Journals.feed(cluster, epochs, epochs + 1);
     cluster.seats().forEach(seat -> cluster.at(seat).store().acceptLoss());
     assertThat(commitsIn(open())).isZero();

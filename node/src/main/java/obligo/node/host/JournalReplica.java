@@ -305,6 +305,7 @@ public final class JournalReplica extends Replica {
 
   /** Accepts the loss that it knows of. Says why that must be done again later, if it must. */
   Optional<String> acceptLoss() {
+    journal.store().acceptLoss();
     Optional<JournalLoss.Epochs> lost = lostEpochs().filter(_ -> whatIsLost().isPresent());
     if (lost.isPresent() && loss.accept(lost.get())) {
       LOG.warn("An operator lets {} go on, though it has lost {}", name(), lost.get());
@@ -427,7 +428,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   Optional<String> whyHalted() {
-    return journal.whyHalted().or(this::whatIsLost);
+    return journal.whyHalted().or(this::whatIsLost).or(journal.store()::whyLacking);
   }
 
   @Override

@@ -28,6 +28,9 @@ final class ReplicatedStore implements JournalStore {
   private static final int PART_BYTES = Pieces.PIECE_BYTES - 128;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
+  private static final String LOST =
+      ", and no other replica has sent a sound one. Bring back one that has it, restore a backup,"
+          + " or run './obligo accept-loss' to give up the instances that it held";
 
   private final Replica replica;
   private final StoreReplica rows;
@@ -76,14 +79,7 @@ final class ReplicatedStore implements JournalStore {
 
   @Override
   public Optional<String> whyLacking() {
-    return rows.problem()
-        .map(
-            problem ->
-                problem.isLost() && !isLocal()
-                    ? problem.why()
-                        + ", and it is fetching another replica's. If none has a sound one, restore"
-                        + " a backup"
-                    : problem.why());
+    return rows.problem().map(it -> it.why() + (it.isLost() && !isLocal() ? LOST : ""));
   }
 
   @Override

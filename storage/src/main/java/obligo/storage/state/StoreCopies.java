@@ -64,7 +64,7 @@ final class StoreCopies {
   }
 
   /** Returns the folder of an intact copy of a seat's store, which has at least that commit. */
-  Path fetch(int seat, long leastCommit) throws IOException {
+  Path fetch(int seat, long leastCommit, Runnable whenBegun) throws IOException {
     long pin = ThreadLocalRandom.current().nextLong();
     FileUtils.deleteFully(incoming);
     Files.createDirectories(incoming);
@@ -72,6 +72,7 @@ final class StoreCopies {
       Consumer<ByteWriter> least = out -> out.writeVarint(leastCommit);
       for (String name :
           peers.ask(seat, Peers.Call.STORE, request(Step.PIN, pin).andThen(least), this::names)) {
+        whenBegun.run();
         Path file = incoming.resolve(name);
         try (OutputStream out = Files.newOutputStream(file)) {
           Consumer<ByteWriter> read = request(Step.READ, pin).andThen(in -> in.writeText(name));

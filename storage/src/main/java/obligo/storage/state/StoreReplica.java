@@ -44,7 +44,7 @@ public final class StoreReplica implements AutoCloseable {
     void afterChange();
   }
 
-  /** Why the store does not have the latest commit. {@code isLost} if waiting will not mend it. */
+  /** Why the store does not have the latest commit. It {@code isLost} if no replica sends one. */
   public record Problem(CommitId latest, String why, boolean isLost) {}
 
   private final Peers peers;
@@ -210,7 +210,7 @@ public final class StoreReplica implements AutoCloseable {
       }
     }
     if (lack != null) {
-      replace(followed, new Problem(latest, lack, /* isLost= */ isRoomy.getAsBoolean()));
+      replace(followed, latest, lack);
       return;
     }
     problem = null;
@@ -268,35 +268,42 @@ public final class StoreReplica implements AutoCloseable {
   }
 
   /** What is here may be the only copy, so it stays until there is something better. */
-  private void replace(CommitLog followed, Problem lack) throws IOException {
+  private void replace(CommitLog followed, CommitId latest, String lack) throws IOException {
+    Runnable mending = () -> complain(new Problem(latest, lack, /* isLost= */ false));
     Commit fresh = followed.lastFresh();
-    complain(fresh == null ? lack : new Problem(lack.latest(), lack.why(), /* isLost= */ false));
-    if (fresh != null || (lack.isLost() && followed.latest().equals(CommitId.NONE))) {
+    if (problem == null || fresh != null || !isRoomy.getAsBoolean()) {
+      mending.run();
+    }
+    if (!isRoomy.getAsBoolean()) {
+      return; // That may be all that is wrong.
+    } else if (fresh != null || followed.latest().equals(CommitId.NONE)) {
       closeFolder();
       folder.empty();
       flushed = CommitId.NONE;
-      doubt = null;
       if (fresh != null) {
         apply(followed, fresh);
       }
-      wake();
-    } else if (lack.isLost() && fetch(followed.leastUsable())) {
+    } else if (fetch(followed.leastUsable(), mending)) {
       flushed = folder.last();
-      doubt = null;
-      wake();
-    } else if (!(doubt instanceof StoreFolder.Damaged) && doubt != null && !peers.alone()) {
-      closeFolder(); // The read may have failed for a reason that has passed.
-      doubt = null;
+    } else {
+      complain(new Problem(latest, lack, /* isLost= */ true));
+      if (doubt != null && !(doubt instanceof StoreFolder.Damaged) && !peers.alone()) {
+        closeFolder(); // The read may have failed for a reason that has passed.
+        doubt = null;
+      }
+      return;
     }
+    doubt = null;
+    wake();
   }
 
-  private boolean fetch(long leastCommit) throws IOException {
+  private boolean fetch(long leastCommit, Runnable whenBegun) throws IOException {
     List<Integer> seats = peers.others();
     for (int left = seats.size(); left > 0 && !isClosing; left--) {
       int seat = seats.get(Math.floorMod(--fetches, seats.size()));
       Path copy;
       try {
-        copy = copies.fetch(seat, leastCommit);
+        copy = copies.fetch(seat, leastCommit, whenBegun);
       } catch (IOException e) {
         LOG.debug("{} got no state store from seat {}", peers, seat, e);
         continue;
