@@ -22,6 +22,7 @@ import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.results.Results;
 import obligo.testbed.bench.results.ResultsJson;
+import obligo.testbed.days.DaysCommand;
 import obligo.testbed.workload.FolderTrace;
 import obligo.testbed.workload.Meridian;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,13 @@ import picocli.CommandLine.Option;
       "Run a synthetic workload or a workload folder on real processes, and check every verdict.",
       "Its own commands do the same on many machines."
     },
-    subcommands = {PlanCommand.class, NodesCommand.class, DriveCommand.class, MergeCommand.class},
+    subcommands = {
+      PlanCommand.class,
+      NodesCommand.class,
+      DriveCommand.class,
+      MergeCommand.class,
+      DaysCommand.class
+    },
     footer = {
       "",
       "Examples:",
