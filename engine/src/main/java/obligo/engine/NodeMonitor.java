@@ -140,7 +140,8 @@ public final class NodeMonitor implements Monitor {
 
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
-    boolean isLeft = settler.step(context.limits().workAStep());
+    boolean isLeft = lasting.searchHistory();
+    isLeft |= settler.step(context.limits().workAStep());
     fingerprints.setCrowd(settler.crowd());
     sessions.deliverToSelf();
     long dueMs = lasting.step(!leased.isRecovering(), nowMs);
@@ -242,7 +243,7 @@ public final class NodeMonitor implements Monitor {
   private final class Host implements Sessions.Host {
     @Override
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
-      settler.accept(batch, answeredThrough, reply);
+      (durable == null ? settler : durable.answerer()).accept(batch, answeredThrough, reply);
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class DurablePath implements Handover {
   private final Copier copier;
   private final Recopier recopier;
   private final DurableOwner owner;
+  private final EventHistory history;
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
   private long saved;
@@ -80,7 +81,8 @@ public final class DurablePath implements Handover {
     owner = new DurableOwner(context, producer, instances, nodes);
     copier = new Copier(context, pending, rules, owner);
     recopier = new Recopier(context.journal(), producer, owner, copier.next());
-    settler = new DurableSettler(context, ordinary, nonce);
+    history = new EventHistory(context, ordinary);
+    settler = new DurableSettler(context, history, nonce);
     saved = copier.next();
     handedOver = saved;
     lowWatermark = nodes.firstOwedEpoch();
@@ -99,6 +101,16 @@ public final class DurablePath implements Handover {
   @Override
   public void countWaits(long epoch, Waits waits) {
     owner.countWaits(epoch, InstanceId.firstOf(handedOver), waits);
+  }
+
+  /** Takes every batch that is asked of this node, and passes it on to the ordinary settler. */
+  public Answerer answerer() {
+    return history;
+  }
+
+  /** Does a bounded amount of what that has to do first. True if any may be left. */
+  public boolean searchHistory() {
+    return history.step(ROWS_A_STEP);
   }
 
   public void receive(int node, Lasting frame) {
@@ -154,7 +166,7 @@ public final class DurablePath implements Handover {
   }
 
   public long workDone() {
-    return workDone + settler.workDone();
+    return workDone + settler.workDone() + history.workDone();
   }
 
   private long commit() {

@@ -27,7 +27,7 @@ import obligo.protocol.Obligations;
 /** Keeps lasting obligations, and answers them from each new epoch of the journal. */
 final class DurableSettler {
   /** To pass so many events through the filter costs about as much as to read one row. */
-  private static final int EVENTS_A_UNIT = 16;
+  static final int EVENTS_A_UNIT = 16;
 
   /** A change of the table, which may have to wait for room or for a version of the rules. */
   private record Request(int owner, Obligations batch, Runnable change) {}

@@ -23,8 +23,7 @@ final class Heard {
    */
   private final Deque<Cursor> cursors = new ArrayDeque<>();
 
-  /** From first to last epoch. No two touch. */
-  private final NavigableMap<Long, Long> gaps = new TreeMap<>();
+  private GapRanges gaps = new GapRanges();
 
   Heard(InstanceId first) {
     this.first = first;
@@ -69,26 +68,12 @@ final class Heard {
 
   /** Returns whether any of it is new. */
   boolean add(Gap gap) {
-    long from = gap.from();
-    long to = gap.to();
-    Map.Entry<Long, Long> before = gaps.floorEntry(from);
-    if (before != null && before.getValue() >= to) {
-      return false;
-    } else if (before != null && before.getValue() >= from - 1) {
-      from = before.getKey();
-    }
-    var touched = gaps.subMap(from, true, Epochs.plus(to, 1), true);
-    to = touched.isEmpty() ? to : Math.max(to, touched.lastEntry().getValue());
-    touched.clear();
-    gaps.put(from, to);
-    return true;
+    return gaps.add(gap.from(), gap.to());
   }
 
   /** The gaps that reach into a range of epochs, which is not empty. */
   Map<Long, Long> gapsIn(long from, long to) {
-    Map.Entry<Long, Long> before = gaps.floorEntry(from);
-    return gaps.subMap(
-        before != null && before.getValue() >= from ? before.getKey() : from, true, to, true);
+    return gaps.in(from, to);
   }
 
   void write(ByteWriter out) {
@@ -99,12 +84,7 @@ final class Heard {
       InstanceKeys.write(out, cursor.end());
       out.writeZigzag(cursor.through());
     }
-    out.writeVarint(gaps.size());
-    gaps.forEach(
-        (from, to) -> {
-          out.writeVarint(from);
-          out.writeVarint(to);
-        });
+    gaps.write(out);
   }
 
   static Heard read(ByteReader in) {
@@ -112,9 +92,7 @@ final class Heard {
     for (int left = in.readCount(); left > 0; left--) {
       heard.moveTo(new Cursor(in.readVarint(), InstanceKeys.read(in), in.readZigzag()));
     }
-    for (int left = in.readCount(); left > 0; left--) {
-      heard.gaps.put(in.readVarint(), in.readVarint());
-    }
+    heard.gaps = GapRanges.read(in);
     return heard;
   }
 }

@@ -27,7 +27,11 @@ enum Progress {
   HEARD('h'),
 
   /** By node: an {@link Account}. */
-  ACCOUNT('a');
+  ACCOUNT('a'),
+  /** The {@link Names} of the indexes whose events are filed. */
+  INDEX('i'),
+  /** By those numbers: a {@link FiledIndex}. */
+  FILED('f');
 
   private final byte letter;
 

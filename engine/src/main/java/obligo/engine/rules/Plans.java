@@ -109,7 +109,8 @@ public final class Plans {
     return abandonments.isAbandoned(rulebook.version(version), rule);
   }
 
-  private static Stream<Lookup> allLookups(RulePlan rule) {
+  /** Those of its later steps too. */
+  public static Stream<Lookup> allLookups(RulePlan rule) {
     return Stream.concat(rule.lookups().stream(), rule.steps().templates().stream());
   }
 }

@@ -153,11 +153,11 @@ final class RocksTables implements AutoCloseable {
   }
 
   /** Gives the digests of so many rows, and returns the next row's key unless there is none. */
-  byte @Nullable [] digests(byte[] from, int limit, LongConsumer digests) throws RocksDBException {
+  byte @Nullable [] digests(Table table, byte[] from, int limit, LongConsumer digests) throws RocksDBException {
     try (var options = new ReadOptions();
         RocksIterator at =
             db.newIterator(
-                familyOf(Table.OBLIGATIONS), options.setTotalOrderSeek(true).setFillCache(false))) {
+                familyOf(table), options.setTotalOrderSeek(true).setFillCache(false))) {
       byte[] digest = new byte[Long.BYTES];
       at.seek(from);
       for (int left = limit; left > 0 && at.isValid(); left--) {
@@ -171,7 +171,11 @@ final class RocksTables implements AutoCloseable {
   }
 
   long estimateDigests() throws RocksDBException {
-    return db.getLongProperty(familyOf(Table.OBLIGATIONS), "rocksdb.estimate-num-keys");
+    long rows = 0;
+    for (Table table : Table.values()) {
+      rows += table.isByDigest() ? db.getLongProperty(familyOf(table), "rocksdb.estimate-num-keys") : 0;
+    }
+    return rows;
   }
 
   CommitId lastCommit() throws RocksDBException {

@@ -1,5 +1,6 @@
 package obligo.storage.state;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,8 @@ public final class StoreFolder implements AutoCloseable {
   /** A commit waits for at most so many rows to be read into a new filter. */
   private static final int ROWS_A_TURN = 16_384;
 
+  private static final List<Table> BY_DIGEST = Stream.of(Table.values()).filter(Table::isByDigest).toList();
+
   /** A file fails its checksum, or does not fit the others. Opening it again would not help. */
   static final class Damaged extends IOException {
     Damaged(String message) {
@@ -53,6 +56,7 @@ public final class StoreFolder implements AutoCloseable {
   private volatile @Nullable DigestFilter filter;
 
   private @Nullable DigestFilter nextFilter;
+  private int fillTable;
   private byte[] fillFrom = Keys.first();
 
   public StoreFolder(Path folder) {
@@ -136,9 +140,11 @@ public final class StoreFolder implements AutoCloseable {
       return false;
     }
     byte[] rest =
-        this.<byte @Nullable []>with(open -> open.digests(fillFrom, ROWS_A_TURN, next::add), null);
+        this.<byte @Nullable []>with(open -> open.digests(BY_DIGEST.get(fillTable), fillFrom, ROWS_A_TURN, next::add), null);
     if (rest != null) {
       fillFrom = rest;
+    } else if (++fillTable < BY_DIGEST.size()) {
+      fillFrom = Keys.first();
     } else if (next.isFull()) {
       // After many deletions the estimate is far too low.
       beginFilter(next.added());
@@ -242,6 +248,7 @@ public final class StoreFolder implements AutoCloseable {
 
   private void beginFilter(long leastRows) throws IOException {
     nextFilter = new DigestFilter(Math.max(leastRows, with(RocksTables::estimateDigests, 0L)));
+    fillTable = 0;
     fillFrom = Keys.first();
   }
 

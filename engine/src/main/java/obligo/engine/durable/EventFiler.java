@@ -1,0 +1,177 @@
+package obligo.engine.durable;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.engine.rules.Plans;
+import obligo.engine.settler.JournalReader;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteWriter;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.planner.Index;
+import obligo.planner.Lookup;
+import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
+import obligo.protocol.KeyDigest;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the {@link EventTable} up to date with the journal, and with the rules that need it. */
+final class EventFiler {
+  /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
+  private static final long MOST_LAG_EPOCHS = 30;
+
+  private static final int ROWS_A_SWEEP = 512;
+  private static final int SWEPT_FOR_A_ROW = 2;
+
+  /** An index that a long look-back reads, and the last version of the rules with such a one. */
+  private record Wanted(Index index, int version) {}
+
+  private final DurableContext context;
+  private final EventTable table;
+  private final JournalReader journal;
+  private final KeyDigest digest;
+  private final Names<QueryName> names;
+  private final Map<QueryName, FiledIndex> filed = new HashMap<>();
+  private final Map<QueryName, Wanted> wanted = new LinkedHashMap<>();
+  private @Nullable BatchBytes codec;
+  private long owedToTheSweep;
+
+  EventFiler(DurableContext context, EventTable table) {
+    this.context = context;
+    this.table = table;
+    journal = new JournalReader(context.journal());
+    digest = new KeyDigest(context.plans().cache().digestSecret());
+    names = new Names<>(context.tables(), Progress.INDEX, QueryName::write, QueryName::read);
+    Progress.FILED.forEach(
+        context.tables(), (in, number) -> filed.put(names.get(number), FiledIndex.read(in, number)));
+  }
+
+  void addPlan(Plan plan, int version) {
+    RuleSet rules = plan.ruleSet();
+    codec = new BatchBytes(rules.schema(), rules.topology().nodes().size());
+    for (Lookup lookup : plan.rules().stream().flatMap(Plans::allLookups).toList()) {
+      if (-lookup.first() >= longEpochs() && lookup.query() instanceof Query.Events query) {
+        wanted.put(query.index().name(), new Wanted(query.index(), version));
+      }
+    }
+  }
+
+  /** Whether there is nothing to file or to find. */
+  boolean isIdle() {
+    return wanted.isEmpty();
+  }
+
+  @Nullable FiledIndex filed(Index index) {
+    return filed.get(index.name());
+  }
+
+  /** Types are only ever added, so the newest rules read every event. */
+  BatchBytes codec() {
+    return requireNonNull(codec);
+  }
+
+  /** Returns the work done. */
+  int step(int budget) {
+    long end = context.journal().next() - Math.min(MOST_LAG_EPOCHS, longEpochs() / 2);
+    int work = 0;
+    if (context.journal().next() >= longEpochs()) {
+      List<Index> indexes = inUse();
+      // Those that are furthest on go first, so that a new index holds up no other.
+      indexes.sort((one, other) -> Long.compare(stateOf(other).next, stateOf(one).next));
+      for (int i = 0, after; i < indexes.size(); i = after) {
+        long next = stateOf(indexes.get(i)).next;
+        for (after = i; after < indexes.size() && stateOf(indexes.get(after)).next == next; ) {
+          after++;
+        }
+        work += file(indexes.subList(i, after), end, budget - work);
+      }
+    }
+    return work + sweep();
+  }
+
+  private long longEpochs() {
+    return 2 * context.durability().ageEpochs();
+  }
+
+  private List<Index> inUse() {
+    var rulebook = context.plans().rulebook();
+    int oldest = rulebook.inForceAt(context.journal().first()).number();
+    List<Index> indexes = new ArrayList<>();
+    wanted.values().stream()
+        .filter(each -> each.version() >= oldest)
+        .forEach(each -> indexes.add(each.index()));
+    return indexes;
+  }
+
+  private FiledIndex stateOf(Index index) {
+    return filed.computeIfAbsent(index.name(), name -> new FiledIndex(names.numberOf(name)));
+  }
+
+  /** For indexes that are equally far. */
+  private int file(List<Index> together, long end, int budget) {
+    int work = 0;
+    boolean isChanged = false;
+    FiledIndex first = stateOf(together.getFirst());
+    while (first.next < end && work < budget && context.tables().hasRoom()) {
+      Batch epochs = journal.read(first.next, end - 1);
+      int rows = 0;
+      for (Index index : together) {
+        rows += file(index, epochs);
+      }
+      work += 1 + rows + epochs.events().size() / DurableSettler.EVENTS_A_UNIT;
+      owedToTheSweep += 1L + SWEPT_FOR_A_ROW * rows;
+      isChanged |= rows > 0;
+    }
+    // A node with no such events commits only now and then.
+    if (isChanged || first.epochsUnwritten() >= longEpochs()) {
+      together.stream().map(this::stateOf).forEach(this::write);
+    }
+    return work;
+  }
+
+  private int file(Index index, Batch epochs) {
+    FiledIndex state = stateOf(index);
+    int rows = 0;
+    for (int position = 0; position < epochs.events().size(); position++) {
+      Event event = epochs.events().get(position);
+      if (event.type() == index.type().id() && index.key(event, digest)) {
+        digest.finish();
+        var value = new ByteWriter();
+        codec().writeEvent(event, value);
+        table.add(index, state.number, digest, epochs.epoch(), position, value.toByteArray());
+        rows++;
+      }
+    }
+    if (epochs.end() != Batch.End.SEAL) {
+      var _ = state.unknown.add(epochs.epoch(), epochs.through());
+    }
+    state.next = epochs.through() + 1;
+    return rows;
+  }
+
+  /** Rows go once the journal has dropped their epochs, since nobody can ask about those. */
+  private int sweep() {
+    long first = context.journal().first();
+    if (first == 0 || owedToTheSweep < ROWS_A_SWEEP || !context.tables().hasRoom()) {
+      owedToTheSweep = first == 0 ? 0 : owedToTheSweep;
+      return 0;
+    }
+    owedToTheSweep -= ROWS_A_SWEEP;
+    for (FiledIndex state : filed.values()) {
+      if (state.unknown.add(0, first - 1)) {
+        write(state);
+      }
+    }
+    return table.sweep(first, ROWS_A_SWEEP);
+  }
+
+  private void write(FiledIndex state) {
+    Progress.FILED.put(context.tables(), state.number, state::write);
+  }
+}

@@ -1,0 +1,219 @@
+package obligo.engine.durable;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.ByteReader;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.planner.Need;
+import obligo.planner.Plan;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import obligo.protocol.Answerer;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Feed;
+import obligo.protocol.Gap;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands before a node's settler, and answers the distant past of long look-backs from the store.
+ * The settler then takes the batch from there, so it need not read days of the journal. The store
+ * is only an index of the journal: whatever it lacks, the settler still finds.
+ */
+final class EventHistory implements Answerer {
+  /** Rows that the filter rules out cost about this much less than a read. */
+  private static final int ROWS_A_UNIT = 16;
+
+  private final DurableContext context;
+  private final Answerer settler;
+  private final EventTable table;
+  private final EventFiler filer;
+  private final Map<QueryName, Query> queries = new HashMap<>();
+  private final Deque<Search> searches = new ArrayDeque<>();
+  private int version;
+  private long workDone;
+
+  EventHistory(DurableContext context, Answerer settler) {
+    this.context = context;
+    this.settler = settler;
+    table = new EventTable(context.tables());
+    filer = new EventFiler(context, table);
+  }
+
+  @Override
+  public void accept(Obligations batch, long answeredThrough, Reply reply) {
+    followRules();
+    long through = filer.isIdle() || Feed.isFeed(batch) ? -1 : reachFor(batch);
+    if (through <= Math.max(answeredThrough, batch.firstEpoch() - 1)) {
+      settler.accept(batch, answeredThrough, reply);
+    } else {
+      searches.add(new Search(batch, answeredThrough, through, reply));
+    }
+  }
+
+  /** Does about so much work on filing, and as much on searching. True if any may be left. */
+  boolean step(int budget) {
+    followRules();
+    if (filer.isIdle()) {
+      return false;
+    }
+    int filed = filer.step(budget);
+    workDone += filed;
+    for (long enough = workDone + budget; workDone < enough && !searches.isEmpty(); ) {
+      Search search = searches.remove();
+      if (!search.reply.isCancelled() && !search.advance(enough)) {
+        searches.add(search);
+      }
+    }
+    return filed >= budget || !searches.isEmpty();
+  }
+
+  long workDone() {
+    return workDone;
+  }
+
+  private void followRules() {
+    while (version < context.plans().rulebook().version()) {
+      Plan plan = context.plans().version(++version);
+      plan.queries().forEach(query -> queries.putIfAbsent(query.name(), query));
+      filer.addPlan(plan, version);
+    }
+  }
+
+  /** The last epoch through which the store can answer for every row of a batch. */
+  private long reachFor(Obligations batch) {
+    long[] filedThrough = new long[batch.questions().size()];
+    for (int question = 0; question < filedThrough.length; question++) {
+      Query.Events query = queryOf(batch, question);
+      FiledIndex filed = query == null ? null : filer.filed(query.index());
+      filedThrough[question] = filed == null ? -1 : filed.next - 1;
+    }
+    long through = Epochs.FOREVER;
+    long recent = context.journal().next() - context.durability().ageEpochs();
+    for (int row = 0; row < batch.size(); row++) {
+      // The settler has recent epochs in the heap.
+      long filed = batch.from(row) < recent ? filedThrough[batch.question(row)] : -1;
+      through = Math.min(through, Math.max(filed, batch.from(row) - 1));
+    }
+    return batch.size() == 0 ? -1 : Math.min(through, batch.lastEpoch());
+  }
+
+  private Query.@Nullable Events queryOf(Obligations batch, int question) {
+    return queries.get(batch.questions().get(question).query()) instanceof Query.Events events
+        ? events
+        : null;
+  }
+
+  /** One batch's epochs after {@code answeredThrough}, and up to {@code through}. */
+  private final class Search {
+    private final Obligations batch;
+    private final long answeredThrough;
+    private final long through;
+    private final Reply reply;
+    private final Matches matches = new Matches();
+
+    /** By question, the first epoch that a row of it has searched. */
+    private final Map<Integer, Long> searchedFrom = new HashMap<>();
+
+    private int row;
+
+    Search(Obligations batch, long answeredThrough, long through, Reply reply) {
+      this.batch = batch;
+      this.answeredThrough = answeredThrough;
+      this.through = through;
+      this.reply = reply;
+    }
+
+    /** Returns true once the settler has the batch. */
+    boolean advance(long enoughWork) {
+      for (; row < batch.size() && workDone < enoughWork; row++) {
+        long from = Math.max(batch.from(row), answeredThrough + 1);
+        long to = Math.min(batch.to(row), through);
+        if (from <= to) {
+          Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
+          searchedFrom.merge(batch.question(row), from, Math::min);
+          workDone +=
+              table.find(
+                  query.index(),
+                  filedOf(batch.question(row)).number,
+                  batch,
+                  row,
+                  from,
+                  to,
+                  (event, epoch, position, witness) -> add(query, event, epoch, position, witness));
+        }
+        workDone += row % ROWS_A_UNIT == 0 ? 1 : 0;
+      }
+      if (row < batch.size()) {
+        return false;
+      }
+      List<Gap> gaps = gaps();
+      if (matches.size() > 0 || !gaps.isEmpty() || through == batch.lastEpoch()) {
+        boolean isLast = through == batch.lastEpoch();
+        reply.send(new Answers(matches, gaps, isLast ? Coverage.EVERYTHING : Coverage.of(through)));
+      }
+      if (through < batch.lastEpoch()) {
+        settler.accept(batch, through, reply);
+      }
+      return true;
+    }
+
+    /** Returns whether the row needs more. */
+    private boolean add(Query.Events query, byte[] stored, long epoch, int position, long witness) {
+      int node = context.node();
+      Values report = Values.NONE;
+      if (!query.filter().isEmpty() || query.reportsEvents()) {
+        Event event = filer.codec().readEvent(new ByteReader(stored));
+        if (!query.matches(event, node, epoch, position, batch.arguments(row))) {
+          return true;
+        }
+        report = query.reportsEvents() ? query.report(event) : report;
+      }
+      int last = matches.size() - 1;
+      boolean isOfTheSameEpoch =
+          last >= 0
+              && matches.obligation(last) == row
+              && matches.epoch(last) == epoch
+              && matches.witness(last) == witness;
+      Values merged =
+          isOfTheSameEpoch && query.reportsEvents() ? query.merge(matches.report(last), report) : null;
+      if (merged != null) {
+        matches.replaceReport(last, merged);
+      } else if (isOfTheSameEpoch && !query.reportsEvents()) {
+        matches.replaceValue(last, matches.value(last) + 1);
+      } else {
+        matches.add(row, node, epoch, query.reportsEvents() ? position : 1, report);
+        matches.setWitness(last + 1, witness);
+      }
+      return !batch.needsAny(row);
+    }
+
+    /** Read last, so they cover whatever the sweep has deleted meanwhile. */
+    private List<Gap> gaps() {
+      var all = new GapRanges();
+      searchedFrom.forEach(
+          (question, from) ->
+              filedOf(question)
+                  .unknown
+                  .in(from, through)
+                  .forEach((first, last) -> all.add(Math.max(first, from), Math.min(last, through))));
+      List<Gap> gaps = new ArrayList<>();
+      all.in(0, through).forEach((first, last) -> gaps.add(new Gap(context.node(), first, last)));
+      return gaps;
+    }
+
+    private FiledIndex filedOf(int question) {
+      return requireNonNull(filer.filed(requireNonNull(queryOf(batch, question)).index()));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package obligo.engine.durable;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/** How much of the journal the {@link EventTable} has under one index. */
+final class FiledIndex {
+  /** Its number in the store. */
+  final int number;
+
+  /** The first epoch that has not been filed. */
+  long next;
+
+  /** The journal's gaps before that, and the epochs whose rows may have been deleted. */
+  final GapRanges unknown;
+
+  private long written;
+
+  FiledIndex(int number) {
+    this(number, 0, new GapRanges());
+  }
+
+  private FiledIndex(int number, long next, GapRanges unknown) {
+    this.number = number;
+    this.next = next;
+    this.unknown = unknown;
+    written = next;
+  }
+
+  static FiledIndex read(ByteReader in, int number) {
+    return new FiledIndex(number, in.readVarint(), GapRanges.read(in));
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(next);
+    unknown.write(out);
+    written = next;
+  }
+
+  long epochsUnwritten() {
+    return next - written;
+  }
+}
