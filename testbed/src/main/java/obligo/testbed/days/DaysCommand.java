@@ -70,6 +70,17 @@ public final class DaysCommand implements Subcommand {
       description = "Keep the cluster's data and logs here. By default they are deleted.")
   @Nullable Path data;
 
+  @Option(
+      names = "--no-rehearsal",
+      description = "Treat no process as busy, so that the cluster starts in seconds.")
+  boolean isPlain;
+
+  @Option(
+      names = "--write",
+      paramLabel = "FOLDER",
+      description = "Run nothing, and write the workload and its verdicts for backtest or replay.")
+  @Nullable Path written;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (nodes < 3 || holds < 0 || holdsAnEpoch < 3 || rate < 30 || seconds < 1) {
@@ -85,6 +96,10 @@ public final class DaysCommand implements Subcommand {
                 nodes, holds / holdsAnEpoch, holdsAnEpoch, 10 * liveS, rate / 10, seed),
             DaysRule.of(
                 families.isEmpty() ? EnumSet.allOf(DaysRule.Family.class) : Set.copyOf(families)));
+    if (written != null) {
+      DaysFolder.write(days, written);
+      return 0;
+    }
     try (LocalCluster cluster = start(days);
         var run = new DaysRun(days, cluster);
         var crew = new Crew()) {
@@ -105,7 +120,7 @@ public final class DaysCommand implements Subcommand {
             .withCore(Core.NEW)
             .withLimits(IngestLimits.DEFAULT.with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX));
     List<String> names = days.topology().nodes();
-    Set<String> busy = Set.of(names.getFirst(), names.get(days.regions()));
+    Set<String> busy = isPlain ? Set.of() : Set.of(names.getFirst(), names.get(days.regions()));
     return data == null
         ? LocalCluster.startTemporary(folder, settings, busy)
         : LocalCluster.start(folder, data, settings, busy);

@@ -37,6 +37,10 @@ record DaysRule(Family family, int days) {
     return rules;
   }
 
+  String name() {
+    return family.name().toLowerCase(Locale.ROOT) + "_" + days;
+  }
+
   long epochs() {
     return family == Family.PROMPT ? PROMPT_EPOCHS : days * EPOCHS_A_DAY;
   }
@@ -65,11 +69,7 @@ record DaysRule(Family family, int days) {
           case VELOCITY -> "count[-%d,0](hold(account == h.account) at here) <= " + limit();
           case DUPLICATE -> "not once[1,%d] hold(reference == h.reference) at here";
         };
-    return "rule %s_%d on h: hold%s at regions\n  expect %s\n"
-        .formatted(
-            family.name().toLowerCase(Locale.ROOT),
-            days,
-            filter,
-            String.format(Locale.ROOT, formula, epochs()));
+    return "rule %s on h: hold%s at regions\n  expect %s\n"
+        .formatted(name(), filter, String.format(Locale.ROOT, formula, epochs()));
   }
 }

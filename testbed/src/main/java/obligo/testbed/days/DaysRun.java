@@ -31,7 +31,7 @@ final class DaysRun implements AutoCloseable {
   static final int FAILOVER_S = 20;
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final long MOST_EPOCHS_A_BATCH = 100_000;
+  static final long MOST_EPOCHS_A_BATCH = 100_000;
   private static final int ON_TIME_MS = 500;
 
   /** The history has been taken in once no process uses more of a core than this. */
