@@ -166,6 +166,10 @@ public final class Matches {
     return report == null ? Values.NONE : report;
   }
 
+  public void replaceValue(int row, long value) {
+    words[row * WIDTH + 2] = value;
+  }
+
   public void replaceReport(int row, Values report) {
     if (reports == null || row >= reports.length) {
       int rows = words.length / WIDTH;

@@ -1,6 +1,7 @@
 package obligo.engine.durable;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,7 +50,8 @@ final class EventFiler {
     digest = new KeyDigest(context.plans().cache().digestSecret());
     names = new Names<>(context.tables(), Progress.INDEX, QueryName::write, QueryName::read);
     Progress.FILED.forEach(
-        context.tables(), (in, number) -> filed.put(names.get(number), FiledIndex.read(in, number)));
+        context.tables(),
+        (in, number) -> filed.put(names.get(number), FiledIndex.read(in, number)));
   }
 
   void addPlan(Plan plan, int version) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.planner.Need;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
@@ -126,6 +125,7 @@ final class EventHistory implements Answerer {
     private final Map<Integer, Long> searchedFrom = new HashMap<>();
 
     private int row;
+    private boolean endsAWindow;
 
     Search(Obligations batch, long answeredThrough, long through, Reply reply) {
       this.batch = batch;
@@ -141,6 +141,7 @@ final class EventHistory implements Answerer {
         long to = Math.min(batch.to(row), through);
         if (from <= to) {
           Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
+          endsAWindow |= batch.to(row) <= through;
           searchedFrom.merge(batch.question(row), from, Math::min);
           workDone +=
               table.find(
@@ -158,7 +159,7 @@ final class EventHistory implements Answerer {
         return false;
       }
       List<Gap> gaps = gaps();
-      if (matches.size() > 0 || !gaps.isEmpty() || through == batch.lastEpoch()) {
+      if (matches.size() > 0 || !gaps.isEmpty() || endsAWindow) {
         boolean isLast = through == batch.lastEpoch();
         reply.send(new Answers(matches, gaps, isLast ? Coverage.EVERYTHING : Coverage.of(through)));
       }
@@ -186,7 +187,9 @@ final class EventHistory implements Answerer {
               && matches.epoch(last) == epoch
               && matches.witness(last) == witness;
       Values merged =
-          isOfTheSameEpoch && query.reportsEvents() ? query.merge(matches.report(last), report) : null;
+          isOfTheSameEpoch && query.reportsEvents()
+              ? query.merge(matches.report(last), report)
+              : null;
       if (merged != null) {
         matches.replaceReport(last, merged);
       } else if (isOfTheSameEpoch && !query.reportsEvents()) {
@@ -206,7 +209,8 @@ final class EventHistory implements Answerer {
               filedOf(question)
                   .unknown
                   .in(from, through)
-                  .forEach((first, last) -> all.add(Math.max(first, from), Math.min(last, through))));
+                  .forEach(
+                      (first, last) -> all.add(Math.max(first, from), Math.min(last, through))));
       List<Gap> gaps = new ArrayList<>();
       all.in(0, through).forEach((first, last) -> gaps.add(new Gap(context.node(), first, last)));
       return gaps;

@@ -6,10 +6,8 @@ import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
-import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.model.Event;
 import obligo.planner.Index;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
@@ -46,7 +44,9 @@ final class EventTable {
     tables.put(Table.EVENTS, key.toByteArray(), event);
   }
 
-  /** Visits the events of an obligation's key, or prefix, in these epochs. Returns the work done. */
+  /**
+   * Visits the events of an obligation's key, or prefix, in these epochs. Returns the work done.
+   */
   int find(
       Index index, int number, Obligations rows, int row, long from, long to, Visitor visitor) {
     long high = maskOf(index) ^ rows.keyHigh(row);

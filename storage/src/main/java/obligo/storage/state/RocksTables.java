@@ -153,11 +153,11 @@ final class RocksTables implements AutoCloseable {
   }
 
   /** Gives the digests of so many rows, and returns the next row's key unless there is none. */
-  byte @Nullable [] digests(Table table, byte[] from, int limit, LongConsumer digests) throws RocksDBException {
+  byte @Nullable [] digests(Table table, byte[] from, int limit, LongConsumer digests)
+      throws RocksDBException {
     try (var options = new ReadOptions();
         RocksIterator at =
-            db.newIterator(
-                familyOf(table), options.setTotalOrderSeek(true).setFillCache(false))) {
+            db.newIterator(familyOf(table), options.setTotalOrderSeek(true).setFillCache(false))) {
       byte[] digest = new byte[Long.BYTES];
       at.seek(from);
       for (int left = limit; left > 0 && at.isValid(); left--) {
@@ -173,7 +173,8 @@ final class RocksTables implements AutoCloseable {
   long estimateDigests() throws RocksDBException {
     long rows = 0;
     for (Table table : Table.values()) {
-      rows += table.isByDigest() ? db.getLongProperty(familyOf(table), "rocksdb.estimate-num-keys") : 0;
+      rows +=
+          table.isByDigest() ? db.getLongProperty(familyOf(table), "rocksdb.estimate-num-keys") : 0;
     }
     return rows;
   }

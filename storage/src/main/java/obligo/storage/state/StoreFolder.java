@@ -1,6 +1,5 @@
 package obligo.storage.state;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import obligo.engine.store.Changes;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
@@ -30,7 +30,8 @@ public final class StoreFolder implements AutoCloseable {
   /** A commit waits for at most so many rows to be read into a new filter. */
   private static final int ROWS_A_TURN = 16_384;
 
-  private static final List<Table> BY_DIGEST = Stream.of(Table.values()).filter(Table::isByDigest).toList();
+  private static final List<Table> BY_DIGEST =
+      Stream.of(Table.values()).filter(Table::isByDigest).toList();
 
   /** A file fails its checksum, or does not fit the others. Opening it again would not help. */
   static final class Damaged extends IOException {
@@ -140,7 +141,8 @@ public final class StoreFolder implements AutoCloseable {
       return false;
     }
     byte[] rest =
-        this.<byte @Nullable []>with(open -> open.digests(BY_DIGEST.get(fillTable), fillFrom, ROWS_A_TURN, next::add), null);
+        this.<byte @Nullable []>with(
+            open -> open.digests(BY_DIGEST.get(fillTable), fillFrom, ROWS_A_TURN, next::add), null);
     if (rest != null) {
       fillFrom = rest;
     } else if (++fillTable < BY_DIGEST.size()) {

@@ -62,6 +62,14 @@ class DurablePathTest {
       rule each on h: hold at b expect always[0,90] (capture() at c implies eventually[0,12] refund() at a)
       """;
 
+  private static final String LOOK_BACKS =
+      """
+      rule new on h: hold at all expect not once[1,150] hold(id == h.id) at here
+      rule few on h: hold at a expect count[-90,0](capture(id == h.id, amount >= h.amount) at b) <= 1
+      rule early on h: hold at b expect (once[40,80] refund(id == h.id) at all)
+        or (eventually[0,40] capture(id == h.id) at c)
+      """;
+
   private record Logged(Verdict verdict, long atMs) {}
 
   private final VirtualTime time = new VirtualTime();
@@ -142,6 +150,45 @@ class DurablePathTest {
         });
 
     closeAndCheck(cluster);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void longLookBacksAreRightThroughCrashesAndLostStores(int seed) {
+    slownessMs = 150;
+    keepsJournals = true;
+    VirtualCluster cluster = start(LOOK_BACKS, seed);
+    feed(
+        cluster,
+        _ -> {
+          int node = random.nextInt(NODES);
+          int lot = random.nextInt(30);
+          if (lot == 0) {
+            cluster.leader(node).ifPresent(VirtualMonitor::stop);
+            cluster.stores().replace(node, new MemoryStateStore());
+          }
+          if (lot < 3) {
+            restart(cluster, node);
+          }
+        });
+
+    assertThat(rows(cluster, Table.EVENTS)).isPositive();
+    closeAndCheck(cluster);
+  }
+
+  @Test
+  void aSuccessorAnswersALongLookBackWithoutReadingItsJournal() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect not once[1,25920000] hold(id == h.id) at here", 0);
+    int holds = 20_000;
+    seal(cluster, 0, 0, events(HOLD, holds));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    restart(cluster, 0);
+    seal(cluster, 50, 0, events(HOLD, 3));
+    IntStream.range(51, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log.values()).filteredOn(logged -> logged.verdict() == Verdict.BROKEN).hasSize(3);
+    assertThat(cluster.leader(0).orElseThrow().monitor().workDone()).isLessThan(holds / 4);
   }
 
   @Test
