@@ -1,5 +1,7 @@
 package obligo.client;
 
+import java.io.InputStream;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -42,6 +44,18 @@ public final class Operator {
             .header("Content-Type", "application/json")
             .POST(BodyPublishers.ofString(json));
     return text(Call.once(path, request, POST_SILENCE));
+  }
+
+  /** Reads the body of an answer. It is called again, from the start, if that is cut short. */
+  @FunctionalInterface
+  public interface Download<T> {
+    T read(InputStream body) throws IOException;
+  }
+
+  /** Posts nothing to a path that may be asked again, and whose answer is too long to hold. */
+  public <T> T download(String path, Download<T> reader) {
+    var call = Call.repeatable(path, endpoints.request().POST(BodyPublishers.noBody()), POST_SILENCE);
+    return new Seeker(endpoints).call(call, endpoints.patience(), reader::read);
   }
 
   public Vocabulary vocabulary() {

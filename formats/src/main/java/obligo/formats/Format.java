@@ -83,6 +83,9 @@ public enum Format {
   /** The cursor file of {@code obligo alert}. */
   ALERT_FILE(Scope.EXTERNAL, 'A', 1),
 
+  /** The manifest of a backup. The files that it lists are in the stored formats. */
+  BACKUP(Scope.EXTERNAL, 'b', 1),
+
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3),
 
   TOKEN_FILE(Scope.EXTERNAL, 'T', 1);

@@ -432,6 +432,30 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/backups/{backup}/{step}:
+    post:
+      operationId: backupStep
+      summary: One step of `obligo backup` at this process. Only that command should use it, and it may change with any release.
+      x-role: operator
+      parameters:
+        - {name: backup, in: path, required: true, example: 5e0f, schema: {type: string, pattern: "^[0-9a-f]{1,32}$"}}
+        - {name: step, in: path, required: true, example: end, schema: {type: string, enum: [begin, hold, cut_partitions, cut_journals, release, pin, fetch, renew, end]}}
+        - {name: file, in: query, description: "For `fetch`, a place in the list that `pin` gave.", schema: {type: integer}}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster: {type: string}
+                  formats: {type: string}
+                  groups: {type: array, items: {type: integer}}
+                  files: {type: array, items: {type: object, properties: {group: {type: integer}, name: {type: string}, bytes: {type: integer, format: int64}, stamp: {type: string}}}}
+            application/octet-stream: {}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/alerter:
     post:
       operationId: alerterDelivers

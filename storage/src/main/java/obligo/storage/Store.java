@@ -1,5 +1,6 @@
 package obligo.storage;
 
+import obligo.storage.raft.LeadersPin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -164,6 +165,11 @@ public final class Store implements AutoCloseable {
             : transport.call(process, group.participant(), request))
         .orTimeout(settings.electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(reply -> Frontier.read(new ByteReader(reply)));
+  }
+
+  /** Begins a backup of each group that this process leads. The caller closes them. */
+  public List<GroupPin> beginBackup(Path pins) {
+    return replicas.values().stream().flatMap(each -> LeadersPin.begin(each, pins).stream()).toList();
   }
 
   /** Completes if a replica has stopped for good, since this build cannot read its data. */

@@ -1,5 +1,8 @@
 package obligo.cli.cluster;
 
+import obligo.formats.Folders;
+import obligo.language.FolderListing;
+import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -41,6 +44,17 @@ import tools.jackson.databind.json.JsonMapper;
 public record DataFolder(Path path) {
   /** Where a deployment in this folder finds its rules. */
   public static final String WORKLOAD = "workload";
+
+  /** The files of a workload folder that a cluster's processes read. */
+  public static List<Path> filesOfWorkload(Path folder) {
+    List<Path> files = new ArrayList<>();
+    files.add(FolderListing.entry(folder, "topology.json"));
+    files.addAll(WorkloadFolder.ruleFiles(folder));
+    Optional.of(FolderListing.entry(folder, Sources.FILE))
+        .filter(Files::exists)
+        .ifPresent(files::add);
+    return files;
+  }
 
   public Path deploymentFile() {
     return path.resolve("deployment.json");
@@ -170,10 +184,8 @@ public record DataFolder(Path path) {
   }
 
   void delete() {
-    try (var files = Files.walk(path)) {
-      for (Path file : files.toList().reversed()) {
-        Files.delete(file);
-      }
+    try {
+      Folders.delete(path);
     } catch (IOException e) {
       System.err.println("could not delete " + path + ": " + e.getMessage());
     }

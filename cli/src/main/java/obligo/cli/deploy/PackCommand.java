@@ -1,5 +1,8 @@
 package obligo.cli.deploy;
 
+import obligo.node.host.FolderOrigin;
+import obligo.formats.Folders;
+import obligo.cli.cluster.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +28,8 @@ import picocli.CommandLine.Parameters;
     name = "pack",
     description = {
       "Copy the files that one machine needs into a folder.",
-      "It gets its own processes' keys, and neither the authority's key nor any token."
+      "It gets its own processes' keys, and neither the authority's key nor any token.",
+      "After a restore, its processes' data is moved there too."
     },
     footer = {"", "Example:", "  ./obligo pack cluster/deployment.json m1 for-m1"})
 public final class PackCommand implements Subcommand {
@@ -56,8 +60,19 @@ public final class PackCommand implements Subcommand {
       PrivateFiles.createFolders(copy.resolveSibling(""));
       DurableFiles.replace(copy, Files.readAllBytes(source));
     }
+    for (ProcessSpec process : DeploymentFile.read(file).processesOn(machine)) {
+      moveIfRestored(Path.of(process.data()), root);
+    }
     System.out.println(target.resolve(file.getFileName()));
     return 0;
+  }
+
+  /** It is moved, so that no later pack holds data that the cluster has left behind. */
+  private void moveIfRestored(Path data, Path root) throws IOException {
+    if (data.startsWith(root) && FolderOrigin.isUnusedCopy(data)) {
+      Folders.move(data, target.resolve(root.relativize(data)));
+      System.err.println("the restored data of " + data.getFileName() + " has moved to " + target);
+    }
   }
 
   private List<Path> needed(Deployment deployment) throws IOException {
@@ -66,14 +81,9 @@ public final class PackCommand implements Subcommand {
       throw new BadInput(file + " puts no process on a machine called " + machine);
     }
     Secrets secrets = Secrets.of(deployment);
-    Path rules = Path.of(deployment.rules());
     List<Path> files = new ArrayList<>();
     files.add(file.toAbsolutePath().normalize());
-    files.add(FolderListing.entry(rules, "topology.json"));
-    files.addAll(WorkloadFolder.ruleFiles(rules));
-    Optional.of(FolderListing.entry(rules, Sources.FILE))
-        .filter(Files::exists)
-        .ifPresent(files::add);
+    files.addAll(DataFolder.filesOfWorkload(Path.of(deployment.rules())));
     files.add(secrets.authorityCertificate());
     files.add(secrets.tokens().file());
     processes.forEach(process -> files.add(secrets.identity(process.name())));

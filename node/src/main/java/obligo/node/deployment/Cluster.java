@@ -110,6 +110,9 @@ public record Cluster(
     if (deployment.settings().core() == Core.NEW) {
       sha.update("new core\n".getBytes(UTF_8));
     }
+    if (!deployment.settings().incarnation().isEmpty()) {
+      sha.update(("incarnation " + deployment.settings().incarnation() + "\n").getBytes(UTF_8));
+    }
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != 0) {
       sha.update(("first epoch " + firstEpoch + "\n").getBytes(UTF_8));

@@ -65,6 +65,9 @@ public final class DeploymentFile {
     if (deployment.settings().core() == Core.OLD) {
       root.withObject("/settings").remove("core"); // For the same reason.
     }
+    if (deployment.settings().incarnation().isEmpty()) {
+      root.withObject("/settings").remove("incarnation");
+    }
     DurableFiles.replace(
         file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
   }

@@ -35,6 +35,8 @@ import obligo.transport.Address;
  *     no {@code explain} or {@code find}, does not ration its heap, and cannot take over a cluster
  *     of the old core. Turn it on, when a cluster is born, to try rules that only it knows
  *     (journal/new-core-on-real-processes.md)
+ * @param incarnation empty, or a random text that {@code restore} has drawn. Processes and data
+ *     folders of another are refused
  */
 public record Settings(
     JournalMode journal,
@@ -47,7 +49,8 @@ public record Settings(
     Timetable timetable,
     IngestLimits limits,
     Tuning tuning,
-    Core core) {
+    Core core,
+    String incarnation) {
 
   /** As a retention: the replicas of the log on a machine share half of its disk. */
   public static final long HALF_THE_DISK = -1;
@@ -64,7 +67,8 @@ public record Settings(
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           Tuning.DEFAULT,
-          Core.OLD);
+          Core.OLD,
+          "");
 
   /** What "saved" means. */
   public enum JournalMode {
@@ -127,6 +131,10 @@ public record Settings(
     return changed(copy -> copy.core = other);
   }
 
+  public Settings withIncarnation(String other) {
+    return changed(copy -> copy.incarnation = other);
+  }
+
   private Settings changed(Consumer<Builder> change) {
     var copy = new Builder();
     change.accept(copy);
@@ -144,6 +152,7 @@ public record Settings(
     IngestLimits limits = limits();
     Tuning tuning = tuning();
     Core core = core();
+    String incarnation = incarnation();
 
     Settings build() {
       return new Settings(
@@ -157,7 +166,8 @@ public record Settings(
           timetable,
           limits,
           tuning,
-          core);
+          core,
+          incarnation);
     }
   }
 }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * Every build must read every other's label, so its layout has no version and never changes.
  */
-final class FolderClaim {
+public final class FolderClaim {
   static final String ADVICE =
       ". Run the build that wrote this data. Or, if its other replicas are sound, move the folder"
           + " away, and the process will catch up from them";
@@ -62,7 +62,7 @@ final class FolderClaim {
 
   private FolderClaim() {}
 
-  static void claim(Path folder, String process, byte[] clusterDigest) {
+  public static void claim(Path folder, String process, byte[] clusterDigest) {
     Path file = folder.resolve("owner");
     String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process;
     var label = new Label(owner, Format.manifest(Format.Scope.STORED));
@@ -95,7 +95,7 @@ final class FolderClaim {
     if (!found.owner().equals(owner)) {
       throw new BadInput(
           folder
-              + " was written by another process, on the other core, or with other rules, nodes, seats or undeclared_types. Start"
+              + " was written by another process, on the other core, on the other side of a restore, or with other rules, nodes, seats or undeclared_types. Start"
               + " with the ones that the cluster began with, or with an empty folder");
     }
   }

@@ -80,6 +80,7 @@ public final class Host implements AutoCloseable {
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile @Nullable StandIns standIns;
   private volatile @Nullable Store store;
+  private volatile @Nullable Backups backups;
   private volatile @Nullable ControlWitness witness;
 
   public Host(
@@ -176,6 +177,7 @@ public final class Host implements AutoCloseable {
     }
     Store opened = new Store(settings, lost.sparing(calls));
     store = opened;
+    backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     calls.listen(
         (caller, request) ->
@@ -431,6 +433,7 @@ public final class Host implements AutoCloseable {
     Optional.ofNullable(store).ifPresent(opened -> lost.names().forEach(opened::giveUpOn));
     Optional.ofNullable(standIns).ifPresent(StandIns::tend);
     replicas.values().forEach(Replica::tend);
+    backups().tend(System.nanoTime());
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       var _ = dialHubs();
     }
@@ -495,6 +498,11 @@ public final class Host implements AutoCloseable {
 
   public Optional<DiskHealth> diskHealth() {
     return Optional.ofNullable(store).map(Store::diskHealth);
+  }
+
+  /** Only once it is open. */
+  public Backups backups() {
+    return Objects.requireNonNull(backups);
   }
 
   public AlerterHeartbeat alerter() {

@@ -53,6 +53,7 @@ public final class Api {
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     Rulebooks rules = new Rulebooks(host, peers, status);
+    BackupRequests backups = new BackupRequests(host);
     routes =
         List.of(
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
@@ -82,6 +83,7 @@ public final class Api {
                 OPERATOR,
                 (request, path) -> status.loseSite(request, path.group(1))),
             post("/v1/accepted-loss", OPERATOR, (request, _) -> status.acceptLoss(request)),
+            post(BackupRequests.PATH, OPERATOR, backups::handle),
             post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),
             get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
             get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),

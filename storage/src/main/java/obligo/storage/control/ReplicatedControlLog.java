@@ -43,6 +43,10 @@ public final class ReplicatedControlLog implements ControlLog, Machine.Factory {
 
   @Override
   public CompletableFuture<ControlState> append(long term, byte[] command) {
+    return replica.hold().passage().thenCompose(_ -> submit(term, command));
+  }
+
+  private CompletableFuture<ControlState> submit(long term, byte[] command) {
     return replica
         .tenure()
         .filter(tenure -> tenure.term() == term)

@@ -70,6 +70,11 @@ public final class Disk {
     return root.resolve("raft");
   }
 
+  /** In the order in which a file of the log passes through them. */
+  List<Path> logDirectories() {
+    return List.of(log, sealedLog);
+  }
+
   public Path snapshotFile() {
     return root.resolve("snapshot");
   }

@@ -1,5 +1,6 @@
 package obligo.storage.disk;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -56,6 +57,11 @@ final class SealedFile {
       throw new IOException("entry " + entry.getIndex() + " lies in the place of entry " + index);
     }
     return entry;
+  }
+
+  /** Its bytes up to the end of the last entry that its name says. */
+  byte[] withoutWhatFollows() {
+    return Arrays.copyOf(bytes, entryAt(offsets[offsets.length - 1]).limit() + Integer.BYTES);
   }
 
   LogEntryProto last() throws IOException {

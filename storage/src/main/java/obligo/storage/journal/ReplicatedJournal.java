@@ -208,8 +208,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         .tenure()
         .map(
             tenure ->
-                CompletableFuture.supplyAsync(
-                        () -> JournalCommand.recovery(releasedIn(tenure), more), replica.writer())
+                replica.hold().passage().thenApplyAsync(
+                        _ -> JournalCommand.recovery(releasedIn(tenure), more), replica.writer())
                     .thenCompose(tenure::submit)
                     .handle((_, failure) -> failure == null)
                     .completeOnTimeout(false, ANSWER_WITHIN_S, TimeUnit.SECONDS))
@@ -364,6 +364,10 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       if (tenure.filter(held -> !held.isOver()).isEmpty()) {
         return;
       }
+      if (replica.hold().isOn()) {
+        var _ = replica.hold().passage().thenRun(() -> releaseBefore(epoch));
+        return;
+      }
       boolean further = released() < epoch;
       release = new Release(tenure.orElseThrow().term(), Math.max(epoch, released()));
       // With a full disk no batch will come to carry the release, and only that can make room.
@@ -374,7 +378,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
     private CompletableFuture<?> submitAfter(
         CompletableFuture<?> earlier, Supplier<byte[]> command) {
-      return earlier.thenComposeAsync(
+      return earlier.thenCompose(_ -> replica.hold().passage()).thenComposeAsync(
           _ -> tenure.orElseThrow().submit(command.get()), replica.writer());
     }
   }

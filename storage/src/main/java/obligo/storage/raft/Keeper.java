@@ -50,6 +50,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean isSnapshotWanted = new AtomicBoolean();
+  private final Hold trimming = new Hold();
   private volatile @Nullable Member member;
   private volatile Room room = Room.AMPLE;
   private volatile boolean isSnapshotDamaged;
@@ -102,6 +103,11 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
 
   Optional<String> whyTorn() {
     return scrubber.complaint();
+  }
+
+  /** While it is on, no snapshot is saved, and no file of the log is purged or moved. */
+  Hold trimming() {
+    return trimming;
   }
 
   Absences absences() {
@@ -211,7 +217,9 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       reviewHeadStart(running);
       checkSnapshot();
       succession.review(running, isFitToLead());
-      cut(running, purger);
+      if (!trimming.isOn()) {
+        cut(running, purger);
+      }
       Optional<Snapshot> fetched = fetchIfBehind(running);
       if (fetched.isPresent()) {
         return fetched;

@@ -31,6 +31,7 @@ public final class Replica implements AutoCloseable {
   private final Peers peers;
   private final Disk disk;
   private final Keeper keeper;
+  private final Hold hold = new Hold();
   private final ExecutorService receiving;
   private final ScheduledExecutorService writer;
 
@@ -70,6 +71,14 @@ public final class Replica implements AutoCloseable {
 
   public Keeper keeper() {
     return keeper;
+  }
+
+  /**
+   * It is on while a backup cuts all groups. A journal's or the control log's command must wait for
+   * it if it rests on what another group has committed, which that group's cut may lack.
+   */
+  public Hold hold() {
+    return hold;
   }
 
   /** The one thread that submits commands. Whoever uses it bounds what waits for it. */

@@ -1,0 +1,143 @@
+package obligo.cli.backup;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import obligo.cli.backup.Manifest.Entry;
+import obligo.cli.cluster.Connection;
+import obligo.cli.cluster.DataFolder;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
+import obligo.node.report.BackupReply;
+import obligo.node.security.Secrets;
+
+/** Copies a running cluster into a {@link BackupFolder}, whose lock the caller holds. */
+final class Backup {
+  private static final int ATTEMPTS = 6;
+  private static final Duration BETWEEN_ATTEMPTS = Duration.ofSeconds(2);
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
+
+  private final DataFolder data;
+  private final Connection connection;
+  private final Cluster cluster;
+  private final BackupFolder folder;
+  private final long bytesASecond;
+
+  /** By stamp: the files of the last backup, and those that any attempt of this one has copied. */
+  private final Map<String, Entry> known = new ConcurrentHashMap<>();
+
+  private final LongAdder copied = new LongAdder();
+
+  Backup(DataFolder data, Connection connection, BackupFolder folder, long bytesASecond) {
+    this.data = data;
+    this.connection = connection;
+    this.cluster = Cluster.of(connection.deployment());
+    this.folder = folder;
+    this.bytesASecond = bytesASecond;
+  }
+
+  /** How much has come over the network. */
+  long copiedBytes() {
+    return copied.sum();
+  }
+
+  /** Returns the manifest once all its files are in the folder. */
+  Manifest take() throws IOException, InterruptedException {
+    List<String> earlier = folder.names();
+    if (!earlier.isEmpty()) {
+      learnFrom(folder.manifest(earlier.getLast()));
+    }
+    for (int attempt = 1; ; attempt++) {
+      try (var pin = new ClusterPin(connection, cluster)) {
+        Manifest manifest = copy(pin);
+        if (!earlier.isEmpty()
+            && manifest.taken().replace(':', '-').compareTo(earlier.getLast()) <= 0) {
+          throw new BadInput(
+              "the backup %s is later than this machine's clock, and would be restored in place of this one"
+                  .formatted(earlier.getLast()));
+        }
+        return manifest;
+      } catch (ClusterPin.Interrupted e) {
+        if (attempt == ATTEMPTS) {
+          throw new IOException("no backup was made: " + e.getMessage(), e);
+        }
+        System.err.println("beginning again: " + e.getMessage());
+      }
+      Thread.sleep(BETWEEN_ATTEMPTS);
+    }
+  }
+
+  private void learnFrom(Manifest last) {
+    if (!last.lineage().equals(lineage())) {
+      throw new BadInput(folder.path() + " holds backups of another cluster; name another folder");
+    }
+    last.files().forEach(entry -> known.put(entry.stamp(), entry));
+  }
+
+  private String lineage() {
+    return Manifest.digestOf(connection.deployment().digestSecret());
+  }
+
+  private Manifest copy(ClusterPin pin) throws IOException, InterruptedException {
+    Map<String, BackupReply> pinned = pin.pin();
+    List<Entry> entries = configuration();
+    Parallel.map(List.copyOf(pinned.entrySet()), its -> copy(pin, its.getKey(), its.getValue()))
+        .forEach(entries::addAll);
+    String formats = pinned.values().iterator().next().formats();
+    return new Manifest(TIME.format(pin.taken()), lineage(), formats, entries);
+  }
+
+  private List<Entry> copy(ClusterPin pin, String process, BackupReply pinned)
+      throws InterruptedException {
+    List<Entry> entries = new ArrayList<>();
+    for (BackupReply.File file : pinned.files()) {
+      Entry old = known.get(file.stamp());
+      String sha256 =
+          old != null && folder.has(old) ? old.sha256() : fetch(pin, process, entries.size(), file);
+      entries.add(new Entry(file.group(), file.name(), file.bytes(), file.stamp(), sha256));
+      known.put(file.stamp(), entries.getLast());
+    }
+    return entries;
+  }
+
+  private String fetch(ClusterPin pin, String process, int number, BackupReply.File file)
+      throws InterruptedException {
+    long beganNanos = System.nanoTime();
+    String sha256 = pin.fetch(process, number, body -> folder.put(body, file.bytes()));
+    copied.add(file.bytes());
+    Duration due = Duration.ofSeconds(file.bytes()).dividedBy(bytesASecond);
+    Thread.sleep(due.minusNanos(System.nanoTime() - beganNanos));
+    return sha256;
+  }
+
+  /** All that a new cluster needs beside its replicas. It gets no key, since it makes its own. */
+  private List<Entry> configuration() throws IOException {
+    Deployment deployment = connection.deployment();
+    List<Entry> entries = new ArrayList<>();
+    entries.add(save(Manifest.DEPLOYMENT, data.deploymentFile()));
+    entries.add(save(Manifest.SECRETS + "/tokens", Secrets.of(deployment).tokens().file()));
+    Path rules = Path.of(deployment.rules());
+    for (Path file : DataFolder.filesOfWorkload(rules)) {
+      entries.add(save(DataFolder.WORKLOAD + "/" + rules.relativize(file), file));
+    }
+    return entries;
+  }
+
+  private Entry save(String name, Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    String sha256 = folder.put(new ByteArrayInputStream(content), content.length);
+    return new Entry(Manifest.CONFIGURATION, name, content.length, "", sha256);
+  }
+}

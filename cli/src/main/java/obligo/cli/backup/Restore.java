@@ -1,0 +1,97 @@
+package obligo.cli.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import obligo.cli.backup.Manifest.Entry;
+import obligo.cli.cluster.DataFolder;
+import obligo.formats.DurableFiles;
+import obligo.formats.Folders;
+import obligo.formats.Format;
+import obligo.formats.PrivateFiles;
+import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.host.FolderClaim;
+import obligo.node.host.FolderOrigin;
+import obligo.node.security.Secrets;
+import obligo.storage.ControlLog;
+
+/**
+ * Fills an empty folder with a new incarnation of a backup's cluster. Every seat of a group gets
+ * the same image, so to its processes it is as if all had crashed at once.
+ */
+record Restore(BackupFolder backups, Manifest manifest, DataFolder target) {
+  /** The deployment file comes last, so nothing starts from a restore that was cut short. */
+  Deployment run(UnaryOperator<Deployment> move) throws IOException, InterruptedException {
+    Format.requireReadable(manifest.formats());
+    Path draft = target.path().resolve("deployment.draft");
+    for (Entry entry : manifest.files()) {
+      if (entry.group() == Manifest.CONFIGURATION) {
+        boolean isDeployment = entry.name().equals(Manifest.DEPLOYMENT);
+        write(entry, isDeployment ? draft : target.path().resolve(entry.name()));
+      }
+    }
+    DeploymentFile.write(move.apply(renewed(DeploymentFile.readAsWritten(draft))), draft);
+    Deployment deployment = DeploymentFile.read(draft);
+    Cluster cluster = Cluster.of(deployment);
+    for (ProcessSpec process : deployment.processes()) {
+      Path folder = Path.of(process.data());
+      FolderClaim.claim(folder, process.name(), cluster.digest());
+      FolderOrigin.markAsCopy(folder);
+    }
+    var _ =
+        Parallel.map(
+            manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
+            entry -> writeAtEachSeat(entry, deployment, cluster));
+    Secrets.of(deployment).certify(deployment.processes());
+    target.writeToken(target.operatorToken(deployment));
+    for (Path each : Folders.walk(target.path())) {
+      if (Files.isDirectory(each)) {
+        DurableFiles.sync(each);
+      }
+    }
+    Files.move(draft, target.deploymentFile());
+    DurableFiles.sync(target.path());
+    return deployment;
+  }
+
+  private static Deployment renewed(Deployment old) {
+    return new Deployment(
+            DataFolder.WORKLOAD,
+            Manifest.SECRETS,
+            old.digestSecret(),
+            old.settings().withIncarnation(UUID.randomUUID().toString()),
+            old.processes(),
+            old.nodes(),
+            old.partitions())
+        .withProcesses(process -> process.withData("data/" + process.name()));
+  }
+
+  private Entry writeAtEachSeat(Entry entry, Deployment deployment, Cluster cluster)
+      throws IOException {
+    List<String> seats =
+        entry.group() == ControlLog.GROUP
+            ? cluster.seats().roster().controlSeats()
+            : deployment.seats(entry.group());
+    for (String seat : seats) {
+      write(entry, Path.of(deployment.process(seat).data()).resolve(entry.name()));
+    }
+    return entry;
+  }
+
+  private void write(Entry entry, Path file) throws IOException {
+    PrivateFiles.createFolders(file.toAbsolutePath().resolveSibling(""));
+    try (var channel = PrivateFiles.open(file);
+        OutputStream out = Channels.newOutputStream(channel)) {
+      backups.copy(entry, out);
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package obligo.storage.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import obligo.formats.DurableFiles;
+import obligo.storage.PinnedFile;
+
+/**
+ * Makes second links to all that a replica needs to start as it was after one committed entry.
+ * Nothing may save a snapshot or purge the log meanwhile. If something does, this throws.
+ */
+public final class DiskImage {
+  private final Disk disk;
+  private final Path pins;
+  private final List<PinnedFile> files = new ArrayList<>();
+
+  private DiskImage(Disk disk, Path pins) {
+    this.disk = disk;
+    this.pins = pins;
+  }
+
+  /** The links lie under {@code pins} as the files do under the process's data folder. */
+  public static List<PinnedFile> pin(Disk disk, long lastEntry, Path pins) throws IOException {
+    var image = new DiskImage(disk, pins);
+    Snapshot snapshot = image.pinSnapshot();
+    if (snapshot.last().getIndex() > lastEntry) {
+      throw new IOException(disk.snapshotFile() + " has moved past entry " + lastEntry);
+    }
+    snapshot.catalog().walk(image::pinArchived);
+    image.pinLog(snapshot.last().getIndex() + 1, lastEntry);
+    return image.files;
+  }
+
+  private Snapshot pinSnapshot() throws IOException {
+    if (!DurableFiles.exists(disk.snapshotFile())) {
+      return Snapshot.NONE;
+    }
+    Path link = link(disk.snapshotFile());
+    files.add(PinnedFile.of(pins, link, _ -> {}));
+    return Snapshot.decode(Files.readAllBytes(link))
+        .orElseThrow(() -> new IOException(disk.snapshotFile() + " is damaged"));
+  }
+
+  private List<ArchiveFile> pinArchived(ArchiveFile file) throws IOException {
+    Path link = link(disk.pathOf(file));
+    String name = pins.relativize(link).toString();
+    PinnedFile.Check check =
+        copy -> {
+          if (!file.isIntactIn(copy)) {
+            throw new IOException(disk.pathOf(file) + " is damaged");
+          }
+        };
+    files.add(new PinnedFile(name, link, file.bytes(), name + " " + file, true, check));
+    return file.filesListedIn(link);
+  }
+
+  private void pinLog(long first, long last) throws IOException {
+    var segments = new TreeMap<Long, Path>();
+    for (Path directory : disk.logDirectories()) {
+      Salvage.segments(directory).forEach(file -> segments.put(Salvage.firstIn(file), file));
+    }
+    for (long next = first; next <= last; ) {
+      var found = segments.floorEntry(next);
+      if (found == null || Salvage.lastIn(found.getValue()) < next) {
+        throw new IOException(disk.root() + " lacks entry " + next);
+      }
+      Path segment = found.getValue();
+      Path pinned = Salvage.lastIn(segment) <= last ? link(segment) : copyThrough(segment, last);
+      files.add(PinnedFile.of(pins, pinned, SealedFile::new));
+      next = Salvage.lastIn(pinned) + 1;
+    }
+  }
+
+  /** Later entries may not be committed, and would not fit the other groups' images. */
+  private Path copyThrough(Path segment, long last) throws IOException {
+    Path copy = placeOf(segment).resolveSibling("log_" + Salvage.firstIn(segment) + "-" + last);
+    Files.write(copy, Files.readAllBytes(segment));
+    return Files.write(copy, new SealedFile(copy).withoutWhatFollows());
+  }
+
+  private Path link(Path file) throws IOException {
+    Path link = placeOf(file);
+    SealedLog.link(file, link.resolveSibling(""));
+    return link;
+  }
+
+  private Path placeOf(Path file) throws IOException {
+    Path place = pins.resolve(disk.root().resolveSibling("").relativize(file));
+    Files.createDirectories(place.resolveSibling(""));
+    return place;
+  }
+}
