@@ -1,7 +1,7 @@
 package obligo.client;
 
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -54,7 +54,8 @@ public final class Operator {
 
   /** Posts nothing to a path that may be asked again, and whose answer is too long to hold. */
   public <T> T download(String path, Download<T> reader) {
-    var call = Call.repeatable(path, endpoints.request().POST(BodyPublishers.noBody()), POST_SILENCE);
+    var call =
+        Call.repeatable(path, endpoints.request().POST(BodyPublishers.noBody()), POST_SILENCE);
     return new Seeker(endpoints).call(call, endpoints.patience(), reader::read);
   }
 

@@ -78,7 +78,8 @@ class ExplainTest {
                 8,
                 5,
                 2),
-            Core.OLD, "");
+            Core.OLD,
+            "");
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
     send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");

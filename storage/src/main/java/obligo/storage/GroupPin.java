@@ -1,7 +1,6 @@
 package obligo.storage;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,6 +14,11 @@ public interface GroupPin extends AutoCloseable {
 
   /** The name of its folder. */
   String name();
+
+  /**
+   * Links a journal's state store. That is then no newer than the cut, and the log has the rest.
+   */
+  void pinStore() throws IOException;
 
   /** Holds back the commands that rest on what other groups have committed. */
   void hold();

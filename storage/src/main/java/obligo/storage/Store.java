@@ -1,6 +1,5 @@
 package obligo.storage;
 
-import obligo.storage.raft.LeadersPin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,8 +8,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
 import obligo.storage.partition.ReplicatedPartition;
 import obligo.storage.raft.Gate;
+import obligo.storage.raft.LeadersPin;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
@@ -39,6 +41,9 @@ import obligo.verdicts.VerdictStateMachine;
 
 /** All the replicas of one process. */
 public final class Store implements AutoCloseable {
+  /** The file that every store makes in its directory, and holds while it is open. */
+  public static final String LOCK = "lock";
+
   private final Settings settings;
   private final Transport transport;
   private final Function<List<Integer>, Gate> gates;
@@ -169,7 +174,15 @@ public final class Store implements AutoCloseable {
 
   /** Begins a backup of each group that this process leads. The caller closes them. */
   public List<GroupPin> beginBackup(Path pins) {
-    return replicas.values().stream().flatMap(each -> LeadersPin.begin(each, pins).stream()).toList();
+    List<GroupPin> begun = new ArrayList<>();
+    replicas.forEach(
+        (participant, replica) ->
+            LeadersPin.begin(
+                    replica,
+                    pins,
+                    Optional.ofNullable(journals.get(participant)).map(Journal::store))
+                .ifPresent(begun::add));
+    return begun;
   }
 
   /** Completes if a replica has stopped for good, since this build cannot read its data. */
@@ -240,7 +253,7 @@ public final class Store implements AutoCloseable {
       Files.createDirectories(directory);
       FileChannel file =
           FileChannel.open(
-              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              directory.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
       if (!tryLock(file)) {
         file.close();
         throw new BadInput(directory + " is in use by another process");

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
-import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
@@ -34,6 +34,7 @@ final class Backup {
   private final Cluster cluster;
   private final BackupFolder folder;
   private final long bytesASecond;
+  private final Consumer<BackupReply.Step> beforeStep;
 
   /** By stamp: the files of the last backup, and those that any attempt of this one has copied. */
   private final Map<String, Entry> known = new ConcurrentHashMap<>();
@@ -41,6 +42,17 @@ final class Backup {
   private final LongAdder copied = new LongAdder();
 
   Backup(DataFolder data, Connection connection, BackupFolder folder, long bytesASecond) {
+    this(data, connection, folder, bytesASecond, _ -> {});
+  }
+
+  /** For tests, which make things happen between the steps. */
+  Backup(
+      DataFolder data,
+      Connection connection,
+      BackupFolder folder,
+      long bytesASecond,
+      Consumer<BackupReply.Step> beforeStep) {
+    this.beforeStep = beforeStep;
     this.data = data;
     this.connection = connection;
     this.cluster = Cluster.of(connection.deployment());
@@ -91,7 +103,7 @@ final class Backup {
   }
 
   private Manifest copy(ClusterPin pin) throws IOException, InterruptedException {
-    Map<String, BackupReply> pinned = pin.pin();
+    Map<String, BackupReply> pinned = pin.pin(beforeStep);
     List<Entry> entries = configuration();
     Parallel.map(List.copyOf(pinned.entrySet()), its -> copy(pin, its.getKey(), its.getValue()))
         .forEach(entries::addAll);

@@ -112,7 +112,8 @@ record BackupFolder(Path path) {
         write(out, buffer, read);
       }
       if (Files.size(draft) != bytes) {
-        throw new IOException("a file of %d bytes came with %d".formatted(bytes, Files.size(draft)));
+        throw new IOException(
+            "a file of %d bytes came with %d".formatted(bytes, Files.size(draft)));
       }
       return unchecked(() -> adopt(draft, digestOf(digesting)));
     } finally {

@@ -1,6 +1,5 @@
 package obligo.cli.backup;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,15 +8,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.cli.cluster.Connection;
@@ -32,7 +32,9 @@ import obligo.node.report.BackupReply.Step;
 import obligo.node.report.ReportJson;
 import obligo.storage.ControlLog;
 
-/** Has the leaders of all groups pin images that fit together, and keeps those until it is closed. */
+/**
+ * Has the leaders of all groups pin images that fit together, and keeps those until it is closed.
+ */
 final class ClusterPin implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int RENEW_EVERY_S = 10;
@@ -48,8 +50,7 @@ final class ClusterPin implements AutoCloseable {
 
   private final Connection connection;
   private final Cluster cluster;
-  private final String path =
-      "/v1/backups/" + UUID.randomUUID().toString().replace("-", "") + "/";
+  private final String path = "/v1/backups/" + UUID.randomUUID().toString().replace("-", "") + "/";
   private final Map<String, Operator> leaders = new ConcurrentSkipListMap<>();
   private final ScheduledExecutorService renewer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
@@ -61,13 +62,17 @@ final class ClusterPin implements AutoCloseable {
   }
 
   /** Returns what each process that leads has pinned. */
-  Map<String, BackupReply> pin() {
+  Map<String, BackupReply> pin(Consumer<Step> beforeStep) {
     begin();
     var _ =
         renewer.scheduleWithFixedDelay(
             () -> tellAll(Step.RENEW), RENEW_EVERY_S, RENEW_EVERY_S, TimeUnit.SECONDS);
     taken = Instant.now();
-    List.of(Step.HOLD, Step.CUT_PARTITIONS, Step.CUT_JOURNALS, Step.RELEASE).forEach(this::askAll);
+    for (Step step : List.of(Step.HOLD, Step.CUT_PARTITIONS, Step.CUT_JOURNALS, Step.RELEASE)) {
+      beforeStep.accept(step);
+      var _ = askAll(step);
+    }
+    beforeStep.accept(Step.PIN);
     return askAll(Step.PIN);
   }
 
@@ -91,22 +96,23 @@ final class ClusterPin implements AutoCloseable {
     answers.forEach(
         (process, answer) ->
             CompletableFuture.delayedExecutor(BEGIN_WITHIN_S, TimeUnit.SECONDS)
-                .execute(() -> answer.completeExceptionally(new Interrupted(process + " is silent"))));
-    answers
-        .forEach(
-            (process, answer) -> {
-              Optional<BackupReply> reply = outcomeOf(answer, troubles);
-              reply.ifPresent(this::requireSameCluster);
-              reply.ifPresent(its -> led.addAll(its.groups()));
-              if (reply.filter(its -> !its.groups().isEmpty()).isEmpty()) {
-                leaders.remove(process);
-              }
-            });
+                .execute(
+                    () -> answer.completeExceptionally(new Interrupted(process + " is silent"))));
+    answers.forEach(
+        (process, answer) -> {
+          Optional<BackupReply> reply = outcomeOf(answer, troubles);
+          reply.ifPresent(this::requireSameCluster);
+          reply.ifPresent(its -> led.addAll(its.groups()));
+          if (reply.filter(its -> !its.groups().isEmpty()).isEmpty()) {
+            leaders.remove(process);
+          }
+        });
     List<String> leaderless =
         IntStream.concat(
                 IntStream.range(0, cluster.layout().participants()), IntStream.of(ControlLog.GROUP))
             .filter(group -> !led.contains(group) || led.indexOf(group) != led.lastIndexOf(group))
-            .mapToObj(group -> group == ControlLog.GROUP ? "the control log" : cluster.nameOf(group))
+            .mapToObj(
+                group -> group == ControlLog.GROUP ? "the control log" : cluster.nameOf(group))
             .toList();
     if (!leaderless.isEmpty()) {
       troubles.addFirst("no one process can give " + String.join(", ", leaderless));

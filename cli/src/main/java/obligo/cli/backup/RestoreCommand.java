@@ -52,12 +52,14 @@ public final class RestoreCommand implements Subcommand {
   @Option(
       names = "--move",
       paramLabel = "OLD=NEW[,HOST]",
-      description = "Put one machine's processes on another. Its address is its name, unless given.")
+      description =
+          "Put one machine's processes on another. Its address is its name, unless given.")
   Map<String, String> moves = new LinkedHashMap<>();
 
   @Option(
       names = "--free-ports",
-      description = "Take ports that are free on this machine, as for a trial beside the old cluster.")
+      description =
+          "Take ports that are free on this machine, as for a trial beside the old cluster.")
   boolean freePorts;
 
   @Override

@@ -1,21 +1,21 @@
 package obligo.cli.cluster;
 
-import obligo.formats.Folders;
-import obligo.language.FolderListing;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import obligo.formats.DurableFiles;
+import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
 import obligo.formats.TopologyJson;
+import obligo.language.FolderListing;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;

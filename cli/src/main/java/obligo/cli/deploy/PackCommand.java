@@ -1,25 +1,21 @@
 package obligo.cli.deploy;
 
-import obligo.node.host.FolderOrigin;
-import obligo.formats.Folders;
-import obligo.cli.cluster.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import obligo.cli.Subcommand;
+import obligo.cli.cluster.DataFolder;
 import obligo.formats.DurableFiles;
+import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
-import obligo.language.FolderListing;
-import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.host.FolderOrigin;
 import obligo.node.security.Secrets;
-import obligo.sources.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -45,7 +45,8 @@ class FeedTest {
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           new Tuning(100, 100, true, Tuning.ADAPTIVE, CHEAPER, CHEAPER, 1000, 8, 5, 0),
-          Core.OLD, "");
+          Core.OLD,
+          "");
 
   private final List<Server> servers = new ArrayList<>();
   private Connection connection;

@@ -40,7 +40,12 @@ final class BackupSession {
     }
     List<BackupReply.File> listed = new ArrayList<>();
     switch (step) {
-      case BEGIN -> requireSound();
+      case BEGIN -> {
+        requireSound();
+        for (GroupPin group : groups) {
+          group.pinStore();
+        }
+      }
       case HOLD -> groups.forEach(GroupPin::hold);
       case CUT_PARTITIONS -> cut(group -> group != ControlLog.GROUP && isPartition(group));
       case CUT_JOURNALS -> cut(group -> group != ControlLog.GROUP && !isPartition(group));
@@ -106,7 +111,8 @@ final class BackupSession {
     for (GroupPin group : groups) {
       for (PinnedFile file : group.pin()) {
         all.add(file);
-        listed.add(new BackupReply.File(group.participant(), file.name(), file.bytes(), stamp(file)));
+        listed.add(
+            new BackupReply.File(group.participant(), file.name(), file.bytes(), stamp(file)));
       }
     }
     requireSound();

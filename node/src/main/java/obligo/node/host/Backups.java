@@ -40,7 +40,10 @@ public final class Backups {
     delete(pins);
   }
 
-  /** The id must be fit to name a folder. The backup ends here if a step fails, or nothing is led here. */
+  /**
+   * The id must be fit to name a folder. The backup ends here if a step fails, or nothing is led
+   * here.
+   */
   public BackupReply take(String id, Step step) throws IOException, InterruptedException {
     if (step == Step.END) {
       end(id);

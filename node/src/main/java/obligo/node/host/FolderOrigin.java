@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.DurableFiles;
+import obligo.storage.Store;
 
 /**
  * Finds out that a data folder is a copy. What was acknowledged after the copy was made is then
@@ -29,6 +30,12 @@ public final class FolderOrigin {
   /** For a folder that is made from a backup. */
   public static void markAsCopy(Path folder) throws IOException {
     DurableFiles.replaceSecret(folder.resolve(ORIGIN), "copy");
+  }
+
+  /** Whether it was made from a backup, and no process has been started on it. */
+  public static boolean isUnusedCopy(Path folder) throws IOException {
+    return DurableFiles.exists(folder.resolve(ORIGIN))
+        && !DurableFiles.exists(folder.resolve(Store.LOCK));
   }
 
   /** When this folder was first opened after it was last copied, or 0 if it never was. */

@@ -1,5 +1,7 @@
 package obligo.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -9,8 +11,6 @@ import java.util.regex.MatchResult;
 import obligo.node.host.Host;
 import obligo.node.report.BackupReply;
 import obligo.node.report.ReportJson;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** What {@code obligo backup} asks of each process. A 409 tells it to begin again. */
 record BackupRequests(Host host) {

@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import obligo.formats.DurableFiles;
 import obligo.storage.PinnedFile;
+import obligo.verdicts.shelf.ShelfFile;
 
 /**
  * Makes second links to all that a replica needs to start as it was after one committed entry.
@@ -31,6 +33,9 @@ public final class DiskImage {
       throw new IOException(disk.snapshotFile() + " has moved past entry " + lastEntry);
     }
     snapshot.catalog().walk(image::pinArchived);
+    for (ShelfFile file : snapshot.shelf().files()) {
+      image.pinShelved(file);
+    }
     image.pinLog(snapshot.last().getIndex() + 1, lastEntry);
     return image.files;
   }
@@ -48,14 +53,24 @@ public final class DiskImage {
   private List<ArchiveFile> pinArchived(ArchiveFile file) throws IOException {
     Path link = link(disk.pathOf(file));
     String name = pins.relativize(link).toString();
-    PinnedFile.Check check =
-        copy -> {
-          if (!file.isIntactIn(copy)) {
-            throw new IOException(disk.pathOf(file) + " is damaged");
-          }
-        };
+    PinnedFile.Check check = checkOf(disk.pathOf(file), file::isIntactIn);
     files.add(new PinnedFile(name, link, file.bytes(), name + " " + file, true, check));
     return file.filesListedIn(link);
+  }
+
+  private void pinShelved(ShelfFile file) throws IOException {
+    Path original = disk.shelf().pathOf(file);
+    files.add(
+        PinnedFile.of(
+            pins, link(original), checkOf(original, copy -> ShelfFolder.isIntactIn(file, copy))));
+  }
+
+  private static PinnedFile.Check checkOf(Path original, Predicate<Path> isIntact) {
+    return copy -> {
+      if (!isIntact.test(copy)) {
+        throw new IOException(original + " is damaged");
+      }
+    };
   }
 
   private void pinLog(long first, long last) throws IOException {

@@ -1,10 +1,10 @@
 package obligo.storage.disk;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
 import obligo.model.BadInput;

@@ -208,7 +208,10 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         .tenure()
         .map(
             tenure ->
-                replica.hold().passage().thenApplyAsync(
+                replica
+                    .hold()
+                    .passage()
+                    .thenApplyAsync(
                         _ -> JournalCommand.recovery(releasedIn(tenure), more), replica.writer())
                     .thenCompose(tenure::submit)
                     .handle((_, failure) -> failure == null)
@@ -378,8 +381,9 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
     private CompletableFuture<?> submitAfter(
         CompletableFuture<?> earlier, Supplier<byte[]> command) {
-      return earlier.thenCompose(_ -> replica.hold().passage()).thenComposeAsync(
-          _ -> tenure.orElseThrow().submit(command.get()), replica.writer());
+      return earlier
+          .thenCompose(_ -> replica.hold().passage())
+          .thenComposeAsync(_ -> tenure.orElseThrow().submit(command.get()), replica.writer());
     }
   }
 }

@@ -121,7 +121,7 @@ final class ReplicatedStore implements JournalStore {
   /** Each part waits for the one before, so that batches can pass between them. */
   private CompletableFuture<?> submitParts(
       Tenure tenure, CommitId id, CommitId previous, byte[] bytes) {
-    CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
+    CompletableFuture<?> sent = replica.hold().passage();
     for (int at = 0; at == 0 || at < bytes.length; at += PART_BYTES) {
       var part =
           new CommitPart(id, previous, bytes.length, at, Math.min(PART_BYTES, bytes.length - at));

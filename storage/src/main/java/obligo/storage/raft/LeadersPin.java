@@ -1,6 +1,5 @@
 package obligo.storage.raft;
 
-import obligo.storage.GroupPin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,8 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import obligo.storage.GroupPin;
+import obligo.storage.JournalStore;
 import obligo.storage.PinnedFile;
 import obligo.storage.disk.DiskImage;
+import obligo.storage.state.StoreImage;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,15 @@ public final class LeadersPin implements GroupPin {
   private final Member member;
   private final Tenure tenure;
   private final Path pins;
+  private final Optional<JournalStore> store;
+  private List<PinnedFile> rows = List.of();
   private final Hold.Grip trimming;
   private volatile Hold.@Nullable Grip commands;
   private volatile long lastEntry = -1;
 
-  private LeadersPin(Replica replica, Member member, Tenure tenure, Path pins) {
+  private LeadersPin(
+      Replica replica, Member member, Tenure tenure, Path pins, Optional<JournalStore> store) {
+    this.store = store;
     this.pins = pins;
     this.replica = replica;
     this.member = member;
@@ -40,11 +46,15 @@ public final class LeadersPin implements GroupPin {
   }
 
   /** Stops a replica's snapshots and trimming, if it leads. {@code pins} is on its disk. */
-  public static Optional<GroupPin> begin(Replica replica, Path pins) {
+  public static Optional<GroupPin> begin(Replica replica, Path pins, Optional<JournalStore> store) {
     return replica
         .keeper()
         .member()
-        .flatMap(member -> member.tenure().map(tenure -> new LeadersPin(replica, member, tenure, pins)));
+        .flatMap(
+            member ->
+                member
+                    .tenure()
+                    .map(tenure -> new LeadersPin(replica, member, tenure, pins, store)));
   }
 
   @Override
@@ -55,6 +65,11 @@ public final class LeadersPin implements GroupPin {
   @Override
   public String name() {
     return replica.disk().root().getFileName().toString();
+  }
+
+  @Override
+  public void pinStore() throws IOException {
+    rows = store.isEmpty() ? rows : StoreImage.pin(store.get(), pins.resolve("stores"), name());
   }
 
   @Override
@@ -86,6 +101,7 @@ public final class LeadersPin implements GroupPin {
       throw new IOException(name() + " has not been cut");
     }
     List<PinnedFile> files = new ArrayList<>(linkFiles());
+    files.addAll(rows);
     if (!trimming.release()) {
       throw new IOException(name() + " took too long to be pinned");
     }
@@ -93,7 +109,9 @@ public final class LeadersPin implements GroupPin {
     return files;
   }
 
-  /** A file may be renamed meanwhile, or followers may commit an entry before it is written here. */
+  /**
+   * A file may be renamed meanwhile, or followers may commit an entry before it is written here.
+   */
   private List<PinnedFile> linkFiles() throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {

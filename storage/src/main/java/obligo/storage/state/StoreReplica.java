@@ -71,7 +71,7 @@ public final class StoreReplica implements AutoCloseable {
   public StoreReplica(Path journalFolder, Peers peers, BooleanSupplier isRoomy) {
     this.peers = peers;
     this.isRoomy = isRoomy;
-    folder = new StoreFolder(journalFolder.resolve("state"));
+    folder = new StoreFolder(journalFolder.resolve(StoreImage.FOLDER));
     copies = new StoreCopies(peers, folder, () -> isClosing);
     thread = threadOnDemand("state-store-" + peers.group().participant());
     sender = threadOnDemand("state-copies-" + peers.group().participant());

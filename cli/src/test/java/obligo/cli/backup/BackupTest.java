@@ -1,0 +1,200 @@
+package obligo.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import obligo.cli.Obligo;
+import obligo.cli.cluster.DataFolder;
+import obligo.client.Refused;
+import obligo.formats.Folders;
+import obligo.formats.Json;
+import obligo.node.Server;
+import obligo.node.deployment.Core;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
+import obligo.node.report.BackupReply.Step;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(100)
+class BackupTest {
+  private static final int BEFORE_THE_BACKUP = 800;
+
+  @TempDir Path folder;
+
+  /**
+   * The ledgers go on between the cuts of the log and of the journals, for long enough that old
+   * instances are decided and leave the checkpoints.
+   */
+  @ParameterizedTest
+  @CsvSource({"OLD, REPLICATED", "NEW, REPLICATED", "OLD, LOCAL"})
+  void aBackupUnderLoadGivesEveryVerdictOnceAMonthLater(Core core, JournalMode journal)
+      throws Exception {
+    List<Json> before;
+    List<Json> after;
+    try (var old = Shop.create(at("old"), Settings.DEFAULT.withCore(core).withJournal(journal))) {
+      old.sendBefore(BEFORE_THE_BACKUP, 2, () -> true);
+      before = old.awaitVerdictsBefore(BEFORE_THE_BACKUP);
+      Manifest manifest =
+          backUp(old, once(Step.CUT_JOURNALS, () -> sendForAMoment(old))).manifest();
+      assertThat(manifest.files())
+          .extracting(Manifest.Entry::name)
+          .contains(core == Core.NEW ? "journal-0/state/CURRENT" : "journal-0/snapshot");
+      old.sendBefore(Shop.ORDERS, 20, () -> true);
+      after = old.awaitVerdictsBefore(Shop.ORDERS);
+    }
+    Folders.delete(at("old"));
+
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+    try (var restored = new Shop(at("new"))) {
+      assertThat(restored.position("till")).isBetween((long) BEFORE_THE_BACKUP, Shop.ORDERS - 1L);
+      restored.finish();
+
+      assertThat(restored.verdicts("").stream().map(Shop::outcome).sorted())
+          .isEqualTo(Shop.expected().stream().sorted().toList());
+      assertThat(restored.verdicts("after=" + before.getLast().get("cursor").text()))
+          .hasSize(Shop.expected().size() - before.size());
+      assertThatThrownBy(() -> restored.verdicts("after=" + after.getLast().get("cursor").text()))
+          .isInstanceOfSatisfying(Refused.class, it -> assertThat(it.status()).isEqualTo(410));
+    }
+  }
+
+  @Test
+  void itOutlastsARestartCopiesOnlyWhatIsNewAndLeavesNoPins() throws Exception {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
+      shop.sendBefore(200, 1, () -> true);
+      for (String seat : List.of("log-0", "log-1", "log-2")) {
+        shop.stop(seat); // That closes the files of its logs.
+        shop.start(seat);
+      }
+      Runnable restart =
+          () -> {
+            shop.stop("till");
+            shop.start("till");
+          };
+      Taken first = backUp(shop, once(Step.PIN, restart));
+      shop.stop("idle");
+      Taken second = backUp(shop, _ -> {});
+      Taken third = backUp(shop, _ -> {});
+
+      assertThat(first.copiedBytes()).isGreaterThan(first.manifest().bytes() / 2);
+      assertThat(third.copiedBytes()).isLessThan(second.manifest().bytes() * 9 / 10);
+      assertThat(Folders.walk(at("old/data")))
+          .filteredOn(file -> file.resolveSibling("").endsWith("pins"))
+          .isEmpty();
+      assertThat(run("backup", at("backups"), "--data", at("old"), "--keep", 1)).isEmpty();
+      assertThat(backups().names()).hasSize(1);
+      assertThat(run("backup", at("backups"), "--verify")).isEmpty();
+    }
+  }
+
+  @Test
+  void whatIsTornPartialOrMixedIsRefused() throws Exception {
+    Manifest manifest;
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
+      shop.sendBefore(20, 5, () -> true);
+      manifest = backUp(shop, _ -> {}).manifest();
+      assertThat(run("backup", at("old"), "--data", at("old"))).contains("holds other files");
+    }
+    Path list = at("backups/backups").resolve(backups().choose(Optional.empty()));
+    for (Path file :
+        Stream.concat(
+                Stream.of(list), manifest.files().stream().map(it -> backups().pathOf(it.sha256())))
+            .toList()) {
+      byte[] whole = Files.readAllBytes(file);
+      byte[] flipped = whole.clone();
+      flipped[whole.length / 2] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, whole.length - 1))) {
+        Files.write(file, damaged);
+        assertRefused();
+      }
+      Files.delete(file);
+      assertRefused();
+      Files.write(file, whole);
+    }
+
+    assertThat(run("restore", at("backups"), "--data", at("old"))).contains("is not empty");
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--move", "m9=x"))
+        .contains("no machine named m9");
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--move", "local=m1,127.0.0.1"))
+        .isEmpty();
+    Path deployment = new DataFolder(at("new")).deploymentFile();
+    assertThat(run("pack", deployment, "m1", at("m1"))).isEmpty();
+    assertThat(at("m1/data/till/journal-0")).isNotEmptyDirectory();
+    assertThat(at("new/data/till")).doesNotExist();
+    assertThat(at("new/secrets/ca.crt")).content().isNotEqualTo(read("old/secrets/ca.crt"));
+
+    Folders.move(at("old/data/till"), at("new/data/till"));
+    assertThatThrownBy(() -> Server.start(deployment, "till"))
+        .hasMessageContaining("on the other side of a restore");
+  }
+
+  private void assertRefused() {
+    String faults = "(?s).*(damaged|missing|no finished backup).*";
+    assertThat(run("backup", at("backups"), "--verify")).matches(faults);
+    assertThat(run("restore", at("backups"), "--data", at("new"))).matches(faults);
+    assertThat(at("new/deployment.json")).doesNotExist();
+  }
+
+  /** It stays well within the limit of a hold. If it does not, the backup begins again. */
+  private static void sendForAMoment(Shop shop) {
+    long untilNanos = System.nanoTime() + 800_000_000;
+    shop.sendBefore(BEFORE_THE_BACKUP + 200, 1, () -> System.nanoTime() < untilNanos);
+  }
+
+  private static Consumer<Step> once(Step before, Runnable action) {
+    var isDone = new AtomicBoolean();
+    return step -> {
+      if (step == before && !isDone.getAndSet(true)) {
+        action.run();
+      }
+    };
+  }
+
+  private record Taken(Manifest manifest, long copiedBytes) {}
+
+  private Taken backUp(Shop shop, Consumer<Step> beforeStep) throws Exception {
+    var backup = new Backup(shop.data, shop.connection, backups(), Long.MAX_VALUE, beforeStep);
+    try (var _ = backups().lock()) {
+      Manifest manifest = backup.take();
+      backups().add(manifest);
+      return new Taken(manifest, backup.copiedBytes());
+    }
+  }
+
+  /** Empty if the command succeeds, and otherwise its complaint. */
+  private static String run(Object... words) {
+    var errors = new StringWriter();
+    int status =
+        Obligo.commandLine()
+            .setErr(new PrintWriter(errors, true))
+            .execute(Stream.of(words).map(String::valueOf).toArray(String[]::new));
+    return status == 0 ? "" : "status " + status + ": " + errors;
+  }
+
+  private BackupFolder backups() {
+    return new BackupFolder(at("backups"));
+  }
+
+  private String read(String name) throws IOException {
+    return Files.readString(at(name));
+  }
+
+  private Path at(String name) {
+    return folder.resolve(name);
+  }
+}
