@@ -18,5 +18,5 @@ Such a replica still follows and votes, so one damaged disk does not stop a grou
 
 ## Still open
 
-No command makes a backup, and none goes past a chunk that is lost everywhere. A copy that is torn so that a group is merely behind is found by
+[A backup](backups.md) is not torn. Nothing but a restore goes past a chunk that is lost everywhere. A copy that is torn so that a group is merely behind is found by
 [the control log](../docs/control-log.md#finding-a-log-that-has-gone-back), or for a journal [by the verdict log](w52-a-lost-site.md).

@@ -50,6 +50,11 @@ class Amender(threading.Thread):
                 return reply.status == 200
             time.sleep(0.2)
 
+    def change_in_vain(self, base):
+        """Another operator's change, which a log that has been put back to that version must not take."""
+        process, reply = self._post(base + 1, RIVAL_RULE, base=base)
+        self._recorder.write("put-back-rivals", base=base, process=process, status=reply.status, reply=reply.text[:300])
+
     def _try_rival(self, version):
         """Another operator's change, which must have no effect: it starts from the version before, or is a dry run."""
         dry_run = self._random.random() < 0.5

@@ -6,13 +6,13 @@ import sys
 import threading
 import time
 from functools import partial
-from urllib.parse import urlencode
 
 from . import strangers
 from .driver import Driver
 from .faults import CALM_S, Nemesis
 from .ledger import TRY_AGAIN, HostileLedger
 from .record import Record
+from .restores import try_cursors
 from .subscriber import Subscriber
 from .web import Caller
 from .workload import EPOCH_S
@@ -230,26 +230,14 @@ class Assault(Nemesis):
                 self._recorder.write("losses", node=ledger.node)
                 ledger.after_loss = "resend"
             cluster.start(*self._everyone)
-            self._try_cursors(cursors[:4])
+            try_cursors(driver, self._random, cursors[:4])
             for ledger in self._ledgers.values():
                 ledger.silent = False
             driver.await_health()
             driver.add_subscribers("-restored")
             time.sleep(8)
-            self._try_cursors(cursors)
+            try_cursors(driver, self._random, cursors)
             self.kill("log")
             driver.await_health()
-            self._try_cursors(cursors)
+            try_cursors(driver, self._random, cursors)
             time.sleep(CALM_S)
-
-    def _try_cursors(self, cursors):
-        caller = Caller(self._deployment)
-
-        def answered(cursor):
-            process = self._random.choice(self._everyone)
-            reply = caller.call(process, f"/v1/verdicts?{urlencode({'after': cursor})}", self._deployment.tokens["reader"], timeout=10)
-            self._recorder.write("undone-cursors", cursor=cursor, process=process, status=reply.status, reply=reply.text[:300])
-            return reply.status not in TRY_AGAIN
-
-        for cursor in cursors:
-            self._driver.wait_for("a cursor is answered", partial(answered, cursor))

@@ -9,6 +9,7 @@ from .delay_checks import check_delays
 from .ledger import TRY_AGAIN
 from .oracle import abandonments, version_starts
 from .record import received_by
+from .restore_checks import check_backups, check_put_back
 from .site_checks import check_sites
 from .trace import Instance, Trace, position_after
 
@@ -218,6 +219,8 @@ def check(deployment, record, owed):
     check_evidence(deployment.business, record, trace, violations)
     check_stories(record, owed, violations)
     check_races(record, violations)
+    check_backups(record, violations)
+    check_put_back(record, violations)
     for change in record.read("changes"):
         if change["status"] not in (200, *TRY_AGAIN) or (change["status"] == 200 and json.loads(change["reply"])["version"] != change["version"]):
             violations.add("rules-change-once", str(change))

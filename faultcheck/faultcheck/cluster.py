@@ -22,6 +22,13 @@ class Cluster:
     def command(self, *arguments, timeout_s=0):
         return subprocess.run(["timeout", str(timeout_s), self._obligo, *arguments], capture_output=True, text=True)
 
+    def begin(self, *arguments):
+        return subprocess.Popen([self._obligo, *arguments], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def new_hosts(self):
+        """An empty host for each machine, in its site."""
+        return {process["machine"]: self._network.add_host(process["site"]) for process in self._deployment.processes.values()}
+
     def start(self, *names):
         for name in names:
             self._running[name] = self._spawn(self._deployment, name, f"{name}.log")
@@ -136,13 +143,14 @@ class Cluster:
         self.copy(name)
         self.resume(name)
 
-    def copy(self, name, folder=""):
-        sh(f"cp -a '{self._deployment.data(name) / folder}' '{self._backup(name)}'")
+    def copy(self, name, folder="", label=""):
+        """A process can have one copy for each label."""
+        sh(f"cp -a '{self._deployment.data(name) / folder}' '{self._backup(name + label)}'")
 
-    def restore(self, name, folder=""):
+    def restore(self, name, folder="", label=""):
         self.wipe(name, folder)
-        sh(f"cp -a '{self._backup(name)}/.' '{self._deployment.data(name) / folder}'")
-        shutil.rmtree(self._backup(name))
+        sh(f"cp -a '{self._backup(name + label)}/.' '{self._deployment.data(name) / folder}'")
+        shutil.rmtree(self._backup(name + label))
 
     def swap(self, name, folder=""):
         """Puts the copy back, and keeps what was there as the copy."""

@@ -46,7 +46,11 @@ class Deployment:
         self.business = (Target if "attack" in fields else Business)(**fields)
         self.groups = self.business.groups
         self.tokens = json.loads((folder / "tokens.json").read_text())
-        self.tls = ssl.create_default_context(cafile=folder / "cluster" / "secrets" / "ca.crt")
+        self.trust_again()
+
+    def trust_again(self):
+        """A restored cluster has a new authority, and perhaps new addresses."""
+        self.tls = ssl.create_default_context(cafile=self.folder / "cluster" / "secrets" / "ca.crt")
         self.reload()
 
     def reload(self):

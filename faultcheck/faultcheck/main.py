@@ -16,6 +16,7 @@ from pathlib import Path
 from . import network
 from .assault import Assault, HostileDriver
 from .attacks import ATTACKS, Target
+from .backups import BACKUPS, Archivist
 from .checks import check
 from .cluster import Cluster
 from .delay_checks import GRACE_S
@@ -44,7 +45,7 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *RESTORES, *SITE_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
@@ -93,7 +94,8 @@ def parse_options():
     options.calm = CALM_S if options.hurried else options.calm
     if (options.counts and not options.orders) or (options.visits and not options.accounts):
         parser.error("--counts needs --orders, and --visits needs --accounts")
-    if options.scenario in RESTORES and (options.change_rules or options.rivals or options.orders or options.client or options.explain):
+    options.lean |= options.scenario in BACKUPS  # After a restore, a probe that contradicts an undone batch would rightly be saved.
+    if options.scenario in (*RESTORES, *BACKUPS) and (options.change_rules or options.rivals or options.orders or options.client or options.explain):
         parser.error(f"{options.scenario} undoes verdicts and versions, so it goes with no changes of rules, --orders, --client or --explain")
     if options.scenario in SITE_FAULTS and (options.sites < 3 or not options.apart or options.change_rules or options.rivals or options.orders):
         parser.error(f"{options.scenario} needs --sites 3 or more and --apart. It changes the rules itself, so it goes with no others, or --orders")
@@ -176,7 +178,7 @@ def run_here(options, folder):
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
     driver_type = HostileDriver if options.scenario in ATTACKS else Driver
     nemesis_type = Assault if options.scenario in ATTACKS else Restorer if options.scenario in RESTORES else Nemesis
-    nemesis_type = SiteNemesis if options.scenario in SITE_FAULTS else nemesis_type
+    nemesis_type = SiteNemesis if options.scenario in SITE_FAULTS else Archivist if options.scenario in BACKUPS else nemesis_type
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
     try:
         cluster.start(*deployment.processes)
@@ -197,7 +199,7 @@ def run_here(options, folder):
 
 def run_all(options):
     failed = []
-    for scenario in [*SCENARIOS, *RESTORES, *ATTACKS]:
+    for scenario in [*SCENARIOS, *RESTORES, *BACKUPS, *ATTACKS]:
         if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
             folder = ["--folder", options.folder / scenario] if options.folder else []
             if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:

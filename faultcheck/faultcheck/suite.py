@@ -56,6 +56,7 @@ REGRESSIONS = {
     "restore-log": f"--scenario restore-log {RESTORED} --accounts 50 --tuning checkpoint_epochs=40",
     "restore-log-rules": f"--scenario restore-log-rules {RESTORED} --tuning checkpoint_epochs=6000",
     "restore-log-closed": f"--scenario restore-log-closed {RESTORED} --tuning checkpoint_epochs=6000",
+    "backup": f"--scenario backup {RESTORED} --retention 100",
     "cut-source": "--scenario cut-source --nodes 5 --rate 300 --seconds 45",
 }
 # The same faults under other tunings and other rules, with many verdicts that rest on every node's silence.
