@@ -190,11 +190,6 @@ public final class MemoryJournal {
     }
 
     @Override
-    public long retention() {
-      return retention;
-    }
-
-    @Override
     public boolean isShortOfRoom() {
       return isShortOfRoom;
     }

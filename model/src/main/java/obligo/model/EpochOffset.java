@@ -59,11 +59,6 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
     }
 
     @Override
-    public long retention() {
-      return journal.retention();
-    }
-
-    @Override
     public boolean isShortOfRoom() {
       return journal.isShortOfRoom();
     }

@@ -17,21 +17,6 @@ public interface SavedEpochs {
     return first();
   }
 
-  /** How many of its newest epochs it keeps even if they are released, for a restore of the log. */
-  default long retention() {
-    return 0;
-  }
-
-  /** Monitors keep so many more, for the instances that were open when the log was copied. */
-  static long retentionMarginOf(SavedEpochs journal) {
-    return journal.retention() / 4;
-  }
-
-  /** The first epoch that a restore of the log may need. It can be negative. */
-  static long firstRetainedBy(SavedEpochs journal) {
-    return Math.max(0, journal.next() - journal.retention()) - retentionMarginOf(journal);
-  }
-
   /** Whether it refuses batches until epochs are released, since its disks are full. */
   default boolean isShortOfRoom() {
     return false;

@@ -18,11 +18,6 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
-  public long retention() {
-    return journal.retention();
-  }
-
-  @Override
   public boolean isShortOfRoom() {
     return journal.isShortOfRoom();
   }

@@ -142,7 +142,7 @@ public final class NodeMonitor implements Monitor {
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
       settler.load(states, checkpoint);
-      settler.loadLowWatermarks(checkpoint);
+      UnusedSections.skipLowWatermarks(checkpoint);
     }
     budget.charge(HeapShare.STATES, settler.stateBytes());
     pressure =
@@ -345,13 +345,11 @@ public final class NodeMonitor implements Monitor {
             evaluator,
             failures,
             policy,
-            instanceRoom::limitBytes,
-            // Instances that are kept in the log come back with its copy.
-            loggedInstances == null ? budget.checkpointBytes(1) : 0);
+            instanceRoom::limitBytes);
     if (loggedInstances != null) {
       loggedInstances.load(recovered);
     } else if (checkpoint != null) {
-      recovered.loadDecided(checkpoint);
+      UnusedSections.skipDecidedInstances(checkpoint);
       recovered.load(checkpoint);
     }
     checkpoint = null;
@@ -688,9 +686,9 @@ public final class NodeMonitor implements Monitor {
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.limitPast(budget.stateBytes(evaluator.bytes()) / 4);
     settler.save(out);
-    settler.saveLowWatermarks(out);
+    UnusedSections.writeEmpty(out);
     if (loggedInstances == null) {
-      owner.saveDecided(out);
+      UnusedSections.writeEmpty(out);
     }
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long lowWatermark =
@@ -719,7 +717,7 @@ public final class NodeMonitor implements Monitor {
     release();
   }
 
-  /** A full disk takes no epochs, so nothing else would have it give up what a restore may need. */
+  /** A full disk takes no epochs, so nothing else would prompt the checkpoint that frees it. */
   private void makeRoomOnDisk() {
     if (journal.isShortOfRoom()) {
       release();
@@ -730,7 +728,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private void release() {
-    settler.releaseBefore(Math.min(ownLowWatermark, sharedLowWatermark), policy.nowMs());
+    settler.releaseBefore(Math.min(ownLowWatermark, sharedLowWatermark));
   }
 
   /** Where the sessions reach this monitor. */
@@ -768,7 +766,6 @@ public final class NodeMonitor implements Monitor {
         }
         if (notices.lowWatermark() != Notices.NO_LOW_WATERMARK) {
           sharedLowWatermark = notices.lowWatermark();
-          settler.noteCluster(sharedLowWatermark, notices.ended(), policy.nowMs());
           release();
         }
       }

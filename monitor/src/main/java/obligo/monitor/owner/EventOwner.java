@@ -167,7 +167,6 @@ public final class EventOwner {
   private final NavigableSet<Long> toSweep = new TreeSet<>();
 
   private final StoredGroups stored;
-  private final DecidedInstances decided;
   private final KeptResiduals kept;
   private final EndlessGroups endless;
   private final LongSupplier roomBytes;
@@ -182,10 +181,7 @@ public final class EventOwner {
   private long freshlyDecidedIn = Long.MIN_VALUE;
   private long earliestOriginMs = Long.MAX_VALUE;
 
-  /**
-   * @param roomBytes what the evaluator's groups may take now
-   * @param decidedBytes the room for its {@link DecidedInstances}
-   */
+  /** {@code roomBytes} is what the evaluator's groups may take now. */
   public EventOwner(
       int node,
       SavedEpochs journal,
@@ -194,8 +190,7 @@ public final class EventOwner {
       InstanceEvaluator evaluator,
       FailureWindow failures,
       FlushPolicy policy,
-      LongSupplier roomBytes,
-      long decidedBytes) {
+      LongSupplier roomBytes) {
     this.roomBytes = roomBytes;
     this.failures = failures;
     this.node = node;
@@ -206,7 +201,6 @@ public final class EventOwner {
     this.policy = policy;
     this.firstOwnEpoch = pending.next();
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
-    this.decided = new DecidedInstances(journal, plans, stored, decidedBytes);
     this.kept = new KeptResiduals(roomBytes);
     this.endless = new EndlessGroups(this, evaluator);
     pending
@@ -387,10 +381,7 @@ public final class EventOwner {
    * entries.
    */
   public long spilledBytes() {
-    return spilledBytes
-        + kept.bytes()
-        + decided.bytes()
-        + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
+    return spilledBytes + kept.bytes() + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
   }
 
   /** Whether some entries of this epoch are unopened. */
@@ -507,23 +498,12 @@ public final class EventOwner {
               ? lowWatermark
               : Math.min(lowWatermark, plans.firstReadFrom(epochs.firstKey()));
     }
-    return Math.min(lowWatermark, decided.firstReadByBrief(pending));
-  }
-
-  /** Writes the instances that a restore of the log could open again. */
-  public void saveDecided(ByteWriter out) {
-    decided.save(out);
-  }
-
-  /** This comes before {@link #load}. */
-  public void loadDecided(ByteReader in) {
-    decided.load(in);
+    return lowWatermark;
   }
 
   /** Takes up the instances of a checkpoint that the pending set still has open. */
   public void load(ByteReader in) {
-    SavedInstances.load(in, pending, plans, stored, decided);
-    decided.reopen(pending);
+    SavedInstances.load(in, pending, plans, stored);
     // A local journal that was lost may never reach these epochs again, and they do not need it.
     for (long epoch : List.copyOf(stored.epochs().tailSet(journal.next()))) {
       EpochInstances epochInstances = requireNonNull(pending.epochInstances(epoch));
@@ -531,10 +511,6 @@ public final class EventOwner {
         openIfStored(epochInstances, entry);
       }
     }
-  }
-
-  DecidedInstances decided() {
-    return decided;
   }
 
   int node() {

@@ -5,7 +5,6 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.monitor.plan.Plans;
@@ -117,16 +116,8 @@ final class SavedInstances {
     return lowWatermark;
   }
 
-  /**
-   * Reads the groups of a checkpoint, and stores those that the pending set still has open. Those
-   * with an instance that has been decided since go to {@code decided}.
-   */
-  static void load(
-      ByteReader in,
-      PendingInstances pending,
-      Plans plans,
-      StoredGroups stored,
-      DecidedInstances decided) {
+  /** Reads the groups of a checkpoint, and stores those that the pending set still has open. */
+  static void load(ByteReader in, PendingInstances pending, Plans plans, StoredGroups stored) {
     long versionId = 0;
     EntriesByEvent entries = null;
     while (in.readBool()) {
@@ -139,23 +130,13 @@ final class SavedInstances {
       StoredGroups.Group group = stored.read(plans.inForceAt(epoch), in);
       EpochInstances epochInstances = pending.epochInstances(epoch);
       if (epochInstances == null) {
-        decided.add(epoch, in.bytesSince(start));
         continue;
       }
       if (entries == null || entries.epoch() != epoch) {
         entries = new EntriesByEvent(epochInstances);
       }
-      Set<Integer> rules = group.residuals().keySet();
-      int open = 0;
-      for (int entry : entries.of(group.index(), rules)) {
+      for (int entry : entries.of(group.index(), group.residuals().keySet())) {
         stored.add(epoch, entry, in.bytesSince(start));
-        for (int rule : rules) {
-          int slot = epochInstances.slotOf(entry, rule);
-          open += slot >= 0 && epochInstances.isOpen(entry, slot) ? 1 : 0;
-        }
-      }
-      if (open < rules.size()) {
-        decided.add(epoch, in.bytesSince(start));
       }
     }
   }

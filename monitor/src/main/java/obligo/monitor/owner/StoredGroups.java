@@ -63,16 +63,6 @@ final class StoredGroups {
     byEpochAndEntry.computeIfAbsent(epoch, _ -> new Int2ObjectOpenHashMap<>(1)).put(entry, group);
   }
 
-  /** Gives an entry those of a group's residuals that it lacks. */
-  void complete(long epoch, int entry, Group more, Plan plan) {
-    Map<Integer, CoreFormula> residuals = new TreeMap<>(more.residuals);
-    Group known = take(epoch, entry, plan);
-    if (known != null) {
-      residuals.putAll(known.residuals);
-    }
-    add(epoch, entry, bytesOf(new Group(more.index, more.trigger, residuals), plan));
-  }
-
   /** Null if it is not here. */
   @Nullable Group take(long epoch, int entry, Plan plan) {
     Int2ObjectMap<byte[]> ofEpoch = byEpochAndEntry.get(epoch);

@@ -53,7 +53,6 @@ final class TriggerInstances extends InstanceGroup {
 
   @Override
   void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
-    loadedEpoch.owner().decided().add(this, slot);
     loadedEpoch
         .owner()
         .decide(

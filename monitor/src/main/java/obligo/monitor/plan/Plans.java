@@ -147,15 +147,6 @@ public final class Plans {
     return Math.max(0, first);
   }
 
-  /** The longest look-back of the versions from this epoch on, but it compiles none for that. */
-  public long compiledLookBackFrom(long epoch) {
-    int first = rulebook.inForceAt(Math.max(0, epoch)).number();
-    return byVersion.values().stream()
-        .filter(compiled -> compiled.version >= first)
-        .mapToLong(Compiled::lookBack)
-        .reduce(0, Math::max);
-  }
-
   /**
    * The last epoch before a rule with no deadline is changed or removed, or else {@code FOREVER}.
    * An instance that the epochs up to this one do not decide is undecided.

@@ -25,7 +25,7 @@ final class OldStates {
   private @Nullable StateSnapshot snapshot;
   private @Nullable Replay replay;
 
-  /** Not even a restore of the log brings back an instance that reads before this epoch. */
+  /** No instance reads before this epoch. */
   private long firstWanted;
 
   /** No checkpoint that a successor could start from needs the journal before this epoch. */

@@ -70,7 +70,6 @@ public final class Settler implements ObligationHandler {
   private final long spareEpochs;
   private final OldStates oldStates;
   private final Plans plans;
-  private final PastLowWatermarks lowWatermarks;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
   private final DeferredWatches deferred;
@@ -131,7 +130,6 @@ public final class Settler implements ObligationHandler {
             journal,
             Math.max(leastForASearch(budget), budget.keyBytes() / REPLAY_PART),
             deferred::awaitTurn);
-    lowWatermarks = new PastLowWatermarks(journal, tuning.epochMs());
     journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
     states =
@@ -380,15 +378,6 @@ public final class Settler implements ObligationHandler {
     SettlerCheckpoint.write(next, ended, states, oldStates.takeCheckpoint(states), out);
   }
 
-  public void saveLowWatermarks(ByteWriter out) {
-    lowWatermarks.save(out);
-  }
-
-  /** This comes after {@link #load}. */
-  public void loadLowWatermarks(ByteReader in) {
-    lowWatermarks.load(in, next);
-  }
-
   /** Whether its journal could drop more if another checkpoint were saved. */
   public boolean awaitsACheckpoint() {
     return oldStates.awaitsACheckpoint();
@@ -399,19 +388,9 @@ public final class Settler implements ObligationHandler {
     return oldStates.whenSaved();
   }
 
-  /** See {@link PastLowWatermarks#noteCluster}. */
-  public void noteCluster(long lowWatermark, long endedAnywhere, long nowMs) {
-    lowWatermarks.noteCluster(lowWatermark, endedAnywhere, nowMs);
-  }
-
   /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */
-  public void releaseBefore(long epoch, long nowMs) {
-    long lowWatermark = Math.min(epoch, next);
-    long delayed = Math.min(lowWatermarks.delay(lowWatermark, nowMs), lowWatermark);
-    long retained = SavedEpochs.firstRetainedBy(journal);
-    // An instance of those epochs that a restore opens again reads all its look-back once more.
-    long lookBack = journal.isShortOfRoom() ? 0 : plans.compiledLookBackFrom(retained);
-    long kept = oldStates.release(Math.min(delayed, retained - lookBack));
+  public void releaseBefore(long epoch) {
+    long kept = oldStates.release(Math.min(epoch, next));
     if (kept > 0) {
       journal.releaseBefore(kept);
     }

@@ -54,7 +54,7 @@ class OldStateFeedTest {
       settler.take(epoch(epoch));
     }
     settler.limitPast(-1);
-    settler.releaseBefore(500, 0);
+    settler.releaseBefore(500);
     while (settler.readPast(100)) {}
     Index index =
         PLANS.version(1).indexes().stream().filter(Index::ofState).findAny().orElseThrow();

@@ -101,7 +101,7 @@ class SettlerCheckpointTest {
     successor.load(RULES.states(), new ByteReader(out.toByteArray()));
 
     var _ = save(successor);
-    successor.releaseBefore(30, 0);
+    successor.releaseBefore(30);
 
     assertThat(successor.readPast(100)).isFalse();
   }

@@ -182,10 +182,6 @@ final class JournalMachine implements Machine {
     return first;
   }
 
-  long retention() {
-    return retention;
-  }
-
   synchronized long released() {
     return Math.max(first, released);
   }

@@ -285,11 +285,6 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     }
 
     @Override
-    public long retention() {
-      return saved.retention();
-    }
-
-    @Override
     public boolean isShortOfRoom() {
       return !replica.isMajorityRoomy();
     }
