@@ -59,7 +59,11 @@ public enum Mode {
   /** As faulty, with {@link HarshFaults}, in a cluster whose first epoch has an unknown past. */
   LATE_START,
   /** As faulty, with {@link HarshFaults}, and journals are lost that no ledger can send again. */
-  LOSSES;
+  LOSSES,
+  /** As changing, and whole sites are cut off: see {@link SiteFaults}. */
+  SITES,
+  /** As faulty, and a whole site is lost with its journals. It is checked as {@link #LOSSES} is. */
+  LOST_SITE;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -107,6 +111,11 @@ public enum Mode {
     return this == CHANGING
         || this == CHANGING_HEALTHY
         || this == DECLARING
-        || this == HARSH_CHANGING;
+        || this == HARSH_CHANGING
+        || this == SITES;
+  }
+
+  boolean losesJournals() {
+    return this == LOSSES || this == LOST_SITE;
   }
 }

@@ -18,11 +18,11 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     RandomCase workload =
         switch (mode) {
           case SIEGE -> RandomCase.enduring(seed);
-          case CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
+          case SITES, CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
           case GROUPS -> RandomCase.atGroups(seed);
-          case HARSH, LATE_START, LOSSES -> RandomCase.ofAnyKind(seed);
+          case HARSH, LATE_START, LOSSES, LOST_SITE -> RandomCase.ofAnyKind(seed);
           default -> RandomCase.of(seed);
         };
     int epochs = new Trace(workload.batches()).length();
@@ -37,6 +37,9 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     }
     if (mode.isHarsh()) {
       trouble = HarshFaults.addTo(trouble, epochs, mode == Mode.LOSSES);
+    }
+    if (mode == Mode.SITES || mode == Mode.LOST_SITE) {
+      trouble = SiteFaults.addTo(trouble, epochs, mode.losesJournals());
     }
     RandomCase rules = workload;
     for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {

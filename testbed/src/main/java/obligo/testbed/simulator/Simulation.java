@@ -58,7 +58,7 @@ final class Simulation {
   static Run.Result run(Scenario scenario, Patience patience) {
     if (scenario.mode() == Mode.LATE_START) {
       return ListedRun.startingLate(scenario);
-    } else if (scenario.mode() == Mode.LOSSES) {
+    } else if (scenario.mode().losesJournals()) {
       return ListedRun.withLosses(scenario);
     }
     RuleSet rules = scenario.workload().compile();

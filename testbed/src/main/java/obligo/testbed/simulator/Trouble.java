@@ -47,7 +47,9 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
               HARSH,
               HARSH_CHANGING,
               LATE_START,
-              LOSSES ->
+              LOSSES,
+              SITES,
+              LOST_SITE ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -75,7 +77,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     return new Setup(
         layout,
         new Sites(List.copyOf(sites)),
-        dice.chance(0.6) && mode != Mode.LOSSES,
+        dice.chance(0.6) && !mode.losesJournals(),
         tuning,
         mode == Mode.STARVED ? scarce(dice) : mode.isSkewed() ? stepwise(dice) : Budget.DEFAULT);
   }

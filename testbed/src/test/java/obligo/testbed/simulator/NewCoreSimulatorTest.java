@@ -25,7 +25,9 @@ class NewCoreSimulatorTest {
         "HARSH",
         "HARSH_CHANGING",
         "LATE_START",
-        "LOSSES"
+        "LOSSES",
+        "SITES",
+        "LOST_SITE"
       })
   void theNewCoreKeepsEveryPromise(Mode mode) {
     List<Campaign.Failure> failures = new ArrayList<>();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
+import obligo.backtest.Core;
 import obligo.cli.traffic.Sites;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
@@ -19,6 +20,15 @@ import org.junit.jupiter.api.Test;
 /** Every run takes fresh seeds. A failure prints the command that repeats it. */
 class SimulatorTest {
   private final long firstSeed = ThreadLocalRandom.current().nextLong(1L << 40);
+
+  @Test
+  void aSiteThatIsCutOffOrLostBreaksNoPromise() {
+    for (Mode mode : List.of(Mode.SITES, Mode.LOST_SITE)) {
+      List<Campaign.Failure> failures = new ArrayList<>();
+      new Campaign(Core.OLD, Optional.of(mode), failures::add).run(1, 12);
+      assertThat(failures).isEmpty();
+    }
+  }
 
   @Test
   void healthyClustersGiveEveryVerdictOnTime() {
