@@ -2,7 +2,9 @@
 
 Found by the review of `79f4c43`.
 
-**Open.** No fix is possible in the throttle, or without a change to what a version of the rules means.
+**Fixed where epochs count from 1970, and open elsewhere.** There an epoch is a time, so a history is never ahead of the clock and a leap is. An owner that no second ledger agrees with now goes no further than the time of day
+(`ClockThrottleTest.norDoesItIfEpochsAreTimesOfDay`). A wrong clock at the process can only make such a lone catch-up slow. Giving grants back, which the control log once did, could never help: the leap's epochs are logged, not merely granted.
+The rest of this entry is about other clusters, where no fix is possible in the throttle, or without a change to what a version of the rules means.
 
 **How it shows.** If one ledger's clock leaps while no other is sending, its owner follows it at once. A change of rules begins after the last epoch that any owner has started, so it may then wait for up to `max_lead_epochs`, or 28 hours. No verdict is wrong or lost.
 

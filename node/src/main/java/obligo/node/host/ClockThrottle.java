@@ -13,7 +13,8 @@ import obligo.engine.Throttle;
  * <p>An owner may always go at the pace of the clock, with a burst to spare, and then it asks
  * nobody. To go faster it polls a few other journals, and goes as far as their median. Only those
  * count that have come as far as it has, or whose ledgers are still sending: a silent or closed
- * ledger says nothing about the time. If none counts, nothing holds it back.
+ * ledger says nothing about the time. If none counts, only the time of day holds it back, and that
+ * only where epochs count from 1970. Elsewhere a leap looks just like a history that is fed alone.
  */
 final class ClockThrottle implements Throttle {
   /** How far an owner may be ahead of the clock, or of the other ledgers. */
@@ -44,14 +45,25 @@ final class ClockThrottle implements Throttle {
   private final int nodes;
   private final int epochMs;
   private final LongSupplier clockMs;
+  private final LongSupplier epochOfTheDay;
   private final Journals journals;
   private final List<Poll> polls = new ArrayList<>();
   private long allowed = -1;
   private long refilledMs;
   private volatile boolean holding;
 
-  /** For one monitor of a participant, which is a hub if its number is not below {@code nodes}. */
-  ClockThrottle(int self, int nodes, int epochMs, LongSupplier clockMs, Journals journals) {
+  /**
+   * For one monitor of a participant, which is a hub if its number is not below {@code nodes}.
+   * {@code epochOfTheDay} gives {@code FOREVER} if epochs are not times.
+   */
+  ClockThrottle(
+      int self,
+      int nodes,
+      int epochMs,
+      LongSupplier clockMs,
+      LongSupplier epochOfTheDay,
+      Journals journals) {
+    this.epochOfTheDay = epochOfTheDay;
     this.self = self;
     this.nodes = nodes;
     this.epochMs = epochMs;
@@ -100,7 +112,13 @@ final class ClockThrottle implements Throttle {
       }
     }
     counted.sort(null);
-    return counted.isEmpty() ? available : counted.get((counted.size() - 1) / 2);
+    long median = counted.isEmpty() ? available : counted.get((counted.size() - 1) / 2);
+    // A hub polls the ledger that it follows too.
+    long othersOpen =
+        polls.stream().filter(poll -> !poll.reach.closed).count() - (self < nodes ? 0 : 1);
+    return counted.size() <= 1 && othersOpen > 0
+        ? Math.min(median, epochOfTheDay.getAsLong())
+        : median;
   }
 
   /** What has been seen of one node since the owner began to go too fast. */

@@ -47,7 +47,7 @@ final class LostProcesses {
   void add(Collection<LostProcess> more) {
     for (LostProcess process : more) {
       marks.noteLost(process);
-      if (lost.add(process)) {
+      if (lost.add(process) && isLost(process.name())) {
         LOG.warn("{} is lost with its site, and nothing waits for it any more", process.name());
       }
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import obligo.engine.MonitorStatus;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.monitor.Budget;
 import obligo.monitor.MonitorContext;
@@ -193,7 +194,16 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         cluster.layout().nodes(),
         tuning.epochMs(),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+        this::epochOfTheDay,
         this::reachOf);
+  }
+
+  private long epochOfTheDay() {
+    return cluster
+        .vocabulary()
+        .timetable()
+        .map(times -> cluster.offset().internal(times.epochAt(System.currentTimeMillis())))
+        .orElse(Epochs.FOREVER);
   }
 
   final CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.golden.KnownBug;
+import obligo.model.Epochs;
 import obligo.node.host.ClockThrottle.Reach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ class ClockThrottleTest {
   private long now;
   private long started;
   private int questions;
+  private boolean epochsAreTimes;
   private LongSupplier own = () -> FAR;
   private Supplier<CompletableFuture<Reach>> others = () -> open(now);
 
@@ -90,12 +92,34 @@ class ClockThrottleTest {
     assertThat(run(throttle, 100)).isLessThan(now + 3 * BURST_EPOCHS);
   }
 
+  @Test
+  void norDoesItIfEpochsAreTimesOfDay() {
+    epochsAreTimes = true;
+    others = () -> open(5);
+    for (int participant : new int[] {0, HUB}) {
+      assertThat(run(throttle(participant), 2_000)).isBetween(now, now + 3 * BURST_EPOCHS);
+    }
+  }
+
+  @Test
+  void thePastIsStillFedAloneThenAndLedgersThatAgreeOutvoteTheClock() {
+    epochsAreTimes = true;
+    others = () -> open(FAR);
+    assertThat(run(throttle(0), 1)).isEqualTo(FAR);
+
+    started = 0;
+    now = FAR;
+    others = () -> open(5);
+    assertThat(run(throttle(0), 12)).isEqualTo(FAR);
+  }
+
   private ClockThrottle throttle(int participant) {
     return new ClockThrottle(
         participant,
         3,
         100,
         () -> now * 100,
+        () -> epochsAreTimes ? now : Epochs.FOREVER,
         (node, _) -> {
           questions++;
           return node == 0 ? open(own.getAsLong()) : others.get();
