@@ -11,6 +11,10 @@
 
 It is written into a new cluster's file as -1. A file with 0, or without the setting, keeps all as it did, so an upgrade deletes nothing. No disk was filled to try it: it only chooses the size for the [retention that was there](running-for-hours.md).
 
+**By age.** `verdict_retention_days` goes by the time at which a chunk's file was last written. A time in the catalog would need a clock in the log and a new format of its lists, and epochs are no clock for a ledger that replays history.
+A fetched or restored file only seems younger, so nothing goes early unless a machine's clock leaps ahead. **A retention apart for `met` is not built.** Chunks never change, and their checksums are what fetching, mending and backups go by.
+So it needs a second file for each chunk, with the other verdicts, written when the chunk is sealed, and a rule for cursors that lie where only those are left.
+
 A subscriber's `rule=` was not checked, so that it could wait for a later version. But the log keeps verdicts, so one that subscribes after the change misses nothing, while a misspelt name looks like a rule that never breaks.
 A process accepts the names that it knows, and asks the log about others.
 

@@ -61,6 +61,7 @@ class ExplainTest {
             Settings.JournalMode.LOCAL,
             20,
             0,
+            0,
             false,
             true,
             false,

@@ -38,6 +38,7 @@ class FeedTest {
           Settings.JournalMode.LOCAL,
           20,
           0,
+          0,
           false,
           false,
           false,

@@ -38,6 +38,7 @@ final class Checks {
         "digest_secret must be 16 hexadecimal digits");
     require(
         settings.journalRetentionEpochs() >= 0
+            && settings.verdictRetentionDays() >= 0
             && settings.verdictRetentionMib() >= Settings.HALF_THE_DISK,
         "a retention cannot be negative, but for a verdict_retention_mib of -1");
     var _ = settings.timetable().offset();

@@ -19,6 +19,8 @@ import obligo.transport.Address;
  * @param verdictRetentionMib how much of each partition's verdicts is kept. A new cluster gets
  *     {@link #HALF_THE_DISK}. With 0, or in a file that leaves it out, everything is kept until the
  *     disk is full (journal/p54-the-log-filled-its-disk.md)
+ * @param verdictRetentionDays verdicts that were logged longer ago are deleted, even if there is
+ *     room. With 0 none is, since only an operator knows how long they are needed
  * @param undeclaredTypes whether events of undeclared types pass as payload. That spares a ledger
  *     from filtering its events, a gain that was not measured. It is off because a misspelt type is
  *     then taken for an absence, and no event can be added later (journal/changing-rules.md). Turn
@@ -42,6 +44,7 @@ public record Settings(
     JournalMode journal,
     long journalRetentionEpochs,
     long verdictRetentionMib,
+    int verdictRetentionDays,
     boolean undeclaredTypes,
     boolean clientTls,
     boolean insecure,
@@ -60,6 +63,7 @@ public record Settings(
           JournalMode.REPLICATED,
           6000,
           HALF_THE_DISK,
+          0,
           false,
           false,
           false,
@@ -159,6 +163,7 @@ public record Settings(
           journal,
           journalRetentionEpochs,
           verdictRetentionMib,
+          verdictRetentionDays,
           undeclaredTypes,
           clientTls,
           insecure,

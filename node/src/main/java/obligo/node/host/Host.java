@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -249,6 +250,7 @@ public final class Host implements AutoCloseable {
   private Settings storeSettings(Path folder, Deployment deployment) {
     return Settings.defaults(name, folder)
         .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
+        .withVerdictAge(Duration.ofDays(deployment.settings().verdictRetentionDays()))
         .withRetention(
             deployment.settings().journalRetentionEpochs(),
             deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));

@@ -53,6 +53,7 @@ class DeploymentFileTest {
   @Test
   void aFileThatSetsNoRetentionKeepsEveryVerdict() {
     assertThat(DeploymentFile.read(file).verdictBytesAt("x", 1000)).isEqualTo(Long.MAX_VALUE);
+    assertThat(DeploymentFile.read(file).settings().verdictRetentionDays()).isZero();
   }
 
   @Test
