@@ -35,6 +35,6 @@ final class Producers {
         waits.all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.through(), each.instances()))
             .toList(),
-        Map.of());
+        waits.costly());
   }
 }

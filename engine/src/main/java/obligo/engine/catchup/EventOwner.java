@@ -3,13 +3,9 @@ package obligo.engine.catchup;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import obligo.engine.live.CatchUp;
-import obligo.engine.live.LiveContext;
-import obligo.engine.live.LivePath;
-import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
@@ -36,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * the live path, and finds those that an earlier monitor left open, which go to jobs.
  */
 public final class EventOwner {
-  private static final String TRIGGER_LOST = "the triggering event was lost with a disk";
-
   /** A node counts as behind once an answer is overdue by so many epochs. */
   private static final int OVERDUE_EPOCHS = 5;
 
@@ -61,9 +55,7 @@ public final class EventOwner {
   private final PendingInstances pending;
   private final Plans plans;
   private final CatchUpLimits limits;
-  private final LivePath live;
-  private final Jobs jobs;
-  private final ParkedInstances parked;
+  private final Paths paths;
   private final Handover durable;
 
   /** Earlier monitors declared the epochs before this one, or began to. */
@@ -72,9 +64,6 @@ public final class EventOwner {
   private long nextToRecover;
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
-  private int versionSeen;
-  private long reviewAtMs = Long.MIN_VALUE;
-  private long handedOverBefore;
   private long workDone;
 
   /** Takes over the pending set of a producer that has its lease. */
@@ -94,29 +83,21 @@ public final class EventOwner {
     this.plans = plans;
     pending = producer.pending();
     PlanCache cache = plans.cache();
-    var facts = new Facts(cache.pastEpochs());
-    var evaluator = new Evaluator();
-    jobs =
-        new Jobs(
-            new OwnerContext(
-                layout,
-                node,
-                peers,
-                plans,
-                pending,
-                new KeyDigest(cache.digestSecret()),
-                facts,
-                evaluator,
-                limits));
-    parked = new ParkedInstances(peers, limits.instancesASlice());
-    live =
-        new LivePath(
-            new LiveContext(layout, node, peers, plans, pending, facts, evaluator),
-            new FromLive(),
-            limits.foldEvery());
+    var context =
+        new OwnerContext(
+            layout,
+            node,
+            peers,
+            plans,
+            pending,
+            new SlowLanes(limits.workAStep()),
+            new KeyDigest(cache.digestSecret()),
+            new Facts(cache.pastEpochs()),
+            new Evaluator(),
+            limits);
+    paths = new Paths(context, durable);
     firstOwnEpoch = pending.next();
     nextToRecover = pending.firstPendingFrom(0);
-    versionSeen = plans.rulebook().version();
   }
 
   /**
@@ -126,35 +107,15 @@ public final class EventOwner {
    */
   public boolean step(long end, long nowMs) {
     int budget = limits.workAStep();
-    jobs.tick(nowMs);
-    if (nowMs >= reviewAtMs) {
-      reviewAtMs = nowMs + limits.reviewEveryMs();
-      long overdueBefore =
-          journal.closed() ? Epochs.FOREVER : journal.next() - limits.absentEpochs();
-      live.park(nowMs - jobs.patienceMs(), overdueBefore);
-      live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
-      jobs.review(overdueBefore, parked);
-    }
-    if (versionSeen < plans.rulebook().version()) {
-      versionSeen = plans.rulebook().version();
-      jobs.followVersions();
-      live.followVersions();
-      parked.resumeAll();
-    }
-    if (handedOverBefore < durable.before()) {
-      handedOverBefore = durable.before();
-      jobs.handOver(durable);
-      live.handOver(durable);
-    }
+    long oldBefore = journal.next() - limits.absentEpochs();
+    paths.beginStep(journal.closed() ? Epochs.FOREVER : oldBefore, nowMs);
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
-    workDone += live.judgeSome(budget);
-    workDone += jobs.judgeSome(budget);
-    if (live.hasNews() || jobs.hasNews()) {
+    workDone += paths.judgeSome(budget);
+    workDone += paths.judgeDeferred();
+    if (paths.hasNews()) {
       return true;
     }
-    long oldBefore = journal.next() - limits.absentEpochs();
-    long backlog = jobs.backlog(oldBefore) + live.backlog(oldBefore, nowMs - limits.graceMs());
-    boolean mayOpenOld = backlog < limits.mostBacklog();
+    boolean mayOpenOld = paths.backlog(oldBefore) < limits.mostBacklog();
     boolean isLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
       isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
@@ -162,10 +123,10 @@ public final class EventOwner {
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
       isLeft |= repeat(budget / 2, this::resumeParked);
+      isLeft |= repeat(budget / 2, this::releaseHeld);
     }
-    workDone += live.judgeSome(2 * budget);
-    workDone += jobs.judgeSome(2 * budget);
-    return isLeft || live.hasNews() || jobs.hasNews();
+    workDone += paths.judgeSome(2 * budget);
+    return isLeft || paths.hasNews() || paths.hasDeferred();
   }
 
   public long workDone() {
@@ -181,10 +142,9 @@ public final class EventOwner {
   public long lowWatermark() {
     boolean startsNoMore = journal.closed() && pending.firstUndeclared() >= journal.next();
     long first =
-        Math.min(jobs.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
+        Math.min(paths.firstOpenEpoch(), startsNoMore ? Epochs.FOREVER : pending.firstUndeclared());
     first = Math.min(first, nextToRecover < firstOwnEpoch ? nextToRecover : Epochs.FOREVER);
     first = Math.min(first, Math.min(epochOf(recovering), epochOf(declared)));
-    first = Math.min(first, Math.min(live.firstOpenEpoch(), parked.firstEpoch()));
     return first == Epochs.FOREVER ? first : plans.firstReadFrom(first);
   }
 
@@ -194,16 +154,13 @@ public final class EventOwner {
 
   /** Names the instances that have no news, though their answers prove a verdict. */
   public List<String> auditSleepers() {
-    return Stream.concat(live.auditSleepers().stream(), jobs.auditSleepers().stream()).toList();
+    return paths.auditSleepers();
   }
 
   public Waits waits() {
     var waits = new Waits();
     long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS;
-    live.countWaits(overdue, waits);
-    jobs.countWaits(overdue, waits);
-    durable.countWaits(overdue, waits);
-    parked.countWaits(plans, waits);
+    paths.countWaits(overdue, waits);
     return waits;
   }
 
@@ -223,7 +180,7 @@ public final class EventOwner {
     if (declared != null) {
       long work =
           limits.opensLive()
-              ? openLive(declared, budget, nowMs)
+              ? openLive(declared, budget)
               : open(declared, budget, /* checksTriggers= */ false);
       declared = declared.next < declared.end ? declared : null;
       return work;
@@ -292,11 +249,11 @@ public final class EventOwner {
   }
 
   private long resumeParked() {
-    ParkedInstances.Epoch resumed = parked.takeResumed();
+    ParkedInstances.Epoch resumed = paths.parked.takeResumed();
     if (resumed == null) {
       return 0;
     }
-    jobs.noteReturn();
+    paths.jobs.noteReturn();
     EpochInstances instances = pending.epochInstances(resumed.epoch);
     List<Event> events = read(resumed.epoch).events();
     for (int i = 0; instances != null && i < resumed.entriesAndRules.size(); i += 2) {
@@ -304,7 +261,7 @@ public final class EventOwner {
       int rule = resumed.entriesAndRules.getInt(i + 1);
       if (instances.isOpen(entry) && !isDurable(resumed.epoch, rule)) {
         int index = instances.index(entry);
-        jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, events.get(index)));
+        paths.jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, events.get(index)));
       }
     }
     return 1L + events.size() + resumed.entriesAndRules.size() / 2;
@@ -342,7 +299,7 @@ public final class EventOwner {
     return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
   }
 
-  private long openLive(Owed owed, int budget, long nowMs) {
+  private long openLive(Owed owed, int budget) {
     EpochInstances instances = pending.epochInstances(owed.epoch);
     int first = owed.next;
     long work = 1;
@@ -350,10 +307,35 @@ public final class EventOwner {
       work += instances != null && instances.isOpen(owed.next) ? instances.slots(owed.next) : 0;
     }
     if (instances != null) {
-      live.open(
-          instances, owed.events, first, owed.next, rule -> !isDurable(owed.epoch, rule), nowMs);
+      long epoch = owed.epoch;
+      int end = owed.next;
+      int version = plans.rulebook().inForceAt(epoch).number();
+      boolean mayBeDurable = epoch < durable.before();
+      paths.open(
+          instances,
+          owed.events,
+          first,
+          end,
+          rule ->
+              !(mayBeDurable && isDurable(epoch, rule))
+                  && !paths.held.holds(version, rule, epoch, first, end));
     }
     return work;
+  }
+
+  private long releaseHeld() {
+    HeldRules.Range range = paths.held.release();
+    if (range == null) {
+      return 0;
+    }
+    EpochInstances instances = pending.epochInstances(range.epoch);
+    int number = range.rule.number();
+    if (instances == null || isDurable(range.epoch, number)) {
+      return 1;
+    }
+    List<Event> events = read(range.epoch).events();
+    paths.open(instances, events, range.first, range.end, rule -> rule == number);
+    return 1L + events.size();
   }
 
   private long open(Owed owed, int budget, boolean checksTriggers) {
@@ -376,25 +358,16 @@ public final class EventOwner {
         }
         if (isLost) {
           pending.decide(
-              instances, entry, slot, Verdict.UNDECIDED, new Evidence(null, TRIGGER_LOST));
+              instances,
+              entry,
+              slot,
+              Verdict.UNDECIDED,
+              new Evidence(null, PendingInstances.TRIGGER_LOST));
         } else {
-          jobs.add(new OpenInstance(owed.epoch, entry, index, rule, owed.events.get(index)));
+          paths.jobs.add(new OpenInstance(owed.epoch, entry, index, rule, owed.events.get(index)));
         }
       }
     }
     return work;
-  }
-
-  /** Where the live path reaches catch-up. */
-  private final class FromLive implements CatchUp {
-    @Override
-    public void take(OpenInstance instance) {
-      jobs.add(instance);
-    }
-
-    @Override
-    public boolean park(OpenInstance instance, List<Awaited> awaited) {
-      return parked.offer(instance, Absence.of(awaited));
-    }
   }
 }

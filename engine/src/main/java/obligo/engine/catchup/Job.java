@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
@@ -25,7 +27,7 @@ import obligo.planner.RulePlan;
  * is judged when it is added, and then only when it has news: a match, a gap, or the silence that
  * its forecast waits for.
  */
-final class Job {
+final class Job implements SlowLanes.Holder {
   /** Reading so many facts counts as one unit of work. */
   private static final int FACTS_A_UNIT = 16;
 
@@ -37,6 +39,9 @@ final class Job {
   private final InstanceRows rows = new InstanceRows();
   private final JobLookups lookups;
   private final BitSet woken = new BitSet();
+
+  /** The instances that have news, and wait in their rule's lane. */
+  private final BitSet deferred = new BitSet();
 
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
@@ -91,7 +96,7 @@ final class Job {
   }
 
   void wake(int row) {
-    if (rows.isOpen(row)) {
+    if (rows.isOpen(row) && !deferred.get(row)) {
       if (woken.isEmpty()) {
         whenWoken.accept(this);
       }
@@ -112,12 +117,41 @@ final class Job {
     int work = 0;
     for (int row = woken.nextSetBit(0); row >= 0 && work < budget; row = woken.nextSetBit(row)) {
       woken.clear(row);
-      long read = lookups.factsRead();
-      judge(row, routes);
-      work += 1 + (int) ((lookups.factsRead() - read) / FACTS_A_UNIT);
+      int rule = rows.rule[row].number();
+      // An instance's first turn asks its questions, and those should share their batches.
+      if (rows.judged[row] > 0 && owner.lanes().defers(version, rule, this, row)) {
+        deferred.set(row);
+      } else {
+        int cost = judgeAndCount(row, routes);
+        owner.lanes().charge(version, rule, cost);
+        work += cost;
+      }
     }
     routes.send();
     return work;
+  }
+
+  @Override
+  public int judgeDeferred(IntPriorityQueue instances, int budget) {
+    var routes = new Routes(this, owner);
+    int work = 0;
+    while (work < budget && !instances.isEmpty()) {
+      int row = instances.dequeueInt();
+      deferred.clear(row);
+      work += rows.isOpen(row) ? judgeAndCount(row, routes) : 0;
+    }
+    routes.send();
+    return work;
+  }
+
+  private int judgeAndCount(int row, Routes routes) {
+    long read = lookups.factsRead();
+    judge(row, routes);
+    return 1 + (int) ((lookups.factsRead() - read) / FACTS_A_UNIT);
+  }
+
+  private boolean isAsleep(int row) {
+    return !woken.get(row) && !deferred.get(row);
   }
 
   /** Gives up the open instances of the chosen rules, and forgets their answers. */
@@ -159,7 +193,7 @@ final class Job {
       long end = Awaited.lastEpoch(awaited);
       if (end >= 0
           && end < overdueBefore
-          && !woken.get(row)
+          && isAsleep(row)
           && parked.offer(rows.instance(row), Absence.of(awaited))) {
         leave(row, InstanceState.CATCH_UP);
       } else {
@@ -186,7 +220,7 @@ final class Job {
 
   Stream<String> oversleepers() {
     return IntStream.range(0, rows.size())
-        .filter(row -> rows.isOpen(row) && !woken.get(row) && isProved(row))
+        .filter(row -> rows.isOpen(row) && isAsleep(row) && isProved(row))
         .mapToObj(
             row ->
                 "an instance of %s in epoch %d is proved, but sleeps"

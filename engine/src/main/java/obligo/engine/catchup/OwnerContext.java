@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -20,6 +21,7 @@ record OwnerContext(
     Peers peers,
     Plans plans,
     PendingInstances pending,
+    SlowLanes lanes,
     KeyDigest key,
     Facts facts,
     Evaluator evaluator,

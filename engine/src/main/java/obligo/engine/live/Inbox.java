@@ -21,6 +21,9 @@ final class Inbox {
   private final int[] found = new int[Prefetch.BUNCH];
   private Matches matches = new Matches();
 
+  /** Whether the last match woke all its readers for the evaluator, so the next need not. */
+  private boolean areAllWoken;
+
   void add(SlabBatch batch, Matches news) {
     for (int i = 0; i < news.size(); i++) {
       batches.add(batch);
@@ -38,11 +41,18 @@ final class Inbox {
 
   /** Moves on the outlooks of the instances that have news, and wakes those instances. */
   void open() {
+    areAllWoken = false;
     for (int from = 0; from < batches.size(); from += Prefetch.BUNCH) {
       int count = Math.min(Prefetch.BUNCH, batches.size() - from);
       prefetch(from, count);
       for (int at = from; at < from + count; at++) {
-        tellReaders(batches.get(at), at);
+        SlabBatch batch = batches.get(at);
+        // Or a hot key would cost its readers times its matches, before any rule is charged.
+        if (!areAllWoken || batch != batches.get(at - 1) || !isOfTheRowBefore(at)) {
+          tellReaders(batch, at);
+        } else {
+          batch.keep(matches, at);
+        }
       }
     }
     if (batches.size() > KEPT_ROOM) {
@@ -58,6 +68,10 @@ final class Inbox {
     Prefetch.keep(sum);
     ringing.forEach(SlabBatch::ring);
     ringing.clear();
+  }
+
+  private boolean isOfTheRowBefore(int at) {
+    return matches.obligation(at) == matches.obligation(at - 1);
   }
 
   private void prefetch(int from, int count) {
@@ -84,6 +98,7 @@ final class Inbox {
   private void tellReaders(SlabBatch batch, int at) {
     Slab slab = batch.slab;
     boolean isNeeded = false;
+    boolean anyHasAnOutlook = false;
     int link = batch.newestReader(matches.obligation(at));
     for (; link != Slab.NONE; link = slab.earlierReader(link)) {
       int instance = slab.instanceOf(link);
@@ -98,7 +113,9 @@ final class Inbox {
       }
       slab.wake(instance);
       isNeeded |= slab.readsOn(instance);
+      anyHasAnOutlook |= slab.outlook[instance] != null;
     }
+    areAllWoken = isNeeded && !anyHasAnOutlook;
     if (isNeeded) {
       batch.keep(matches, at);
     }

@@ -1,5 +1,6 @@
 package obligo.engine.live;
 
+import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
@@ -18,5 +19,6 @@ public record LiveContext(
     Peers peers,
     Plans plans,
     PendingInstances pending,
+    SlowLanes lanes,
     Facts facts,
     Evaluator evaluator) {}

@@ -150,7 +150,7 @@ public final class LivePath {
     long end = Awaited.lastEpoch(awaited);
     if (end >= 0
         && end < overdueBefore
-        && !slab.isWoken(instance)
+        && slab.isAsleep(instance)
         && catchUp.park(slab.instance(instance), awaited)) {
       return true;
     }
@@ -236,7 +236,7 @@ public final class LivePath {
     List<String> sleepers = new ArrayList<>();
     for (Slab slab : slabs) {
       openIn(slab)
-          .filter(each -> !slab.isWoken(each) && judge.forecast(slab, each).isProved())
+          .filter(each -> slab.isAsleep(each) && judge.forecast(slab, each).isProved())
           .forEach(
               each ->
                   sleepers.add(

@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -65,6 +66,7 @@ final class Slab {
   private int[] readers;
 
   private final Consumer<Slab> whenWoken;
+  private @Nullable BitSet deferred;
   private int size;
   private int linkCount;
   private int batchCount;
@@ -240,12 +242,23 @@ final class Slab {
     return woken > 0;
   }
 
-  boolean isWoken(int instance) {
+  /** Whether an instance has no news, neither here nor in its rule's lane. */
+  boolean isAsleep(int instance) {
+    return !isWoken(instance) && (deferred == null || !deferred.get(instance));
+  }
+
+  /** While an instance waits in its rule's lane, no news wakes it. */
+  void setDeferred(int instance, boolean isDeferred) {
+    deferred = deferred == null ? new BitSet() : deferred;
+    deferred.set(instance, isDeferred);
+  }
+
+  private boolean isWoken(int instance) {
     return (bits[2 * (instance >>> 6) + 1] & 1L << instance) != 0;
   }
 
   void wake(int instance) {
-    if (!isWoken(instance)) {
+    if (isAsleep(instance)) {
       bits[2 * (instance >>> 6) + 1] |= 1L << instance;
       if (woken++ == 0) {
         whenWoken.accept(this);

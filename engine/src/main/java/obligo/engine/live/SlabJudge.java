@@ -1,8 +1,10 @@
 package obligo.engine.live;
 
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.Objects;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.model.Epochs;
@@ -49,7 +51,7 @@ final class SlabJudge {
       }
       factsRead += count;
     }
-    return (int) Math.ceilDiv(factsRead - before, FACTS_A_UNIT);
+    return unitsSince(before);
   }
 
   private void judge(Slab slab, int instance, @Nullable EpochInstances pending) {
@@ -57,12 +59,40 @@ final class SlabJudge {
     if (!slab.isOpen(instance) || (outlook != null && putToSleep(slab, instance, outlook))) {
       return;
     }
+    int version = slab.shapes.version;
     if (outlook != null && outlook.isMet && (outlook.isProved || outlook.needs != null)) {
       slab.leave(instance, InstanceState.DECIDED);
       OpenInstance.decide(
           context.pending(), pending, slab.entry(instance), slab.rule(instance), Verdict.MET, null);
+    } else if (context
+        .lanes()
+        .defers(version, slab.rule(instance), new Deferred(this, slab), instance)) {
+      slab.outlook[instance] = null;
+      slab.setDeferred(instance, true);
     } else {
+      long before = factsRead;
       evaluate(slab, instance);
+      context.lanes().charge(version, slab.rule(instance), unitsSince(before));
+    }
+  }
+
+  private int unitsSince(long before) {
+    return (int) Math.ceilDiv(factsRead - before, FACTS_A_UNIT);
+  }
+
+  /** Where a lane reaches one slab. */
+  private record Deferred(SlabJudge judge, Slab slab) implements SlowLanes.Holder {
+    @Override
+    public int judgeDeferred(IntPriorityQueue instances, int budget) {
+      long before = judge.factsRead;
+      while (judge.unitsSince(before) < budget && !instances.isEmpty()) {
+        int instance = instances.dequeueInt();
+        slab.setDeferred(instance, false);
+        if (slab.isOpen(instance)) {
+          judge.evaluate(slab, instance);
+        }
+      }
+      return judge.unitsSince(before);
     }
   }
 

@@ -5,12 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Counts, for an operator, the instances that wait for each node that is behind. */
+/**
+ * Counts, for an operator, the instances that wait for each node that is behind, or for their
+ * rule's turn.
+ */
 public final class Waits {
   /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
   public record Wait(int node, long through, Map<String, Long> instances) {}
 
   private final Map<Integer, Wait> byNode = new TreeMap<>();
+
+  private final Map<String, Long> costly = new TreeMap<>();
 
   public void add(int node, long through, String rule, long instances) {
     Wait wait = byNode.get(node);
@@ -35,6 +40,15 @@ public final class Waits {
             });
       }
     }
+  }
+
+  /** Adds instances that are late because of what their rule costs. */
+  public void addCostly(String rule, long instances) {
+    costly.merge(rule, instances, Long::sum);
+  }
+
+  public Map<String, Long> costly() {
+    return costly;
   }
 
   public List<Wait> all() {

@@ -13,7 +13,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -107,10 +106,7 @@ class ReportedCostsTest {
     assertThat(askABusyNode(Core.OLD, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }
 
-  /** The new core counts more units of work for an event, so this node is full with no question. */
   @Test
-  @KnownBug("H19")
-  @EnabledIfSystemProperty(named = "long", matches = "true")
   void theNewCoreKeepsUpAtTheSamePriceOfAUnit() {
     assertThat(askABusyNode(Core.NEW, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }

@@ -1,0 +1,150 @@
+package obligo.engine.catchup;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import obligo.engine.live.CatchUp;
+import obligo.engine.live.LiveContext;
+import obligo.engine.live.LivePath;
+import obligo.engine.owner.Awaited;
+import obligo.engine.owner.Handover;
+import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
+import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.model.Event;
+import obligo.verdicts.pending.EpochInstances;
+
+/**
+ * Everywhere that a node's open instances are held in the heap: live, in jobs, parked, or held back
+ * for their rule's sake. It moves them from one to another, and on to the durable path.
+ */
+final class Paths {
+  final Jobs jobs;
+  final ParkedInstances parked;
+  final HeldRules held;
+  private final LivePath live;
+  private final SlowLanes lanes;
+  private final Handover durable;
+  private final Plans plans;
+  private final CatchUpLimits limits;
+  private int versionSeen;
+  private long reviewAtMs = Long.MIN_VALUE;
+  private long handedOverBefore;
+  private long nowMs;
+
+  Paths(OwnerContext owner, Handover durable) {
+    this.durable = durable;
+    plans = owner.plans();
+    limits = owner.limits();
+    lanes = owner.lanes();
+    jobs = new Jobs(owner);
+    parked = new ParkedInstances(owner.peers(), limits.instancesASlice());
+    held = new HeldRules(lanes);
+    var shared =
+        new LiveContext(
+            owner.layout(),
+            owner.node(),
+            owner.peers(),
+            plans,
+            owner.pending(),
+            lanes,
+            owner.facts(),
+            owner.evaluator());
+    live = new LivePath(shared, new FromLive(), limits.foldEvery());
+    versionSeen = plans.rulebook().version();
+  }
+
+  /** Makes the moves that are due. A window that ended before {@code overdueBefore} is overdue. */
+  void beginStep(long overdueBefore, long timeMs) {
+    nowMs = timeMs;
+    jobs.tick(nowMs);
+    lanes.beginStep();
+    held.review();
+    if (nowMs >= reviewAtMs) {
+      reviewAtMs = nowMs + limits.reviewEveryMs();
+      live.park(nowMs - jobs.patienceMs(), overdueBefore);
+      live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
+      jobs.review(overdueBefore, parked);
+    }
+    if (versionSeen < plans.rulebook().version()) {
+      versionSeen = plans.rulebook().version();
+      jobs.followVersions();
+      live.followVersions();
+      parked.resumeAll();
+    }
+    if (handedOverBefore < durable.before()) {
+      handedOverBefore = durable.before();
+      jobs.handOver(durable);
+      live.handOver(durable);
+    }
+  }
+
+  /** Opens the instances of some entries that this monitor has declared, for the wanted rules. */
+  void open(EpochInstances declared, List<Event> events, int first, int end, IntPredicate rules) {
+    live.open(declared, events, first, end, rules, nowMs);
+  }
+
+  /** Gives the live path and the jobs up to about so much work each, and returns the work done. */
+  long judgeSome(int budget) {
+    return (long) live.judgeSome(budget) + jobs.judgeSome(budget);
+  }
+
+  /** The same for the rules that have too much work. It is an error not to have judged first. */
+  long judgeDeferred() {
+    return lanes.judgeSome();
+  }
+
+  /** Whether an instance has news, other than one that waits in its rule's lane. */
+  boolean hasNews() {
+    return live.hasNews() || jobs.hasNews();
+  }
+
+  boolean hasDeferred() {
+    return !lanes.isEmpty();
+  }
+
+  /** How many instances have lately asked about epochs before this one, and have no verdict yet. */
+  long backlog(long epoch) {
+    return jobs.backlog(epoch) + live.backlog(epoch, nowMs - limits.graceMs());
+  }
+
+  long firstOpenEpoch() {
+    return LongStream.of(
+            live.firstOpenEpoch(), jobs.firstOpenEpoch(), parked.firstEpoch(), held.firstEpoch())
+        .min()
+        .orElseThrow();
+  }
+
+  /** Counts what waits for a node to answer through this epoch, or for its rule's turn. */
+  void countWaits(long epoch, Waits waits) {
+    live.countWaits(epoch, waits);
+    jobs.countWaits(epoch, waits);
+    durable.countWaits(epoch, waits);
+    parked.countWaits(plans, waits);
+    lanes.forEachOverdue((rule, count) -> waits.addCostly(nameOf(rule), count));
+    held.forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
+  }
+
+  private String nameOf(SlowLanes.Rule rule) {
+    return plans.version(rule.version()).rule(rule.number()).source().name();
+  }
+
+  List<String> auditSleepers() {
+    return Stream.concat(live.auditSleepers().stream(), jobs.auditSleepers().stream()).toList();
+  }
+
+  /** Where the live path reaches catch-up. */
+  private final class FromLive implements CatchUp {
+    @Override
+    public void take(OpenInstance instance) {
+      jobs.add(instance);
+    }
+
+    @Override
+    public boolean park(OpenInstance instance, List<Awaited> awaited) {
+      return parked.offer(instance, Absence.of(awaited));
+    }
+  }
+}
