@@ -39,6 +39,9 @@ public sealed interface Lasting extends Frame {
   /** Ends obligations that have no last epoch, since the log has their instances' verdicts. */
   record Release(Obligations obligations, List<Tag> tags) implements ToSettler {}
 
+  /** The settler has saved the oldest {@link Release} that it has not answered. */
+  record Released() implements ToOwner {}
+
   /** The owner's store has all answers through this epoch, so no successor will need them. */
   record Saved(long through) implements ToSettler {}
 

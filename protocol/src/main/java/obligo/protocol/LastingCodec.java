@@ -20,6 +20,7 @@ final class LastingCodec {
   private static final int RELEASE = 3;
   private static final int SAVED = 4;
   private static final int NEWS = 5;
+  private static final int RELEASED = 6;
 
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
@@ -45,6 +46,7 @@ final class LastingCodec {
       }
       case Lasting.Keep(var batch, var tags) -> write(message, KEEP, batch, tags);
       case Lasting.Release(var batch, var tags) -> write(message, RELEASE, batch, tags);
+      case Lasting.Released _ -> out.writeByte(RELEASED);
       case Lasting.Saved(long through) -> {
         out.writeByte(SAVED);
         EpochCoding.write(out, through);
@@ -74,6 +76,7 @@ final class LastingCodec {
         }
         yield kind == KEEP ? new Lasting.Keep(batch, tags) : new Lasting.Release(batch, tags);
       }
+      case RELEASED -> new Lasting.Released();
       case SAVED -> new Lasting.Saved(EpochCoding.read(in));
       case NEWS -> readNews(message);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");

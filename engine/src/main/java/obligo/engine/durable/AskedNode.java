@@ -22,6 +22,7 @@ final class AskedNode {
   private final DurableContext context;
   private final int node;
   private final Heard heard;
+  private final Releases releases;
   private final Deque<List<Tag>> unanswered = new ArrayDeque<>();
   private final Deque<Lasting.News> inbox = new ArrayDeque<>();
 
@@ -30,7 +31,8 @@ final class AskedNode {
 
   private @Nullable Cursor written;
 
-  AskedNode(DurableContext context, int node, Heard heard) {
+  AskedNode(DurableContext context, int node, Heard heard, InstanceTable instances) {
+    releases = new Releases(context.tables(), instances, node);
     this.context = context;
     this.node = node;
     this.heard = heard;
@@ -48,6 +50,7 @@ final class AskedNode {
   void restart() {
     unanswered.clear();
     inbox.clear();
+    releases.restart();
     firstUnasked = null;
     send(new Lasting.Resume(heard.cursor()));
   }
@@ -64,6 +67,7 @@ final class AskedNode {
         firstUnasked = heard.cursor().end();
       }
       case Lasting.News news -> inbox.add(news);
+      case Lasting.Released _ -> releases.noteSaved();
     }
   }
 
@@ -85,10 +89,17 @@ final class AskedNode {
     skipThoseThatAskNothing();
   }
 
+  Releases releases() {
+    return releases;
+  }
+
+  /** The instances of the next {@link #release}, which is owed unless there are none. */
+  List<StoredInstance> takeReleased() {
+    return firstUnasked == null ? List.of() : releases.take();
+  }
+
   void release(Lasting.Keep batch) {
-    if (asksFrom() != null) {
-      send(new Lasting.Release(batch.obligations(), batch.tags()));
-    }
+    send(new Lasting.Release(batch.obligations(), batch.tags()));
   }
 
   boolean hasNews() {

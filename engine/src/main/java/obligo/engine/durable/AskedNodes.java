@@ -27,7 +27,6 @@ final class AskedNodes {
   private final InstanceTable instances;
   private final KeyDigest key;
   private final Map<Integer, AskedNode> byNode = new TreeMap<>();
-  private final Map<Integer, Lasting.Keep> releases = new TreeMap<>();
 
   AskedNodes(DurableContext context, InstanceTable instances) {
     this.context = context;
@@ -35,7 +34,7 @@ final class AskedNodes {
     key = new KeyDigest(context.plans().cache().digestSecret());
     Progress.HEARD.forEach(
         context.tables(),
-        (in, node) -> byNode.put(node, new AskedNode(context, node, Heard.read(in))));
+        (in, node) -> byNode.put(node, new AskedNode(context, node, Heard.read(in), instances)));
   }
 
   Collection<AskedNode> all() {
@@ -68,7 +67,9 @@ final class AskedNodes {
       for (int node : instance.nodesOf(lookup, context.node())) {
         byNode.computeIfAbsent(
             node,
-            _ -> new AskedNode(context, node, new Heard(InstanceId.firstOf(instance.id.epoch()))));
+            _ ->
+                new AskedNode(
+                    context, node, new Heard(InstanceId.firstOf(instance.id.epoch())), instances));
       }
     }
   }
@@ -106,9 +107,29 @@ final class AskedNodes {
       if (lookup.last() == Epochs.FOREVER) {
         instance
             .nodesOf(lookup, context.node())
-            .forEach(node -> add(instance, lookup, node, 0, releases));
+            .forEach(node -> requireNonNull(byNode.get(node)).releases().add(instance));
       }
     }
+  }
+
+  /** Tells nodes of some more of those verdicts, and returns the work done. */
+  int release(int budget) {
+    int work = 0;
+    for (AskedNode asked : all()) {
+      List<StoredInstance> decided = work < budget ? asked.takeReleased() : List.of();
+      Map<Integer, Lasting.Keep> batches = new HashMap<>(0);
+      for (StoredInstance instance : decided) {
+        for (Lookup lookup : instance.rule.lookups()) {
+          if (lookup.last() == Epochs.FOREVER
+              && instance.nodesOf(lookup, context.node()).contains(asked.node())) {
+            add(instance, lookup, asked.node(), 0, batches);
+          }
+        }
+      }
+      batches.values().forEach(asked::release);
+      work += decided.size();
+    }
+    return work;
   }
 
   /** The first epoch that any stored instance may yet ask about. */
@@ -128,10 +149,7 @@ final class AskedNodes {
   /** Writes the cursors, for a cut that follows at once. */
   void write() {
     all().stream().filter(asked -> !asked.isWritten()).forEach(AskedNode::write);
-    releases.forEach(
-        (node, batch) ->
-            context.tables().whenSaved(() -> requireNonNull(byNode.get(node)).release(batch)));
-    releases.clear();
+    all().forEach(asked -> asked.releases().write());
   }
 
   private void addWhatItLacks(StoredInstance instance, Map<Integer, Lasting.Keep> batches) {

@@ -69,6 +69,7 @@ final class DurableOwner {
   }
 
   void write() {
+    deadlines.write();
     review.write();
   }
 

@@ -140,6 +140,7 @@ public final class DurablePath implements Handover {
       work += recopier.step(ROWS_A_STEP);
       work += mayCopy ? copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP) : 0;
       work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
+      work += nodes.release(ROWS_A_STEP);
       isLeft |= work >= ROWS_A_STEP;
       workDone += work;
     } else if (!owner.isConsistent()) {

@@ -60,12 +60,10 @@ final class DurableSettler {
         Feed feed = feedOf(owner);
         requests.add(new Request(owner, keep.obligations(), () -> store(owner, feed, keep)));
       }
-      case Lasting.Release(var batch, var tags) ->
-          requests.add(
-              new Request(
-                  owner,
-                  batch,
-                  () -> List.of(table.keys(owner, batch, tags)).forEach(table::delete)));
+      case Lasting.Release release -> {
+        Feed feed = feedOf(owner);
+        requests.add(new Request(owner, release.obligations(), () -> drop(owner, feed, release)));
+      }
       case Lasting.Saved(long through) -> {
         feedOf(owner).noteSaved(through, table::delete);
         table.setAccount(owner, table.account(owner).savedThrough(through));
@@ -153,6 +151,18 @@ final class DurableSettler {
     List<byte[]> keys = List.of(table.add(owner, keep.obligations(), keep.tags()));
     var stored = new Feed.Stored(keep, keys, table.account(owner).mark());
     context.tables().whenSaved(() -> feed.add(stored));
+  }
+
+  private void drop(int owner, Feed feed, Lasting.Release release) {
+    List.of(table.keys(owner, release.obligations(), release.tags())).forEach(table::delete);
+    context
+        .tables()
+        .whenSaved(
+            () -> {
+              if (feed.equals(feeds.get(owner))) {
+                context.sender().accept(new Lasting.Released(), owner);
+              }
+            });
   }
 
   /**

@@ -100,8 +100,11 @@ final class EventHistory implements Answerer {
     long through = Epochs.FOREVER;
     long recent = context.journal().next() - context.durability().ageEpochs();
     for (int row = 0; row < batch.size(); row++) {
-      // The settler has recent epochs in the heap.
-      long filed = batch.from(row) < recent ? filedThrough[batch.question(row)] : -1;
+      // The settler has recent epochs in the heap, and only a short window has a mere prefix.
+      long filed =
+          batch.from(row) < recent && batch.prefixBits(row) == 0
+              ? filedThrough[batch.question(row)]
+              : -1;
       through = Math.min(through, Math.max(filed, batch.from(row) - 1));
     }
     return batch.size() == 0 ? -1 : Math.min(through, batch.lastEpoch());
@@ -151,7 +154,7 @@ final class EventHistory implements Answerer {
                   row,
                   from,
                   to,
-                  (event, epoch, position, witness) -> add(query, event, epoch, position, witness));
+                  (event, epoch, position) -> add(query, event, epoch, position));
         }
         workDone += row % ROWS_A_UNIT == 0 ? 1 : 0;
       }
@@ -170,7 +173,7 @@ final class EventHistory implements Answerer {
     }
 
     /** Returns whether the row needs more. */
-    private boolean add(Query.Events query, byte[] stored, long epoch, int position, long witness) {
+    private boolean add(Query.Events query, byte[] stored, long epoch, int position) {
       int node = context.node();
       Values report = Values.NONE;
       if (!query.filter().isEmpty() || query.reportsEvents()) {
@@ -182,10 +185,7 @@ final class EventHistory implements Answerer {
       }
       int last = matches.size() - 1;
       boolean isOfTheSameEpoch =
-          last >= 0
-              && matches.obligation(last) == row
-              && matches.epoch(last) == epoch
-              && matches.witness(last) == witness;
+          last >= 0 && matches.obligation(last) == row && matches.epoch(last) == epoch;
       Values merged =
           isOfTheSameEpoch && query.reportsEvents()
               ? query.merge(matches.report(last), report)
@@ -196,7 +196,6 @@ final class EventHistory implements Answerer {
         matches.replaceValue(last, matches.value(last) + 1);
       } else {
         matches.add(row, node, epoch, query.reportsEvents() ? position : 1, report);
-        matches.setWitness(last + 1, witness);
       }
       return !batch.needsAny(row);
     }

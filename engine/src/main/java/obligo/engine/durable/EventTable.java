@@ -1,6 +1,5 @@
 package obligo.engine.durable;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
@@ -10,7 +9,6 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.planner.Index;
 import obligo.protocol.KeyDigest;
-import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 
 /**
@@ -26,8 +24,7 @@ final class EventTable {
 
   /** Takes the events of a key in their order, and returns whether it wants more. */
   interface Visitor {
-    /** See {@link Matches#witness}. */
-    boolean accept(byte[] event, long epoch, int position, long witness);
+    boolean accept(byte[] event, long epoch, int position);
   }
 
   private final Tables tables;
@@ -44,38 +41,23 @@ final class EventTable {
     tables.put(Table.EVENTS, key.toByteArray(), event);
   }
 
-  /**
-   * Visits the events of an obligation's key, or prefix, in these epochs. Returns the work done.
-   */
+  /** Visits the events of an obligation's key in these epochs. Returns the work done. */
   int find(
       Index index, int number, Obligations rows, int row, long from, long to, Visitor visitor) {
     long high = maskOf(index) ^ rows.keyHigh(row);
-    boolean isWhole = rows.prefixBits(row) == 0;
-    if (isWhole && !tables.mayHave(high)) {
+    if (!tables.mayHave(Table.EVENTS, high)) {
       return 0;
     }
-    long rest = -1L >>> rows.prefixBits(row);
-    byte[] next =
-        isWhole
-            ? keyOf(high, rows.keyLow(row), number, from).toByteArray()
-            : Keys.ofDigest(high & ~rest, 0);
-    byte[] end =
-        isWhole
-            ? keyOf(high, rows.keyLow(row), number, to + 1).toByteArray()
-            : Keys.endOf(Keys.ofDigest(high | rest, -1));
+    byte[] next = keyOf(high, rows.keyLow(row), number, from).toByteArray();
+    byte[] end = keyOf(high, rows.keyLow(row), number, to + 1).toByteArray();
     int work = 1;
     for (int limit = rows.needsAny(row) ? 1 : ROWS_A_READ; ; limit = ROWS_A_READ) {
       List<Row> found = tables.scan(Table.EVENTS, next, end, limit);
       work += found.size();
       for (Row each : found) {
         ByteReader key = afterDigest(each);
-        boolean isOfTheIndex = Keys.readNumber(key) == number;
-        long epoch = Keys.readNumber(key);
-        long witness = isWhole ? Matches.NO_WITNESS : witnessOf(each, index);
-        if (isOfTheIndex
-            && from <= epoch
-            && epoch <= to
-            && !visitor.accept(each.value(), epoch, (int) Keys.readNumber(key), witness)) {
+        var _ = Keys.readNumber(key);
+        if (!visitor.accept(each.value(), Keys.readNumber(key), (int) Keys.readNumber(key))) {
           return work;
         }
       }
@@ -88,7 +70,7 @@ final class EventTable {
 
   /** Reads the next rows in turn, and deletes those before an epoch. Returns how many it read. */
   int sweep(long before, int limit) {
-    List<Row> rows = tables.scan(Table.EVENTS, sweepFrom, Keys.end(), limit);
+    List<Row> rows = tables.scanSaved(Table.EVENTS, sweepFrom, Keys.end(), limit);
     for (Row row : rows) {
       ByteReader key = afterDigest(row);
       var _ = Keys.readNumber(key);
@@ -103,11 +85,6 @@ final class EventTable {
   /** Unlike an obligation's, since one filter serves both tables. */
   private static long maskOf(Index index) {
     return ~index.name().high();
-  }
-
-  private static long witnessOf(Row row, Index index) {
-    ByteBuffer digest = ByteBuffer.wrap(row.key());
-    return Matches.witnessOf(digest.getLong() ^ maskOf(index), digest.getInt());
   }
 
   private static ByteWriter keyOf(long high, long low, int number, long epoch) {

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class InstanceTable {
+  private static final int USUAL_BYTES = 64;
+
   private final Tables tables;
   private final Plans plans;
   private final Names<QueryName> slots;
@@ -75,9 +77,7 @@ final class InstanceTable {
   }
 
   void put(StoredInstance instance) {
-    var out = new ByteWriter();
-    codecOf(instance.version).writeEvent(instance.trigger, out);
-    out.writeVarint(instance.index);
+    ByteWriter out = begin(instance);
     Matches matches = instance.matches;
     if (instance.residual != null) {
       out.writeBool(true);
@@ -96,7 +96,19 @@ final class InstanceTable {
     tables.put(Table.INSTANCES, InstanceKeys.of(instance.id), out.toByteArray());
   }
 
-  private StoredInstance read(InstanceId id, ByteReader in) {
+  /** The value that it had before any answer. */
+  byte[] triggerOf(StoredInstance instance) {
+    return begin(instance).toByteArray();
+  }
+
+  private ByteWriter begin(StoredInstance instance) {
+    var out = new ByteWriter(USUAL_BYTES);
+    codecOf(instance.version).writeEvent(instance.trigger, out);
+    out.writeVarint(instance.index);
+    return out;
+  }
+
+  StoredInstance read(InstanceId id, ByteReader in) {
     StoredInstance instance = create(id, codecOf(versionOf(id)).readEvent(in), in.readInt());
     if (in.hasMore() && in.readBool()) {
       instance.matchesAfterFolding = in.readInt();

@@ -100,7 +100,7 @@ final class ObligationTable {
       for (Index index : questions.indexesOf(event.type())) {
         if (index.key(event, digest)) {
           digest.finish();
-          if (tables.mayHave(StoredObligation.digest(index, digest.high()))) {
+          if (tables.mayHave(Table.OBLIGATIONS, StoredObligation.digest(index, digest.high()))) {
             byte[] prefix = StoredObligation.prefix(index, digest.high(), digest.low());
             candidates.computeIfAbsent(prefix, _ -> new IntArrayList(1)).add(position);
           }
@@ -130,8 +130,11 @@ final class ObligationTable {
       return 0;
     }
     owedToTheSweep -= ROWS_A_SWEEP;
-    List<Row> rows = tables.scan(Table.OBLIGATIONS, sweepFrom, Keys.end(), ROWS_A_SWEEP);
-    rows.stream().filter(row -> isDead(StoredObligation.of(row))).forEach(row -> delete(row.key()));
+    List<Row> rows = tables.scanSaved(Table.OBLIGATIONS, sweepFrom, Keys.end(), ROWS_A_SWEEP);
+    rows.stream()
+        .filter(row -> isDead(StoredObligation.of(row)))
+        .filter(row -> !tables.isChanged(Table.OBLIGATIONS, row.key()))
+        .forEach(row -> delete(row.key()));
     sweepFrom = rows.size() < ROWS_A_SWEEP ? Keys.first() : Keys.after(rows.getLast().key());
     return rows.size();
   }

@@ -1,11 +1,11 @@
 package obligo.engine.store;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,34 +23,39 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Changes {
   /** What a change takes of the heap besides its bytes. */
-  private static final int BYTES_A_CHANGE = 80;
+  private static final int BYTES_A_CHANGE = 120;
 
   /** Takes changes in the order of their keys. A null value is a deletion. */
   public interface Visitor<E extends Exception> {
     void accept(Table table, byte[] key, byte @Nullable [] value) throws E;
   }
 
-  private final Map<Table, NavigableMap<byte[], byte @Nullable []>> tables =
-      new EnumMap<>(Table.class);
-  private final LongSet digests = new LongOpenHashSet();
+  private static final NavigableMap<byte[], byte @Nullable []> NO_ROWS =
+      Collections.unmodifiableNavigableMap(new TreeMap<>(Keys.ORDER));
+
+  /**
+   * A table by digest has a small map for each digest, and is sorted only when it is committed. Its
+   * keys come at random, so one large tree would miss the cache at every level. Any other table has
+   * one map.
+   */
+  private final List<Long2ObjectMap<NavigableMap<byte[], byte @Nullable []>>> tables =
+      new ArrayList<>();
+
   private long bytes;
 
   public Changes() {
-    for (Table table : Table.values()) {
-      tables.put(table, new TreeMap<>(Keys.ORDER));
+    for (Table _ : Table.values()) {
+      tables.add(new Long2ObjectOpenHashMap<>(0));
     }
   }
 
   /** Puts a row, or deletes it if the value is null. */
   public void set(Table table, byte[] key, byte @Nullable [] value) {
-    var rows = of(table);
+    var rows = mapsOf(table).computeIfAbsent(placeOf(table, key), _ -> new TreeMap<>(Keys.ORDER));
     int had = rows.size();
     byte[] old = rows.put(key, value);
     bytes +=
         (long) (rows.size() - had) * (BYTES_A_CHANGE + key.length) + length(value) - length(old);
-    if (table.isByDigest() && value != null) {
-      digests.add(Keys.digestOf(key));
-    }
   }
 
   public boolean isEmpty() {
@@ -62,52 +67,41 @@ public final class Changes {
     return bytes;
   }
 
-  public <E extends Exception> void forEach(Visitor<E> visitor) throws E {
-    for (Table table : Table.values()) {
-      for (var change : of(table).entrySet()) {
-        visitor.accept(table, change.getKey(), change.getValue());
-      }
-    }
-  }
-
   /** The form in which they travel to another copy of the store. */
   public byte[] toBytes() {
     var out = new ByteWriter();
     for (Table table : Table.values()) {
-      if (!of(table).isEmpty()) {
+      var maps = mapsOf(table);
+      if (!maps.isEmpty()) {
         out.writeText(table.name());
-        write(of(table), out);
+        out.writeVarint(maps.values().stream().mapToLong(Map::size).sum());
+        // Flipping the sign makes them sort as unsigned.
+        long[] places = maps.keySet().longStream().map(each -> each ^ Long.MIN_VALUE).toArray();
+        Arrays.sort(places);
+        byte[] last = Keys.first();
+        for (long place : places) {
+          for (var change : maps.get(place ^ Long.MIN_VALUE).entrySet()) {
+            write(last, change.getKey(), change.getValue(), out);
+            last = change.getKey();
+          }
+        }
       }
     }
     return out.toByteArray();
   }
 
-  private static void write(NavigableMap<byte[], byte @Nullable []> rows, ByteWriter out) {
-    out.writeVarint(rows.size());
-    byte[] last = Keys.first();
-    for (var change : rows.entrySet()) {
-      byte[] key = change.getKey();
-      int shared = Math.max(0, Arrays.mismatch(last, key));
-      out.writeVarint(shared);
-      out.writeVarint(key.length - shared);
-      out.writeRaw(key, shared, key.length - shared);
-      byte[] value = change.getValue();
-      out.writeBool(value != null);
-      if (value != null) {
-        out.writeBytes(value);
-      }
-      last = key;
+  private static void write(byte[] last, byte[] key, byte @Nullable [] value, ByteWriter out) {
+    int shared = Math.max(0, Arrays.mismatch(last, key));
+    out.writeVarint(shared);
+    out.writeVarint(key.length - shared);
+    out.writeRaw(key, shared, key.length - shared);
+    out.writeBool(value != null);
+    if (value != null) {
+      out.writeBytes(value);
     }
   }
 
-  /** Throws {@link obligo.model.BadInput} if the bytes are malformed. */
-  public static Changes fromBytes(byte[] bytes) {
-    var changes = new Changes();
-    read(bytes, changes::set);
-    return changes;
-  }
-
-  /** The same, for whoever only passes them on. */
+  /** Reads that form. Throws {@link obligo.model.BadInput} if it is malformed. */
   public static <E extends Exception> void read(byte[] bytes, Visitor<E> visitor) throws E {
     for (var in = new ByteReader(bytes); in.hasMore(); ) {
       String name = in.readText();
@@ -127,12 +121,21 @@ public final class Changes {
     }
   }
 
-  NavigableMap<byte[], byte @Nullable []> of(Table table) {
-    return requireNonNull(tables.get(table));
+  /** The changes of a table, or in one by digest those with this key's. */
+  NavigableMap<byte[], byte @Nullable []> near(Table table, byte[] key) {
+    return mapsOf(table).getOrDefault(placeOf(table, key), NO_ROWS);
   }
 
-  boolean puts(long digest) {
-    return digests.contains(digest);
+  boolean touches(Table table, long digest) {
+    return mapsOf(table).containsKey(digest);
+  }
+
+  private Long2ObjectMap<NavigableMap<byte[], byte @Nullable []>> mapsOf(Table table) {
+    return tables.get(table.ordinal());
+  }
+
+  private static long placeOf(Table table, byte[] key) {
+    return table.isByDigest() ? Keys.digestOf(key) : 0;
   }
 
   private static int length(byte @Nullable [] value) {

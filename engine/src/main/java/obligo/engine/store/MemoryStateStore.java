@@ -88,7 +88,7 @@ public final class MemoryStateStore {
       later.accept(
           () -> {
             if (number == openings) {
-              Changes.fromBytes(sent).forEach(MemoryStateStore.this::set);
+              Changes.read(sent, MemoryStateStore.this::set);
               whenSaved.run();
             }
           });

@@ -8,6 +8,8 @@ public enum Table {
   /** The epoch of a node at which an instance must be judged again. */
   DEADLINES(false),
 
+  /** Decided instances whose obligations a node has yet to be told to drop. */
+  RELEASES(false),
   /** What owners have asked of this node, by the digest of the key. */
   OBLIGATIONS(true),
 

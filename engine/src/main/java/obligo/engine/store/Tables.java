@@ -27,10 +27,17 @@ public final class Tables {
   }
 
   public byte @Nullable [] get(Table table, byte[] key) {
-    if (open.of(table).containsKey(key)) {
-      return open.of(table).get(key);
+    var newest = open.near(table, key);
+    if (newest.containsKey(key)) {
+      return newest.get(key);
     }
-    return cut.of(table).containsKey(key) ? cut.of(table).get(key) : store.get(table, key);
+    var older = cut.near(table, key);
+    return older.containsKey(key) ? older.get(key) : store.get(table, key);
+  }
+
+  /** Whether a row has been put or deleted since the last commit that is saved. */
+  public boolean isChanged(Table table, byte[] key) {
+    return open.near(table, key).containsKey(key) || cut.near(table, key).containsKey(key);
   }
 
   public void put(Table table, byte[] key, byte[] value) {
@@ -42,20 +49,35 @@ public final class Tables {
   }
 
   /** See {@link StateStore#mayHave}. */
-  public boolean mayHave(long digest) {
-    return store.mayHave(digest) || open.puts(digest) || cut.puts(digest);
+  public boolean mayHave(Table table, long digest) {
+    return store.mayHave(digest) || open.touches(table, digest) || cut.touches(table, digest);
   }
 
-  /** See {@link StateStore#scan}. */
+  /**
+   * The rows as the store has them. Those that are {@linkplain #isChanged changed} may be stale.
+   */
+  public List<Row> scanSaved(Table table, byte[] from, byte[] end, int limit) {
+    return store.scan(table, from, end, limit);
+  }
+
+  /** See {@link StateStore#scan}. In a table by digest, both keys must have the same digest. */
   public List<Row> scan(Table table, byte[] from, byte[] end, int limit) {
+    if (table.isByDigest() && Keys.digestOf(from) != Keys.digestOf(end)) {
+      throw new IllegalArgumentException("Changes are sorted only within a digest");
+    }
+    var older = cut.near(table, from);
+    var newest = open.near(table, from);
+    if (older.isEmpty() && newest.isEmpty()) {
+      return Keys.ORDER.compare(from, end) < 0 ? store.scan(table, from, end, limit) : List.of();
+    }
     List<Row> rows = new ArrayList<>();
     for (byte[] next = from; rows.size() < limit && Keys.ORDER.compare(next, end) < 0; ) {
       NavigableMap<byte[], byte @Nullable []> merged = new TreeMap<>(Keys.ORDER);
       List<Row> saved = store.scan(table, next, end, limit);
       saved.forEach(row -> merged.put(row.key(), row.value()));
       byte[] reached = saved.size() < limit ? end : Keys.after(saved.getLast().key());
-      reached = overlay(cut.of(table), next, reached, limit, merged);
-      reached = overlay(open.of(table), next, reached, limit, merged);
+      reached = overlay(older, next, reached, limit, merged);
+      reached = overlay(newest, next, reached, limit, merged);
       for (var row : merged.headMap(reached).entrySet()) {
         byte[] value = row.getValue();
         if (value != null && rows.size() < limit) {

@@ -106,7 +106,7 @@ final class JournalMachine implements Machine {
   private final PostIndex posts = new PostIndex();
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
-  private Map<Entry, List<Batch>> lastDecoded = Map.of();
+  private final DecodedCommands lastDecoded;
   private Frontier frontier;
   private Recovery recovery = Recovery.NONE;
   private long first;
@@ -133,6 +133,7 @@ final class JournalMachine implements Machine {
     this.rows = rows;
     this.retention = settings.journalEpochs();
     this.mostRecentBytes = settings.decodedEventBytes();
+    this.lastDecoded = new DecodedCommands(2 * mostRecentBytes);
     this.index = new EpochIndex(settings, log);
     this.codec = codec;
     this.log = log;
@@ -263,7 +264,7 @@ final class JournalMachine implements Machine {
       expected.removeIf(own -> own.term() < term);
       recent.clear();
       recentBytes = 0;
-      lastDecoded = Map.of();
+      lastDecoded.clear();
     }
     bytesSinceBatches += in.remaining();
     Format.JOURNAL.readHeader(in);
@@ -397,8 +398,9 @@ final class JournalMachine implements Machine {
       }
     }
     List<Batch> batches = JournalCommand.readBatches(bytesOf(entry), codec);
+    long bytes = Recent.of(batches).bytes();
     synchronized (this) {
-      lastDecoded = Map.of(entry, batches);
+      lastDecoded.add(entry, batches, bytes);
     }
     return batches;
   }

@@ -1,9 +1,11 @@
 package obligo.storage.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
- * A Bloom filter for digests, which are uniform already. Each sets a few bits of one word, so a
- * question costs one miss of the cache. One thread adds. Another may ask meanwhile, since bits are
- * only ever set.
+ * A Bloom filter for digests, which it mixes, since those of serial numbers are close. Each sets a
+ * few bits of one word, so a question costs one miss of the cache. One thread adds. Another may ask
+ * meanwhile, since bits are only ever set.
  */
 final class DigestFilter {
   private static final int LEAST_WORDS = 1 << 13;
@@ -27,12 +29,14 @@ final class DigestFilter {
   }
 
   void add(long digest) {
-    words[wordOf(digest)] |= bitsOf(digest);
+    long mixed = HashCommon.murmurHash3(digest);
+    words[wordOf(mixed)] |= bitsOf(mixed);
     added++;
   }
 
   boolean mayHave(long digest) {
-    return (~words[wordOf(digest)] & bitsOf(digest)) == 0;
+    long mixed = HashCommon.murmurHash3(digest);
+    return (~words[wordOf(mixed)] & bitsOf(mixed)) == 0;
   }
 
   long added() {

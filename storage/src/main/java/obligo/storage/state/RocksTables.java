@@ -97,6 +97,7 @@ final class RocksTables implements AutoCloseable {
       db = own(RocksDB.open(options, folder.toString(), descriptors, families));
       owned.addAll(families);
       unlogged = own(new WriteOptions()).setDisableWAL(true);
+      unlogged.setMemtableInsertHintPerBatch(true);
     } catch (RocksDBException e) {
       close();
       throw e;

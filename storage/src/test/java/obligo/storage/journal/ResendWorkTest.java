@@ -85,7 +85,7 @@ class ResendWorkTest {
 
     resend(request);
 
-    assertThat(commandsRead).isEqualTo(3);
+    assertThat(commandsRead).isEqualTo(2);
   }
 
   private static List<Batch> batches(int count, LongFunction<Batch> batch) {

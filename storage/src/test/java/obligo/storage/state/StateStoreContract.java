@@ -133,9 +133,10 @@ public abstract class StateStoreContract {
       byte[] value = tables.get(table, from);
       assertThat(value == null ? null : HEX.formatHex(value))
           .isEqualTo(expected.get(name(table, from)));
-      assertThat(value == null || !table.isByDigest() || tables.mayHave(Keys.digestOf(from)))
+      assertThat(value == null || !table.isByDigest() || tables.mayHave(table, Keys.digestOf(from)))
           .isTrue();
-      byte[] end = Keys.endOf(Arrays.copyOf(from, random.nextInt(from.length)));
+      int shared = random.nextInt(table.isByDigest() ? Long.BYTES : 0, from.length);
+      byte[] end = Keys.endOf(Arrays.copyOf(from, shared));
       int limit = 1 + random.nextInt(8);
       assertThat(
               tables.scan(table, from, end, limit).stream()

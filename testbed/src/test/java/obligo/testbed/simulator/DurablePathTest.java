@@ -3,7 +3,9 @@ package obligo.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,8 +20,13 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.MonitorStatus;
+import obligo.engine.store.Keys;
 import obligo.engine.store.MemoryStateStore;
+import obligo.engine.store.Row;
+import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
+import obligo.formats.Format;
+import obligo.golden.Golden;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -36,6 +43,7 @@ import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Instances go to the store at an age of three epochs, so most of each window is read from there.
@@ -208,6 +216,55 @@ class DurablePathTest {
         });
 
     closeAndCheck(cluster);
+  }
+
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800})
+  void noRestartAfterAVerdictLeavesAnObligationWithNoLastEpochBehind(int afterMs) {
+    VirtualCluster cluster =
+        start(
+            "rule r on h: hold at a expect (not refund(id == h.id) at b) until capture(id == h.id) at c",
+            0);
+    seal(cluster, 0, 0, events(HOLD, 30));
+    IntStream.range(1, 30).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(rows(cluster, Table.OBLIGATIONS)).isEqualTo(60);
+
+    seal(cluster, 30, 2, events(CAPTURE, 30));
+    cluster.runFor(afterMs);
+    restart(cluster, 0);
+    restart(cluster, 1);
+    IntStream.range(31, 80).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log).hasSize(30);
+    assertThat(rows(cluster, Table.OBLIGATIONS) + rows(cluster, Table.RELEASES)).isZero();
+  }
+
+  @Test
+  void rowsAreWrittenAsTheyWere() {
+    VirtualCluster cluster =
+        start(
+            """
+            rule r on h: hold at a expect count[0,9000](capture(id == h.id, amount >= h.amount) at b) >= 2
+            rule s on h: hold at a expect not once[1,9000] capture(id == h.id) at b
+            """,
+            0);
+    seal(cluster, 0, 0, events(HOLD, 3));
+    IntStream.range(1, 60)
+        .forEach(epoch -> seal(cluster, epoch, 1, events(CAPTURE, epoch == 30 ? 2 : 0)));
+
+    var rows = new StringBuilder();
+    for (int node = 0; node < NODES; node++) {
+      StateStore store = cluster.stores().of(node).copy().open(_ -> {});
+      for (Table table : EnumSet.complementOf(EnumSet.of(Table.PROGRESS))) {
+        for (Row row : store.scan(table, Keys.first(), Keys.end(), 100)) {
+          HexFormat hex = HexFormat.of();
+          rows.append(
+              "%d %s %s %s\n"
+                  .formatted(node, table, hex.formatHex(row.key()), hex.formatHex(row.value())));
+        }
+      }
+    }
+    Golden.of(Format.STATE_STORE.id()).pin("rows", rows.toString());
   }
 
   @Test

@@ -1,0 +1,105 @@
+package obligo.engine.durable;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import obligo.engine.store.Keys;
+import obligo.engine.store.Row;
+import obligo.engine.store.Table;
+import obligo.engine.store.Tables;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decided instances whose obligations with no last epoch one node may still keep. Each has a
+ * row until the node has saved its release, so no restart leaves such an obligation behind.
+ *
+ * <pre>
+ * key = node instance        value = as in the {@link InstanceTable}, with no matches
+ * </pre>
+ */
+final class Releases {
+  private static final int ROWS_A_BATCH = 1024;
+  private static final int MOST_UNANSWERED_BATCHES = 128;
+
+  private final Tables tables;
+  private final InstanceTable instances;
+  private final byte[] prefix;
+  private final Deque<List<byte[]>> unanswered = new ArrayDeque<>();
+
+  /** Where the pass over the rows goes on, while there is one. */
+  private byte @Nullable [] next;
+
+  private boolean isPassOwed = true;
+  private boolean awaitsSaving;
+
+  Releases(Tables tables, InstanceTable instances, int node) {
+    this.tables = tables;
+    this.instances = instances;
+    var out = new ByteWriter(Long.BYTES);
+    Keys.writeNumber(out, node);
+    prefix = out.toByteArray();
+  }
+
+  void add(StoredInstance decided) {
+    var key = new ByteWriter();
+    key.writeRaw(prefix, 0, prefix.length);
+    InstanceKeys.write(key, decided.id);
+    tables.put(Table.RELEASES, key.toByteArray(), instances.triggerOf(decided));
+    awaitsSaving = true;
+  }
+
+  /** Comes just before a cut. */
+  void write() {
+    if (awaitsSaving) {
+      awaitsSaving = false;
+      tables.whenSaved(() -> isPassOwed = true);
+    }
+  }
+
+  void restart() {
+    unanswered.clear();
+    next = null;
+    isPassOwed = true;
+  }
+
+  /**
+   * The next instances to release, in one batch unless there are none. It gives only saved rows,
+   * since the log then has their verdicts.
+   */
+  List<StoredInstance> take() {
+    if (next == null && isPassOwed && unanswered.isEmpty()) {
+      isPassOwed = false;
+      next = prefix;
+    }
+    List<StoredInstance> batch = new ArrayList<>();
+    List<byte[]> keys = new ArrayList<>();
+    while (next != null && batch.isEmpty() && unanswered.size() < MOST_UNANSWERED_BATCHES) {
+      List<Row> rows = tables.scanSaved(Table.RELEASES, next, Keys.endOf(prefix), ROWS_A_BATCH);
+      next = rows.size() < ROWS_A_BATCH ? null : Keys.after(rows.getLast().key());
+      for (Row row : rows) {
+        if (!tables.isChanged(Table.RELEASES, row.key())) {
+          var key = new ByteReader(row.key());
+          key.skip(prefix.length);
+          batch.add(instances.read(InstanceKeys.read(key), new ByteReader(row.value())));
+          keys.add(row.key());
+        }
+      }
+    }
+    if (!keys.isEmpty()) {
+      unanswered.add(keys);
+    }
+    return batch;
+  }
+
+  /** The node has saved the oldest batch. */
+  void noteSaved() {
+    if (unanswered.isEmpty()) {
+      throw new BadInput("A node has saved a release that it was never sent");
+    }
+    unanswered.remove().forEach(key -> tables.delete(Table.RELEASES, key));
+  }
+}

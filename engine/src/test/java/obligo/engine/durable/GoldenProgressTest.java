@@ -1,0 +1,53 @@
+package obligo.engine.durable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import obligo.engine.store.Changes;
+import obligo.engine.store.Table;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.golden.Golden;
+import obligo.protocol.Gap;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Lasting.Cursor;
+import org.junit.jupiter.api.Test;
+
+/** The rows that depend on timing. {@code DurablePathTest} pins the others. */
+class GoldenProgressTest {
+  private static final Golden GOLDEN = Golden.of(Format.STATE_STORE.id());
+
+  @Test
+  void cursorsAreWrittenAndReadAsTheyWere() {
+    var heard = new Heard(new InstanceId(3, 1, 2));
+    var cursor = new Cursor(77, new InstanceId(900, 300, 1), 1000);
+    heard.moveTo(cursor);
+    var _ = heard.add(new Gap(0, 5, 9));
+    var account = new Account(2, 70, 77, 990);
+    var filed = new FiledIndex(0);
+    filed.next = 400;
+    var _ = filed.unknown.add(0, 17);
+    var out = new ByteWriter();
+    heard.write(out);
+    account.write(out);
+    filed.write(out);
+    GOLDEN.pin("cursors", out.toByteArray());
+
+    var in = new ByteReader(out.toByteArray());
+    assertThat(Heard.read(in).cursor()).isEqualTo(cursor);
+    assertThat(Account.read(in)).isEqualTo(account);
+    assertThat(FiledIndex.read(in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
+  }
+
+  @Test
+  void aCommitIsWrittenAsItWas() {
+    var changes = new Changes();
+    for (Table table : Table.values()) {
+      changes.set(table, new byte[] {-1, 2, 3, 4, 5, 6, 7, 8, 9}, new byte[] {1});
+      changes.set(table, new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9}, null);
+      changes.set(table, new byte[] {1, 2, 3, 4, 5, 6, 7, 8}, new byte[0]);
+    }
+    GOLDEN.pin("commit", changes.toBytes());
+  }
+}
