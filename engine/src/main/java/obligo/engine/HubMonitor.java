@@ -208,6 +208,11 @@ public final class HubMonitor implements Hub {
     }
 
     @Override
+    public boolean hasRoom() {
+      return router.hasRoom();
+    }
+
+    @Override
     public void notice(int peer, Notice notice) {
       membership.take(peer, notice, nowMs);
     }

@@ -17,6 +17,7 @@ import obligo.engine.store.Tables;
 import obligo.formats.AddedTypes;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
 import obligo.protocol.Fingerprints;
@@ -151,6 +152,9 @@ public final class NodeMonitor implements Monitor {
     isLeft |= leased.step(end, nowMs);
     release.step(() -> Math.min(leased.lowWatermark(), lasting.lowWatermark()), nowMs);
     tellTheHub();
+    if (!isLeft) {
+      sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
+    }
     return isLeft ? nowMs : dueMs;
   }
 

@@ -9,7 +9,8 @@ import obligo.model.Epochs;
  * <p><b>The coverage invariant.</b> Take a batch's answers so far. For each of its obligations,
  * each node of its place, and each epoch of the obligation's window through that node's {@link
  * Coverage}, they hold every match that the question needs, exactly once, and every gap. Silence
- * proves nothing else, about no other batch. Answers are numbered on the wire, so a hole is seen.
+ * proves nothing else, about no other batch. They travel in a stream of numbered segments, so a
+ * hole is seen.
  *
  * <p>A node's answers also hold nothing beyond their coverage. So if the node restarts they stand,
  * and its successor is asked for the rest. A hub's answers may run ahead of their coverage, and are

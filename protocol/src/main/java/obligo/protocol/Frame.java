@@ -1,12 +1,22 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+
 /** One item in a session between two monitors. The asker numbers its batches. */
-public sealed interface Frame permits Frame.Ask, Frame.Cancel, Frame.Answer, Notice, Lasting {
+public sealed interface Frame
+    permits Frame.Ask, Frame.Cancel, Frame.Answer, Frame.Silence, Notice, Lasting {
   /** See {@link Answerer#accept}. */
   record Ask(long batch, long answeredThrough, Obligations obligations) implements Frame {}
 
   record Cancel(long batch) implements Frame {}
 
-  /** The answers to one {@link Ask} are numbered from 0. */
-  record Answer(long batch, long number, Answers answers) implements Frame {}
+  record Answer(long batch, Answers answers) implements Frame {}
+
+  /**
+   * The next answer to each of some batches, which has no match or gap. Most answers are such, so
+   * their coverage is stated once.
+   *
+   * @param batches in ascending order
+   */
+  record Silence(LongList batches, Coverage coverage) implements Frame {}
 }

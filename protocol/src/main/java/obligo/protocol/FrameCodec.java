@@ -1,6 +1,9 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.Format;
 import obligo.model.Epochs;
@@ -12,15 +15,18 @@ import obligo.model.Layout;
  *
  * <pre>
  * message = (kind, fields)*, the kind END
- * answer  = step of the batch, step of batch + number, answers
+ * answer  = step of the batch, answers
+ * silence = coverage, count, steps of the batches
  * ask     = step of the batch, answered through + 1, obligations
- * cancel  = how many batches ago it was asked
+ * cancel  = step of the batch
  * </pre>
  */
 public final class FrameCodec {
+  /** A {@link Frame.Silence} names no more batches than this. */
+  public static final int MOST_SILENT = 4_096;
+
   private static final int REPLICAS = 3;
 
-  // The commonest kinds have the shortest codes.
   private static final int ANSWER = 0;
   private static final int ASK = 1;
   private static final int CANCEL = 2;
@@ -29,18 +35,32 @@ public final class FrameCodec {
   private static final int ENDED = 5;
   private static final int LOW_WATERMARK = 6;
   private static final int LEASE = 7;
+  private static final int SILENCE = 8;
 
   private final Layout layout;
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
   private final LastingCodec lasting;
+
+  /** By the kind of the frame before. */
+  private final Odds[] kinds = Stream.generate(Odds::new).limit(SILENCE + 1).toArray(Odds[]::new);
+
+  private final Odds askedSteps = new Odds();
+  private final Odds resumptions = new Odds();
+  private final Odds cancelledSteps = new Odds();
+  private final Odds answeredSteps = new Odds();
+  private final Odds silentCounts = new Odds();
+  private final Odds firstSilentSteps = new Odds();
+  private final Odds silentSteps = new Odds();
+  private final Odds endedSteps = new Odds();
   private MessageWriter out = new MessageWriter();
   private boolean hasBegun;
   private long asked = -1;
   private long answered = -1;
-
-  /** A batch that is one younger has usually had one answer less, so this sum changes little. */
-  private long batchPlusNumber;
+  private long silent = -1;
+  private long cancelled = -1;
+  private long ended = -1;
+  private int lastKind = END;
 
   /** Its messages stand alone, and have every key whole. */
   public FrameCodec(Layout layout) {
@@ -69,43 +89,60 @@ public final class FrameCodec {
     }
     switch (frame) {
       case Frame.Ask ask -> {
-        out.number(ASK);
-        out.signed(ask.batch() - asked - 1);
+        writeKind(ASK);
+        out.signed(askedSteps, ask.batch() - asked - 1);
         asked = ask.batch();
-        out.number(ask.answeredThrough() + 1);
+        out.number(resumptions, ask.answeredThrough() + 1);
         obligations.write(out, ask.obligations(), prefixBits);
       }
       case Frame.Cancel cancel -> {
-        out.number(CANCEL);
-        out.signed(asked - cancel.batch());
+        writeKind(CANCEL);
+        out.signed(cancelledSteps, cancel.batch() - cancelled);
+        cancelled = cancel.batch();
       }
       case Frame.Answer answer -> {
-        out.number(ANSWER);
-        out.signed(answer.batch() - answered - 1);
+        writeKind(ANSWER);
+        out.signed(answeredSteps, answer.batch() - answered);
         answered = answer.batch();
-        out.signed(answered + answer.number() - batchPlusNumber);
-        batchPlusNumber = answered + answer.number();
         answers.write(out, answer.answers());
       }
+      case Frame.Silence silence -> write(silence);
       case Lasting about -> {
-        out.number(LASTING);
+        writeKind(LASTING);
         lasting.write(out, about);
       }
       case Notice.Lease lease -> {
-        out.number(LEASE);
+        writeKind(LEASE);
         out.bytes.writeVarint(lease.participant());
         out.bytes.writeVarint(lease.fencingToken());
         out.bytes.writeVarint(lease.replica());
       }
-      case Notice.Ended ended -> {
-        out.number(ENDED);
-        EpochCoding.write(out.bytes, ended.epoch());
-        out.bytes.writeBool(ended.anyClosed());
+      case Notice.Ended notice -> {
+        writeKind(ENDED);
+        out.signed(endedSteps, 2 * (notice.epoch() - ended) + (notice.anyClosed() ? 1 : 0));
+        ended = notice.epoch();
       }
       case Notice.LowWatermark low -> {
-        out.number(LOW_WATERMARK);
+        writeKind(LOW_WATERMARK);
         EpochCoding.write(out.bytes, low.epoch());
       }
+    }
+  }
+
+  private void writeKind(int kind) {
+    out.symbol(kinds[lastKind], kind);
+    lastKind = kind;
+  }
+
+  private void write(Frame.Silence silence) {
+    writeKind(SILENCE);
+    answers.writeCoverage(out, silence.coverage());
+    LongList batches = silence.batches();
+    out.number(silentCounts, batches.size() - 1L);
+    out.signed(firstSilentSteps, batches.getLong(0) - silent);
+    silent = batches.getLong(0);
+    for (int i = 1; i < batches.size(); i++) {
+      out.number(silentSteps, batches.getLong(i) - batches.getLong(i - 1) - 1);
     }
   }
 
@@ -120,8 +157,8 @@ public final class FrameCodec {
   }
 
   MessageWriter endMessage() {
+    writeKind(END);
     MessageWriter message = out;
-    message.number(END);
     out = new MessageWriter();
     return message;
   }
@@ -136,33 +173,57 @@ public final class FrameCodec {
       hasBegun = true;
       Format.MONITOR_FRAMES.readHeader(in.bytes);
     }
-    for (long kind = in.number(); kind != END; kind = in.number()) {
-      frames.accept(read((int) Math.min(kind, Integer.MAX_VALUE), in));
+    while (readKind(in) != END) {
+      frames.accept(read(lastKind, in));
     }
     in.bytes.expectEnd();
+  }
+
+  private int readKind(MessageReader in) {
+    lastKind = (int) in.within(in.symbol(kinds[lastKind]), 0, kinds.length - 1L);
+    return lastKind;
+  }
+
+  private Frame readSilence(MessageReader in) {
+    Coverage coverage = answers.readCoverage(in);
+    long more = in.within(in.number(silentCounts), 0, MOST_SILENT - 1L);
+    silent += in.signed(firstSilentSteps);
+    var batches = new LongArrayList((int) more + 1);
+    batches.add(silent);
+    for (; more > 0; more--) {
+      batches.add(batches.topLong() + 1 + in.number(silentSteps));
+    }
+    return new Frame.Silence(batches, coverage);
   }
 
   private Frame read(int kind, MessageReader in) {
     ByteReader bytes = in.bytes;
     return switch (kind) {
       case ASK -> {
-        asked += 1 + in.signed();
-        long through = in.within(in.number() - 1, -1, Epochs.FOREVER);
+        asked += 1 + in.signed(askedSteps);
+        long through = in.within(in.number(resumptions) - 1, -1, Epochs.FOREVER);
         yield new Frame.Ask(asked, through, obligations.read(in));
       }
-      case CANCEL -> new Frame.Cancel(asked - in.signed());
-      case ANSWER -> {
-        answered += 1 + in.signed();
-        batchPlusNumber += in.signed();
-        yield new Frame.Answer(answered, batchPlusNumber - answered, answers.read(in));
+      case CANCEL -> {
+        cancelled += in.signed(cancelledSteps);
+        yield new Frame.Cancel(cancelled);
       }
+      case ANSWER -> {
+        answered += in.signed(answeredSteps);
+        yield new Frame.Answer(answered, answers.read(in));
+      }
+      case SILENCE -> readSilence(in);
       case LASTING -> lasting.read(in);
       case LEASE ->
           new Notice.Lease(
               bytes.readBelow(layout.participants()),
               bytes.readAtMost(Long.MAX_VALUE / 2),
               bytes.readBelow(REPLICAS));
-      case ENDED -> new Notice.Ended(EpochCoding.read(bytes), bytes.readBool());
+      case ENDED -> {
+        long step = in.signed(endedSteps);
+        ended = in.within(ended + (step >> 1), -1, Epochs.MAX);
+        yield new Notice.Ended(ended, (step & 1) != 0);
+      }
       case LOW_WATERMARK -> new Notice.LowWatermark(EpochCoding.read(bytes));
       default -> throw bytes.bad("a frame is of an unknown kind");
     };

@@ -30,6 +30,11 @@ public interface Peers {
     return node;
   }
 
+  /** Whether messages have come that can be read only after a round trip, for their keys. */
+  default boolean isMoreComing() {
+    return false;
+  }
+
   /** False while too many bytes wait to leave for a participant. Put off what can wait. */
   boolean hasCredit(int participant);
 }

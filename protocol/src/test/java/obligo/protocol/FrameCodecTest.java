@@ -3,11 +3,13 @@ package obligo.protocol;
 import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.planner.Need;
@@ -29,7 +31,8 @@ class FrameCodecTest {
   void aLongSessionIsReadAsItWasWritten(int variety) {
     var draws = new Draws(new Random(variety), variety);
     for (int message = 0; message < 1_000; message++) {
-      List<Frame> sent = List.of(draws.ask(), new Frame.Cancel(draws.number()), draws.answer());
+      List<Frame> sent =
+          List.of(draws.ask(), new Frame.Cancel(draws.number()), draws.answer(), draws.silence());
       sent.forEach(writer::write);
       List<List<Object>> arrived = new ArrayList<>();
       reader.read(writer.takeMessage(), frame -> arrived.add(contents(frame)));
@@ -102,9 +105,23 @@ class FrameCodecTest {
         }
       }
       List<Gap> gaps = random.nextBoolean() ? List.of() : List.of(new Gap(9, 4, end(4)));
-      var late = List.of(new Coverage.Late(2, -1)).subList(0, random.nextInt(2));
-      return new Frame.Answer(
-          number(), number(), new Answers(matches, gaps, new Coverage(end(0), late)));
+      return new Frame.Answer(number(), new Answers(matches, gaps, coverage()));
+    }
+
+    Frame silence() {
+      return new Frame.Silence(
+          LongList.of(
+              LongStream.generate(this::number)
+                  .limit(1 + random.nextInt(9))
+                  .sorted()
+                  .distinct()
+                  .toArray()),
+          coverage());
+    }
+
+    Coverage coverage() {
+      var late = List.of(new Coverage.Late(2, -1), new Coverage.Late(7, number()));
+      return new Coverage(end(0), late.subList(0, random.nextInt(3)));
     }
   }
 
@@ -119,8 +136,8 @@ class FrameCodecTest {
           all.add(Arrays.toString(rows.nodesOf(i)));
         }
       }
-      case Frame.Answer(long id, long number, Answers(var rows, var gaps, var coverage)) -> {
-        all.addAll(List.of(id, number, gaps, coverage));
+      case Frame.Answer(long id, Answers(var rows, var gaps, var coverage)) -> {
+        all.addAll(List.of(id, gaps, coverage));
         for (int i = 0; i < rows.size(); i++) {
           all.add(rows.hasKeys() ? List.of(rows.keyHigh(i), rows.keyLow(i)) : rows.obligation(i));
           all.addAll(List.of(rows.node(i), rows.epoch(i), rows.value(i), rows.report(i)));
@@ -131,7 +148,7 @@ class FrameCodecTest {
       case Lasting.Release(var rows, var tags) ->
           all.addAll(List.of("release", contents(new Frame.Ask(0, 0, rows)), tags));
       case Lasting.News(long mark, var news, var tags) ->
-          all.addAll(List.of("news", contents(new Frame.Answer(mark, 0, news)), tags));
+          all.addAll(List.of("news", contents(new Frame.Answer(mark, news)), tags));
       default -> all.add(frame);
     }
     return all;

@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.Format;
@@ -66,10 +67,8 @@ class GoldenFramesTest {
         new Frame.Ask(0, -1, batch),
         new Frame.Ask(1, 20, batch),
         new Frame.Answer(
-            0,
-            0,
-            new Answers(matches, List.of(new Gap(0, 9, 9), new Gap(3, 28, FOREVER)), coverage)),
-        new Frame.Answer(0, 1, new Answers(new Matches(), List.of(), Coverage.EVERYTHING)),
+            0, new Answers(matches, List.of(new Gap(0, 9, 9), new Gap(3, 28, FOREVER)), coverage)),
+        new Frame.Silence(LongArrayList.of(0, 1, 4), Coverage.EVERYTHING),
         new Frame.Cancel(1),
         new Notice.Lease(5, 9, 2),
         new Notice.Ended(-1, true),

@@ -1,14 +1,16 @@
 package obligo.engine.hub;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import obligo.model.Epochs;
 import obligo.protocol.Peers;
 
-/** What has news that a router's next step must pass on. Nothing else is looked at. */
+/** What a router's next round must ask of nodes, and pass on to owners. */
 final class Agenda {
   /** Only batches of one era are merged, lest an old or a long one delay the others. */
   record Era(long number, boolean lastsLong, boolean isUrgent) {
@@ -20,18 +22,19 @@ final class Agenda {
   }
 
   private static final long DROP_MS = 400;
+  private static final long CREDIT_MS = 150;
 
-  /** Nodes that go on are heard from more often than this. */
-  private static final long STILL_MS = 300;
+  /** To look at so many batches counts as one unit of work. */
+  private static final int ANSWERS_A_UNIT = 2;
 
   private final Set<Group> groups = new LinkedHashSet<>();
-  private final SequencedSet<RoutedBatch> batches = new LinkedHashSet<>();
+  private final Set<Group> withGaps = new HashSet<>();
+  private final List<RoutedBatch> open = new ArrayList<>();
+  private final List<RoutedBatch> awake = new ArrayList<>();
   private final Map<Era, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
   private long dueMs = Long.MAX_VALUE;
   private long newestEpoch = -1;
-  private boolean hasMoved;
-  private long stillAtMs = Long.MIN_VALUE;
   private long workDone;
 
   Rounds rounds() {
@@ -40,13 +43,13 @@ final class Agenda {
 
   /** Has all the nodes of a row's place asked about it. */
   void forward(RoutedBatch batch, int row) {
-    forwardingOf(batch).add(batch, row, batch.rows().nodesOf(row));
+    forwardingOf(batch).add(batch, row, batch.rows().from(row), batch.rows().nodesOf(row));
   }
 
-  /** Has one node asked about a row, unless it has been. */
-  void forwardOnce(RoutedBatch batch, int row, int node) {
+  /** Has one node asked about a row, unless it has been. It has no match before this epoch. */
+  void forwardOnce(RoutedBatch batch, int row, int node, long epoch) {
     if (batch.noteAsked(row, node)) {
-      forwardingOf(batch).add(batch, row, node);
+      forwardingOf(batch).add(batch, row, epoch, node);
     }
   }
 
@@ -72,29 +75,35 @@ final class Agenda {
     dueMs = Long.MIN_VALUE;
   }
 
+  void add(RoutedBatch batch) {
+    open.add(batch);
+    wake(batch);
+  }
+
+  void noteGap(Group group) {
+    withGaps.add(group);
+  }
+
   void wake(RoutedBatch batch) {
-    batches.add(batch);
+    list(batch);
     dueMs = Long.MIN_VALUE;
   }
 
   /** Has a cancelled batch let go of its legs, which is no reason to hurry. */
   void drop(RoutedBatch batch) {
-    batches.add(batch);
+    list(batch);
     dueMs = Math.min(dueMs, rounds.nowMs() + DROP_MS);
+  }
+
+  private void list(RoutedBatch batch) {
+    if (batch.wake()) {
+      awake.add(batch);
+    }
   }
 
   /** Notes that some node has reached an epoch. */
   void noteEpoch(long epoch) {
-    hasMoved |= epoch > newestEpoch;
     newestEpoch = Math.max(newestEpoch, epoch);
-  }
-
-  /**
-   * No member is late for want of an epoch after this. A closed node has answered for all time, but
-   * that makes the others late only when all stand still, as its silence could not else be told.
-   */
-  long horizon(long nowMs) {
-    return nowMs < stillAtMs ? newestEpoch : Epochs.FOREVER;
   }
 
   /** The newest epoch that some node has told of, or -1. No answer rests on it. */
@@ -117,13 +126,18 @@ final class Agenda {
 
   /** Publishes coverage, and sends the answers that are due. */
   void answer(long nowMs) {
-    stillAtMs = hasMoved ? nowMs + STILL_MS : stillAtMs;
-    hasMoved = false;
     // A batch that is answered may urge a group on.
     do {
+      boolean mayHaveMoved = !groups.isEmpty() || !withGaps.isEmpty();
       publish(nowMs);
+      if (mayHaveMoved) {
+        wakeDueBatches(withGaps.isEmpty() ? newestEpoch : Epochs.FOREVER);
+      }
       answerBatches();
+      withGaps.forEach(group -> group.gaps().clear());
+      withGaps.clear();
     } while (dueMs == Long.MIN_VALUE);
+    dueMs = awake.isEmpty() ? dueMs : Math.min(dueMs, nowMs + CREDIT_MS);
   }
 
   private void publish(long nowMs) {
@@ -132,7 +146,7 @@ final class Agenda {
       Group group = each.next();
       long deadlineMs = group.publish(nowMs);
       if (group.isUnsettled()) {
-        nextMs = Math.min(nextMs, deadlineMs < Long.MAX_VALUE ? deadlineMs : stillAtMs);
+        nextMs = Math.min(nextMs, deadlineMs);
       } else {
         each.remove();
       }
@@ -140,14 +154,27 @@ final class Agenda {
     dueMs = nextMs;
   }
 
+  /** Nearly all batches read nearly all groups, so to list each group's readers would cost more. */
+  private void wakeDueBatches(long horizon) {
+    open.removeIf(RoutedBatch::hasEnded);
+    for (RoutedBatch batch : open) {
+      if (batch.mayBeDue(horizon)) {
+        list(batch);
+      }
+    }
+  }
+
   private void answerBatches() {
-    while (!batches.isEmpty()) {
-      RoutedBatch batch = batches.removeFirst();
-      batch.answer();
-      if (batch.era().isUrgent()) {
+    List<RoutedBatch> woken = List.copyOf(awake);
+    awake.clear();
+    for (RoutedBatch batch : woken) {
+      if (!batch.answer()) {
+        list(batch);
+      }
+      if (batch.era().isUrgent() && !batch.hasEnded()) {
         rounds.hurry();
       }
-      workDone++;
     }
+    workDone += woken.size() / ANSWERS_A_UNIT;
   }
 }

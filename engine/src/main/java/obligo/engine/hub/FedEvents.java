@@ -66,7 +66,7 @@ final class FedEvents implements Rendezvous.Store {
         continue;
       }
       if (batch.needsEvents(row)) {
-        agenda.forwardOnce(batch, row, run.node(at));
+        agenda.forwardOnce(batch, row, run.node(at), run.epoch(at));
       } else {
         batch.count(row, run.node(at), run.epoch(at), run.position(at));
       }
@@ -90,9 +90,10 @@ final class FedEvents implements Rendezvous.Store {
         && later.span().to() - earlier.span().from() < MOST_EPOCHS;
   }
 
+  /** The oldest run goes first, so that each member's first match is met first. */
   @Override
   public void lookUp(RoutedBatch batch, IntList rows) {
-    for (Run run : runs.reversed()) {
+    for (Run run : runs) {
       for (int i = 0; i < rows.size() && run.span().to() >= batch.findings().firstEpoch(); i++) {
         meet(batch, rows.getInt(i), run);
       }

@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.model.Epochs;
 import obligo.protocol.Answers;
 import obligo.protocol.Matches;
 import obligo.protocol.Peers;
@@ -21,8 +20,19 @@ import org.jspecify.annotations.Nullable;
  * a hub once in a round, however many owners have something to ask it.
  */
 final class Forwarding {
-  /** The rows of one owner's batch that are forwarded, and the nodes that are asked about them. */
-  private record Reader(int number, RoutedBatch batch, IntList rows, BitSet nodes) {}
+  /** One owner's batch, with the nodes and the epochs that its forwarded rows need. */
+  private static final class Reader {
+    final int number;
+    final RoutedBatch batch;
+    final BitSet nodes = new BitSet();
+    long first = Epochs.FOREVER;
+    long last = -1;
+
+    Reader(int number, RoutedBatch batch) {
+      this.number = number;
+      this.batch = batch;
+    }
+  }
 
   private final Agenda agenda;
   private final Int2ObjectMap<MergedBatch> byNode = new Int2ObjectLinkedOpenHashMap<>();
@@ -35,10 +45,15 @@ final class Forwarding {
     this.agenda = agenda;
   }
 
-  /** Has these nodes asked about a row. It is an error to ask one of them about it twice. */
-  void add(RoutedBatch batch, int row, int... nodes) {
+  /**
+   * Has these nodes asked about a row. It is an error to ask one of them about it twice.
+   *
+   * @param first they are known to have nothing for it before this epoch
+   */
+  void add(RoutedBatch batch, int row, long first, int... nodes) {
     Reader reader = readerOf.computeIfAbsent(batch, this::newReader);
-    reader.rows.add(row);
+    reader.first = Math.min(reader.first, first);
+    reader.last = Math.max(reader.last, batch.rows().to(row));
     for (int node : nodes) {
       reader.nodes.set(node);
       byNode.computeIfAbsent(node, MergedBatch::new).add(batch.rows(), row, reader.number);
@@ -47,7 +62,7 @@ final class Forwarding {
   }
 
   private Reader newReader(RoutedBatch batch) {
-    readers.add(new Reader(readers.size(), batch, new IntArrayList(), new BitSet()));
+    readers.add(new Reader(readers.size(), batch));
     return requireNonNull(readers.getLast());
   }
 
@@ -68,16 +83,20 @@ final class Forwarding {
     for (int i = 0; i < readers.size(); i++) {
       int number = i;
       Reader reader = requireNonNull(readers.get(number));
-      reader.batch.addLeg(
-          group,
-          reader.rows,
-          reader.nodes::get,
-          () -> {
-            readers.set(number, null);
-            if (!group.hasReaders()) {
-              inquiries.forEach(Peers.Inquiry::cancel);
-            }
-          });
+      reader
+          .batch
+          .legs()
+          .add(
+              group,
+              reader.first,
+              reader.last,
+              reader.nodes::get,
+              () -> {
+                readers.set(number, null);
+                if (!group.hasReaders()) {
+                  inquiries.forEach(Peers.Inquiry::cancel);
+                }
+              });
     }
     readerOf.clear();
   }

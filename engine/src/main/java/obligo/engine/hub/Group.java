@@ -1,8 +1,8 @@
 package obligo.engine.hub;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.function.IntPredicate;
 import obligo.model.Epochs;
 import obligo.protocol.Answers;
@@ -10,16 +10,15 @@ import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 
 /**
- * The members of a group, as one route hears them. It passes their gaps and merged coverage on to
- * its <b>readers</b>, which are owners' batches.
+ * Some nodes, as one route hears them: their gaps and their merged coverage. Its <b>readers</b> are
+ * the {@link Legs} of owners' batches.
  */
 final class Group {
   private final Agenda agenda;
   private final MergedCoverage coverage;
-  private final Set<RoutedBatch> readers = new LinkedHashSet<>();
+  private final List<Gap> gaps = new ArrayList<>(0);
   private final long first;
-  private long toldLead = -1;
-  private boolean hasClosedMember;
+  private int readers;
   private boolean isAwake;
 
   /** Each member is asked about the epochs from its own first one on. */
@@ -43,43 +42,56 @@ final class Group {
     return first;
   }
 
-  Coverage coverage() {
-    return coverage.published();
+  /** How far all its members have answered that are not {@link #late}. */
+  long through() {
+    return coverage.published().through();
   }
 
-  void addReader(RoutedBatch reader) {
-    readers.add(reader);
+  long least() {
+    return coverage.published().least();
+  }
+
+  List<Coverage.Late> late() {
+    return coverage.published().late();
+  }
+
+  /** See {@link MergedCoverage#publishedOf}. */
+  long throughOf(int node) {
+    return coverage.publishedOf(node);
+  }
+
+  /** Those that have been told since the last round. Every reader takes them in the next. */
+  List<Gap> gaps() {
+    return gaps;
+  }
+
+  void addReader() {
+    readers++;
     if (isUnsettled()) {
       wake();
     }
   }
 
-  void removeReader(RoutedBatch reader) {
-    readers.remove(reader);
+  void removeReader() {
+    readers--;
   }
 
   boolean hasReaders() {
-    return !readers.isEmpty();
+    return readers > 0;
   }
 
   /** The epoch through which some of the members have all answered, or an earlier one. */
   long leastOf(IntPredicate isAsked) {
-    if (hasClosedMember && coverage.hasEnded(isAsked)) {
-      return Epochs.FOREVER;
-    }
-    long least = coverage().through();
-    for (Coverage.Late late : coverage().late()) {
+    long least = through();
+    for (Coverage.Late late : late()) {
       least = isAsked.test(late.node()) ? Math.min(least, late.through()) : least;
     }
     return least;
   }
 
   void add(Gap gap) {
-    hasClosedMember |= gap.to() >= Epochs.FOREVER;
-    for (RoutedBatch reader : readers) {
-      reader.add(gap);
-      agenda.wake(reader);
-    }
+    gaps.add(gap);
+    agenda.noteGap(this);
   }
 
   /** See {@link MergedCoverage#advance}. */
@@ -112,18 +124,10 @@ final class Group {
     }
   }
 
-  /** Wakes the readers if the coverage has moved, and returns when to be called again. */
+  /** Brings the coverage up to date, and returns when to be called again. */
   long publish(long nowMs) {
     isAwake = false;
-    if (coverage.publish(nowMs, agenda.horizon(nowMs)) || coverage.lead() > toldLead) {
-      toldLead = coverage.lead();
-      long reach = Math.max(toldLead, coverage.published().through());
-      for (RoutedBatch reader : readers) {
-        if (reader.due() <= reach) {
-          agenda.wake(reader);
-        }
-      }
-    }
+    coverage.publish(nowMs, agenda.newestEpoch());
     return coverage.deadlineMs();
   }
 }

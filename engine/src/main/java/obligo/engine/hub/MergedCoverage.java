@@ -3,8 +3,6 @@ package obligo.engine.hub;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
 
@@ -19,6 +17,8 @@ import obligo.protocol.Coverage;
 final class MergedCoverage {
   /** How long the common epoch waits for the rest once some member is beyond it. */
   static final long PATIENCE_MS = 80;
+
+  private static final long EPOCH_MS = 100;
 
   private final int[] members;
   private final long[] reached;
@@ -79,10 +79,12 @@ final class MergedCoverage {
     }
   }
 
-  /** Whether these members have nothing more to say. */
-  boolean hasEnded(IntPredicate isAsked) {
-    return IntStream.range(0, members.length)
-        .allMatch(member -> reached[member] == Epochs.FOREVER || !isAsked.test(members[member]));
+  /** How far a node is published to have answered. One that is no member has nothing to say. */
+  long publishedOf(int node) {
+    int member = Arrays.binarySearch(members, node);
+    return member < 0 || reached[member] == Epochs.FOREVER
+        ? Epochs.FOREVER
+        : published.leastAt(new int[] {node});
   }
 
   long lead() {
@@ -102,14 +104,13 @@ final class MergedCoverage {
   }
 
   /**
-   * Brings {@link #published} up to date, if it is time to. True if that has changed it.
+   * Brings {@link #published} up to date, if it is time to.
    *
-   * @param horizon see {@link Agenda#horizon}
+   * @param horizon no member is late for want of an epoch after this, which no node has reached
    */
-  boolean publish(long nowMs, long horizon) {
+  void publish(long nowMs, long horizon) {
     long present = Math.min(lead, horizon);
     boolean isOverdue = nowMs >= deadlineMs;
-    Coverage before = published;
     if (isOverdue) {
       common = Math.max(common, leadAtDeadline);
     }
@@ -121,22 +122,30 @@ final class MergedCoverage {
       deadlineMs = Long.MAX_VALUE;
     }
     if (deadlineMs == Long.MAX_VALUE && present > common) {
-      deadlineMs = nowMs + PATIENCE_MS;
+      // Nodes tell of an even epoch only with the next, unless they happen to be asked between.
+      boolean isEarly = present == common + 1 && present % 2 == 0;
+      deadlineMs = nowMs + PATIENCE_MS + (isEarly ? EPOCH_MS : 0);
       leadAtDeadline = present;
     }
-    return !published.equals(before);
   }
 
-  private Coverage merge(long present) {
+  private long leastAwaited() {
     long least = Epochs.FOREVER;
     for (int member = 0; member < members.length; member++) {
       if (reached[member] >= common && !isExcused[member]) {
         least = Math.min(least, reached[member]);
       }
     }
+    return least;
+  }
+
+  private Coverage merge(long present) {
+    long least = leastAwaited();
     // Members that have ended must not make all the others late for ever.
-    boolean hasAllEnded = Arrays.stream(reached).allMatch(epoch -> epoch == Epochs.FOREVER);
-    common = least < Epochs.FOREVER || hasAllEnded ? least : Math.max(common, present);
+    common =
+        least < Epochs.FOREVER || Arrays.stream(reached).allMatch(each -> each == least)
+            ? least
+            : Math.max(common, present);
     awaited = 0;
     List<Coverage.Late> late = new ArrayList<>();
     for (int member = 0; member < members.length; member++) {

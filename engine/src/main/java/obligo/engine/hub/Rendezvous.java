@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.engine.join.Run;
 import obligo.engine.join.Watches;
+import obligo.model.Epochs;
 import obligo.protocol.Answers;
 import obligo.protocol.Feed;
 import obligo.protocol.Gap;
@@ -142,20 +143,27 @@ final class Rendezvous {
     gaps.forEach(batch::add);
     var reader = new Reader(batch, group);
     readers++;
+    long from = Epochs.FOREVER;
+    long to = -1;
     for (int i = 0; i < rows.size(); i++) {
       int row = rows.getInt(i);
+      from = Math.min(from, batch.rows().from(row));
+      to = Math.max(to, batch.rows().to(row));
       if (reader.wants(row)) {
         watches.add(store.filedHigh(batch.rows().keyHigh(row)), reader, row);
       }
     }
-    batch.addLeg(
-        group,
-        rows,
-        _ -> true,
-        () -> {
-          reader.batch = null;
-          readers--;
-        });
+    batch
+        .legs()
+        .add(
+            group,
+            from,
+            to,
+            _ -> true,
+            () -> {
+              reader.batch = null;
+              readers--;
+            });
     agenda.charge(rows.size());
   }
 
@@ -232,7 +240,7 @@ final class Rendezvous {
 
     @Override
     public boolean wants(int row) {
-      return batch != null && batch.findings().wants(row, group.coverage().least() + 1);
+      return batch != null && batch.findings().wants(row, group.least() + 1);
     }
 
     @Override

@@ -18,7 +18,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  */
 final class Rounds {
   /** A save, a link between sites and a busy node's work differ by about so much. */
-  static final long GATHER_MS = 50;
+  static final long GATHER_MS = 45;
+
+  /** Gathering goes on for this long in all while messages wait for their keys to be spelt. */
+  private static final long SPELLING_MS = 100;
 
   /** A round trip between sites, and some time to work. */
   static final long REPLY_MS = 60;
@@ -41,6 +44,7 @@ final class Rounds {
   private final Int2LongOpenHashMap lateUntilMs = new Int2LongOpenHashMap();
   private long nowMs;
   private long askAtMs = NEVER;
+  private long askByMs = NEVER;
   private long answerAtMs = NEVER;
   private long hurryUntilMs = Long.MIN_VALUE;
   private long number;
@@ -54,8 +58,9 @@ final class Rounds {
    * Moves on to the phase that is due. Call it again after acting.
    *
    * @param newsAtMs from when there is something to pass on
+   * @param isMoreComing whether messages have come that cannot be read yet
    */
-  Act advance(long timeMs, long newsAtMs) {
+  Act advance(long timeMs, long newsAtMs, boolean isMoreComing) {
     nowMs = timeMs;
     if (answerAtMs != NEVER) {
       if (awaitedReplies > 0 && nowMs < answerAtMs) {
@@ -64,10 +69,15 @@ final class Rounds {
       answerAtMs = NEVER;
       return Act.ANSWER;
     }
-    if (newsAtMs <= nowMs) {
-      askAtMs = Math.min(askAtMs, nowMs + (isHurried() ? HURRIED_MS : GATHER_MS));
+    if (askAtMs == NEVER && (newsAtMs <= nowMs || isMoreComing)) {
+      askAtMs = nowMs + GATHER_MS;
+      askByMs = nowMs + SPELLING_MS;
     }
-    if (nowMs < askAtMs) {
+    if (askAtMs != NEVER && isHurried()) {
+      askAtMs = Math.min(askAtMs, nowMs + HURRIED_MS);
+      askByMs = askAtMs;
+    }
+    if (askAtMs == NEVER || nowMs < (isMoreComing ? askByMs : askAtMs)) {
       return Act.WAIT;
     }
     askAtMs = NEVER;
@@ -84,7 +94,9 @@ final class Rounds {
 
   /** When to advance again, after being told to wait, if nothing arrives. */
   long dueMs(long newsAtMs) {
-    return answerAtMs != NEVER ? answerAtMs : askAtMs != NEVER ? askAtMs : newsAtMs;
+    return answerAtMs != NEVER
+        ? answerAtMs
+        : askAtMs == NEVER ? newsAtMs : nowMs < askAtMs ? askAtMs : askByMs;
   }
 
   /** Has this round wait for a node's reply. Returns what is to run when that comes. */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Router implements Answerer {
   private static final long DEFAULT_FED_BYTES = 256L << 20;
 
+  private static final int MOST_ARRIVED_ROWS = 1 << 19;
+
   private record Arrival(Obligations batch, Reply reply) {}
 
   /** The rows of a batch that are routed together. Places are told apart by their arrays. */
@@ -38,6 +40,8 @@ public final class Router implements Answerer {
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
+
+  private long arrivedRows;
 
   /** Whether a round has more arrivals than one step could route. */
   private boolean isRouting;
@@ -64,10 +68,16 @@ public final class Router implements Answerer {
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
+    arrivedRows += batch.size();
     arrivals.add(new Arrival(batch, reply));
     if (feeds.urgent().hasAnyOf(batch)) {
       agenda.rounds().hurry();
     }
+  }
+
+  /** False while so many obligations wait to be routed that no more should be read. */
+  public boolean hasRoom() {
+    return arrivedRows < MOST_ARRIVED_ROWS;
   }
 
   /**
@@ -81,7 +91,7 @@ public final class Router implements Answerer {
       isRouting = !askNodes(budget);
     }
     while (!isRouting) {
-      switch (rounds.advance(nowMs, newsAtMs())) {
+      switch (rounds.advance(nowMs, newsAtMs(), peers.isMoreComing())) {
         case ASK -> isRouting = !askNodes(budget);
         case ANSWER -> {
           // Feeds have gone on meanwhile, and must be joined before their coverage is told.
@@ -119,6 +129,7 @@ public final class Router implements Answerer {
     tendFlows();
     for (long routed = 0; routed < budget && !arrivals.isEmpty(); ) {
       Arrival arrival = arrivals.remove();
+      arrivedRows -= arrival.batch.size();
       if (!arrival.reply.isCancelled()) {
         routed += arrival.batch.size();
         route(arrival.batch, arrival.reply);
@@ -141,7 +152,7 @@ public final class Router implements Answerer {
     }
     var batch = new RoutedBatch(rows, queries, feeds.urgent().hasAnyOf(rows), reply);
     reply.onCancel(() -> agenda.drop(batch));
-    agenda.wake(batch);
+    agenda.add(batch);
     Map<Route, IntList> rowsByRoute = new LinkedHashMap<>();
     for (int row = 0; row < rows.size(); row++) {
       Flow flow = flows[rows.question(row)];

@@ -2,23 +2,32 @@ package obligo.engine.session;
 
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
-import obligo.protocol.Frame;
+import obligo.protocol.Coverage;
+import org.jspecify.annotations.Nullable;
 
 /** A batch that a peer has asked of this monitor. */
 final class IncomingBatch implements Answerer.Reply {
+  final long id;
+  final int waitMs;
+
+  /** The coverage of an answer with no news, which waits to be stated together with others. */
+  @Nullable Coverage silence;
+
+  /** Whether its session lists it among those that may have such. */
+  boolean isListed;
+
   private final Sessions sessions;
-  private final int asker;
-  private final long id;
-  private final int waitMs;
+  private final Session session;
   private Runnable whenCancelled = () -> {};
-  private long answersSent;
+
+  private @Nullable Coverage told;
   private boolean isCancelled;
 
-  IncomingBatch(Sessions sessions, int asker, long id, int waitMs) {
-    this.waitMs = waitMs;
+  IncomingBatch(Sessions sessions, Session session, long id, int waitMs) {
     this.sessions = sessions;
-    this.asker = asker;
+    this.session = session;
     this.id = id;
+    this.waitMs = waitMs;
   }
 
   @Override
@@ -26,15 +35,16 @@ final class IncomingBatch implements Answerer.Reply {
     if (isCancelled) {
       return;
     }
-    sessions.send(asker, new Frame.Answer(id, answersSent++, answers), waitMs);
+    sessions.answer(session, this, answers, told);
+    told = answers.coverage();
     if (answers.isLast()) {
-      sessions.with(asker).incoming.remove(id);
+      session.incoming.remove(id);
     }
   }
 
   @Override
   public boolean hasCredit() {
-    return sessions.hasCredit(asker);
+    return session.hasCredit();
   }
 
   @Override
@@ -49,6 +59,7 @@ final class IncomingBatch implements Answerer.Reply {
 
   void cancel() {
     isCancelled = true;
+    silence = null;
     whenCancelled.run();
   }
 }

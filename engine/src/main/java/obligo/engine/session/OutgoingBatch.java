@@ -2,6 +2,7 @@ package obligo.engine.session;
 
 import obligo.model.BadInput;
 import obligo.protocol.Answers;
+import obligo.protocol.Channel;
 import obligo.protocol.Frame;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -11,10 +12,15 @@ final class OutgoingBatch {
   final int peer;
 
   final Obligations obligations;
+
+  /** Whether the peer has been asked it in this session, or will be in the next message. */
+  boolean hasLeft;
+
+  boolean isCancelled;
   private final boolean isOfAHub;
   private final Peers.Listener listener;
   private long id;
-  private long answersTaken;
+  private boolean wantsWholeKeys;
   private long answeredThrough = -1;
 
   OutgoingBatch(
@@ -30,14 +36,28 @@ final class OutgoingBatch {
     return id;
   }
 
-  /** Gives it a new number, so that what is still answered under the old one is not heard. */
+  /**
+   * Gives it a new number, so that what is still answered under the old one is not heard. Its keys
+   * then go whole.
+   */
   void renumber(long newId) {
     id = newId;
+    wantsWholeKeys = true;
+    hasLeft = false;
+    isCancelled = false;
+  }
+
+  void writeTo(Channel channel) {
+    hasLeft = true;
+    if (wantsWholeKeys) {
+      channel.write(ask());
+    } else {
+      channel.writeShort(ask());
+    }
   }
 
   /** What asks for all that is unanswered, at the start of a session. */
   Frame.Ask ask() {
-    answersTaken = 0;
     return new Frame.Ask(id, isOfAHub ? -1 : answeredThrough, obligations);
   }
 
@@ -48,18 +68,16 @@ final class OutgoingBatch {
     }
   }
 
-  void take(Frame.Answer answer) {
-    Answers answers = answer.answers();
+  void take(Answers answers) {
     long through = answers.coverage().least();
-    if (answer.number() != answersTaken || through < answeredThrough) {
-      throw new BadInput("An answer does not follow the one before it");
+    if (through < answeredThrough) {
+      throw new BadInput("An answer covers less than the one before it");
     }
     for (int row = 0; row < answers.matches().size(); row++) {
       if (answers.matches().obligation(row) >= obligations.size()) {
         throw new BadInput("An answer has a match for no obligation");
       }
     }
-    answersTaken++;
     answeredThrough = through;
     listener.answered(answers);
   }

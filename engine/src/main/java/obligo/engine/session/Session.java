@@ -2,24 +2,136 @@ package obligo.engine.session;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import obligo.protocol.Answers;
 import obligo.protocol.Channel;
+import obligo.protocol.Coverage;
+import obligo.protocol.Frame;
+import obligo.protocol.FrameCodec;
 
 /** All that two monitors forget when either restarts. */
 final class Session {
   /** A peer's credit. The stream beneath has its own bound on what is not acknowledged. */
   private static final int CREDIT_BYTES = 1 << 20;
 
+  final int peer;
   final Channel channel;
   final Witnesses witnesses = new Witnesses();
 
   /** What the peer has asked, by its numbers. */
   final Long2ObjectMap<IncomingBatch> incoming = new Long2ObjectLinkedOpenHashMap<>();
 
-  Session(Channel channel) {
+  /** Batches that wait for credit, uncoded. One that is cancelled meanwhile never leaves. */
+  private final SequencedSet<OutgoingBatch> unasked = new LinkedHashSet<>(0);
+
+  private final List<IncomingBatch> silent = new ArrayList<>();
+
+  /** What waits for the node's {@linkplain Turns turn}, uncoded so that other frames can pass. */
+  private final List<Consumer<Session>> deferred = new ArrayList<>();
+
+  private long deferredRows;
+
+  Session(int peer, Channel channel) {
+    this.peer = peer;
     this.channel = channel;
   }
 
   boolean hasCredit() {
     return channel.unsentBytes() < CREDIT_BYTES;
+  }
+
+  void ask(OutgoingBatch batch) {
+    if (batch.isCancelled) {
+      return;
+    } else if (unasked.isEmpty() && hasRoomToAsk()) {
+      batch.writeTo(channel);
+    } else {
+      unasked.add(batch);
+    }
+  }
+
+  void withdraw(OutgoingBatch batch) {
+    unasked.remove(batch);
+  }
+
+  void answer(IncomingBatch batch, Answers answers) {
+    if (batch.isCancelled()) {
+      return;
+    } else if (answers.matches().size() > 0 || !answers.gaps().isEmpty()) {
+      batch.silence = null;
+      channel.write(new Frame.Answer(batch.id, answers));
+      return;
+    }
+    if (!batch.isListed) {
+      batch.isListed = true;
+      silent.add(batch);
+    }
+    batch.silence = answers.coverage();
+  }
+
+  /** Keeps a frame of so many rows for {@link #release}, and returns the rows that are kept. */
+  long defer(Consumer<Session> writing, int rows) {
+    deferred.add(writing);
+    deferredRows += rows;
+    return deferredRows;
+  }
+
+  void release() {
+    deferred.forEach(writing -> writing.accept(this));
+    deferred.clear();
+    deferredRows = 0;
+  }
+
+  boolean hasMessage() {
+    return channel.hasMessage() || !unasked.isEmpty() || hasSilence();
+  }
+
+  private boolean hasSilence() {
+    while (!silent.isEmpty() && silent.getLast().silence == null) {
+      silent.removeLast().isListed = false;
+    }
+    return !silent.isEmpty();
+  }
+
+  byte[] takeMessage() {
+    while (!unasked.isEmpty() && hasRoomToAsk()) {
+      unasked.removeFirst().writeTo(channel);
+    }
+    writeSilence();
+    return channel.takeMessage();
+  }
+
+  /** Asking takes only half of the credit, so that a backlog of it does not hold up answers. */
+  private boolean hasRoomToAsk() {
+    return channel.unsentBytes() < CREDIT_BYTES / 2;
+  }
+
+  private void writeSilence() {
+    silent.sort(Comparator.comparingLong(each -> each.id));
+    Map<Coverage, LongList> byCoverage = new LinkedHashMap<>();
+    for (IncomingBatch batch : silent) {
+      if (batch.silence != null) {
+        byCoverage.computeIfAbsent(batch.silence, _ -> new LongArrayList()).add(batch.id);
+      }
+      batch.silence = null;
+      batch.isListed = false;
+    }
+    silent.clear();
+    byCoverage.forEach(
+        (coverage, batches) -> {
+          for (int from = 0; from < batches.size(); from += FrameCodec.MOST_SILENT) {
+            int to = Math.min(batches.size(), from + FrameCodec.MOST_SILENT);
+            channel.write(new Frame.Silence(batches.subList(from, to), coverage));
+          }
+        });
   }
 }

@@ -11,10 +11,13 @@ import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.protocol.Answerer;
+import obligo.protocol.Answers;
 import obligo.protocol.Channel;
+import obligo.protocol.Coverage;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
 import obligo.protocol.Lasting;
+import obligo.protocol.Matches;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
@@ -32,9 +35,14 @@ public final class Sessions implements Peers {
   public interface Host extends Answerer {
     void notice(int peer, Notice notice);
 
-    /** Whether a batch, and each answer to it, may wait for the next round between two nodes. */
+    /** Whether a batch, and each answer to it, may wait for the next round. */
     default boolean mayWait(Obligations batch) {
       return false;
+    }
+
+    /** While false, messages stay unread, which uses up the credit of those who send them. */
+    default boolean hasRoom() {
+      return true;
     }
 
     default void lasting(int peer, Lasting frame) {
@@ -54,10 +62,13 @@ public final class Sessions implements Peers {
   private static final int CANCEL_WAIT_MS = 300;
 
   /**
-   * Just over an epoch, so that one packet carries the frames of two. An obligation and its answer
-   * each wait once. Nothing waits on its way to or from a hub, which doubles the legs.
+   * Between two nodes, just over an epoch, so that one packet carries the frames of two. An
+   * obligation and its answer each wait once.
    */
   private static final int ROUND_MS = 110;
+
+  /** More than this is a backlog, which gains nothing by waiting for company. */
+  private static final int MOST_DEFERRED_ROWS = 50_000;
 
   private final Layout layout;
   private final int self;
@@ -74,6 +85,8 @@ public final class Sessions implements Peers {
   /** The peers whose messages wait for keys. */
   private final BitSet holding = new BitSet();
 
+  private final Turns turns;
+  private final ThinFlows flows;
   private long falseMatches;
   private long nowMs;
 
@@ -84,6 +97,8 @@ public final class Sessions implements Peers {
     this.host = host;
     sessions = new Session[layout.participants()];
     nextBatch = new long[sessions.length];
+    turns = new Turns(layout);
+    flows = new ThinFlows(layout.nodes());
     transport = new Transport(layout, self, wire, new Streams());
   }
 
@@ -115,15 +130,32 @@ public final class Sessions implements Peers {
 
   /** Sends what is due, and returns when to take the next step. */
   public long flush() {
-    long dueMs = transport.flush(nowMs, nowMs);
+    long turnMs = turns.release(nowMs, this::release);
+    long dueMs = Math.min(turnMs, transport.flush(nowMs, nowMs));
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
     }
     return toSelf.isEmpty() ? dueMs : nowMs;
   }
 
+  private void release(int hub) {
+    with(hub).release();
+    transport.sendBy(hub, nowMs);
+  }
+
+  /** Notes that this node has dealt with all epochs before one, which may give it its turn. */
+  public void reach(long epoch) {
+    turns.reach(epoch, nowMs);
+    var _ = turns.release(nowMs, this::release);
+  }
+
   public void notify(int peer, Notice notice) {
-    send(peer, notice);
+    send(peer, notice, layout.isHub(self) ? 0 : Turns.LONGEST_WAIT_MS);
+  }
+
+  @Override
+  public int routeTo(int node) {
+    return node != self && flows.isThin(node) ? layout.hubOf(node) : node;
   }
 
   @Override
@@ -132,16 +164,25 @@ public final class Sessions implements Peers {
     var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
     outgoing.put(keyOf(participant, id), asked);
     if (participant == self) {
+      asked.hasLeft = true;
       toSelf.add(asked.ask());
     } else {
-      with(participant).channel.writeShort(asked.ask());
-      transport.sendBy(participant, nowMs + waitMs(participant, batch));
+      if (!layout.isHub(self)) {
+        flows.count(batch, nowMs);
+      }
+      sendWithin(
+          participant, waitMs(participant, batch), batch.size(), session -> session.ask(asked));
     }
     return () -> cancel(asked);
   }
 
   private void cancel(OutgoingBatch asked) {
-    if (outgoing.remove(keyOf(asked.peer, asked.id())) != null) {
+    asked.isCancelled = true;
+    if (outgoing.remove(keyOf(asked.peer, asked.id())) == null) {
+      return;
+    } else if (!asked.hasLeft) {
+      with(asked.peer).withdraw(asked);
+    } else {
       send(asked.peer, new Frame.Cancel(asked.id()), CANCEL_WAIT_MS);
       if (asked.peer != self && !layout.isHub(asked.peer)) {
         with(asked.peer).witnesses.noteCancelled(asked.id(), asked.obligations, nowMs);
@@ -155,14 +196,19 @@ public final class Sessions implements Peers {
   }
 
   @Override
+  public boolean isMoreComing() {
+    return !holding.isEmpty();
+  }
+
+  @Override
   public boolean hasCredit(int participant) {
     return with(participant).hasCredit();
   }
 
-  Session with(int peer) {
+  private Session with(int peer) {
     Session session = sessions[peer];
     if (session == null) {
-      session = new Session(new Channel(layout, self, peer, fingerprints));
+      session = new Session(peer, new Channel(layout, self, peer, fingerprints));
       sessions[peer] = session;
     }
     return session;
@@ -173,19 +219,41 @@ public final class Sessions implements Peers {
   }
 
   private int waitMs(int peer, Obligations batch) {
-    return !layout.isHub(peer) && host.mayWait(batch) ? ROUND_MS : 0;
+    return !host.mayWait(batch) ? 0 : layout.isHub(peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
   }
 
   public void send(int peer, Frame frame) {
     send(peer, frame, 0);
   }
 
-  void send(int peer, Frame frame, int waitMs) {
+  private void send(int peer, Frame frame, int waitMs) {
     if (peer == self) {
       toSelf.add(frame);
     } else {
-      with(peer).channel.write(frame);
-      transport.sendBy(peer, nowMs + waitMs);
+      sendWithin(peer, waitMs, 0, session -> session.channel.write(frame));
+    }
+  }
+
+  /** Sends an answer. {@code told} is how far the batch's last went, or null if it is the first. */
+  void answer(Session session, IncomingBatch batch, Answers answers, @Nullable Coverage told) {
+    boolean isAwaited =
+        layout.isHub(session.peer) && (told == null || told.through() < turns.lastEpoch());
+    int waitMs = isAwaited ? 0 : batch.waitMs;
+    if (session.peer == self) {
+      toSelf.add(new Frame.Answer(batch.id, answers));
+    } else {
+      sendWithin(session.peer, waitMs, answers.matches().size(), own -> own.answer(batch, answers));
+    }
+  }
+
+  /** Has a frame with so many rows leave within this time. */
+  private void sendWithin(int peer, int waitMs, int rows, Consumer<Session> writing) {
+    if (waitMs > 0 && layout.isHub(peer) && !layout.isHub(self) && !turns.areOver()) {
+      boolean isBulk = with(peer).defer(writing, rows) > MOST_DEFERRED_ROWS;
+      turns.sendBy(peer, isBulk ? nowMs : nowMs + waitMs);
+    } else {
+      writing.accept(with(peer));
+      transport.sendBy(peer, nowMs + (turns.areOver() ? 0 : waitMs));
     }
   }
 
@@ -217,7 +285,7 @@ public final class Sessions implements Peers {
       cancel(asked);
       asked.renumber(nextBatch[peer]++);
       outgoing.put(keyOf(peer, asked.id()), asked);
-      send(peer, asked.ask());
+      sendWithin(peer, 0, 0, session -> session.ask(asked));
     }
   }
 
@@ -230,17 +298,23 @@ public final class Sessions implements Peers {
           cancelled.cancel();
         }
       }
-      case Frame.Answer answer -> {
-        OutgoingBatch asked = outgoing.get(keyOf(peer, answer.batch()));
-        if (asked != null && asked.peer == peer) {
-          asked.take(answer);
-          if (answer.answers().isLast()) {
-            outgoing.remove(keyOf(peer, answer.batch()));
-          }
-        }
+      case Frame.Answer answer -> take(peer, answer.batch(), answer.answers());
+      case Frame.Silence silence -> {
+        var answers = new Answers(new Matches(), List.of(), silence.coverage());
+        silence.batches().forEach(batch -> take(peer, batch, answers));
       }
       case Lasting lasting -> host.lasting(peer, lasting);
       case Notice notice -> host.notice(peer, notice);
+    }
+  }
+
+  private void take(int peer, long batch, Answers answers) {
+    OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
+    if (asked != null && asked.peer == peer) {
+      asked.take(answers);
+      if (answers.isLast()) {
+        outgoing.remove(keyOf(peer, batch));
+      }
     }
   }
 
@@ -248,7 +322,7 @@ public final class Sessions implements Peers {
     int[] nodes = ask.obligations().nodes();
     boolean isForThis =
         layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
-    var reply = new IncomingBatch(this, peer, ask.batch(), waitMs(peer, ask.obligations()));
+    var reply = new IncomingBatch(this, with(peer), ask.batch(), waitMs(peer, ask.obligations()));
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }
@@ -259,6 +333,9 @@ public final class Sessions implements Peers {
   private final class Streams implements Transport.Listener {
     @Override
     public boolean deliver(int peer, byte[] message) {
+      if (!host.hasRoom()) {
+        return false;
+      }
       with(peer).channel.receive(message);
       read(peer);
       return true;
@@ -266,12 +343,17 @@ public final class Sessions implements Peers {
 
     @Override
     public boolean hasMessage(int peer) {
-      return with(peer).channel.hasMessage();
+      return with(peer).hasMessage();
     }
 
     @Override
     public byte[] takeMessage(int peer) {
-      return with(peer).channel.takeMessage();
+      Session session = with(peer);
+      byte[] message = session.takeMessage();
+      if (session.hasMessage()) {
+        transport.sendBy(peer, nowMs);
+      }
+      return message;
     }
 
     @Override
@@ -281,7 +363,10 @@ public final class Sessions implements Peers {
       holding.clear(peer);
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
-      open.forEach(each -> send(peer, each.ask()));
+      for (OutgoingBatch batch : open) {
+        batch.hasLeft = false;
+        sendWithin(peer, 0, 0, session -> session.ask(batch));
+      }
       open.forEach(OutgoingBatch::noteRestart);
       lost.incoming.values().forEach(IncomingBatch::cancel);
       host.restarted(peer);

@@ -179,7 +179,7 @@ final class TestCluster implements Peers {
         if (answers.isLast()) {
           node.open.remove(this);
         }
-        listener.answered(((Frame.Answer) carried(new Frame.Answer(0, 0, answers))).answers());
+        listener.answered(((Frame.Answer) carried(new Frame.Answer(0, answers))).answers());
       }
     }
   }

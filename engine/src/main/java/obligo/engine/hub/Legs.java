@@ -1,0 +1,148 @@
+package obligo.engine.hub;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import obligo.model.Epochs;
+import obligo.protocol.Coverage;
+import obligo.protocol.Gap;
+
+/**
+ * The routes that the rows of one batch have taken. Those that take the same one are a <b>leg</b>,
+ * which one {@link Group} covers. The batch is covered as far as all its unfinished legs are.
+ *
+ * <p>Every leg is looked at in every round, so what that reads lies in two arrays.
+ */
+final class Legs {
+  /**
+   * @param isAsked which of the group's members the leg's rows are about
+   * @param release runs once the leg needs no more
+   */
+  private record Leg(IntPredicate isAsked, Runnable release) {}
+
+  private static final int FIRST = 0;
+  private static final int LAST = 1;
+  private static final int WIDTH = 2;
+
+  private Group[] groups = new Group[2];
+  private Leg[] legs = new Leg[2];
+  private long[] words = new long[2 * WIDTH];
+  private int size;
+
+  /** The last epoch whose silence some leg has heard of, at some node. */
+  private long lead = -1;
+
+  /** Adds a leg that needs the epochs from {@code first} through {@code last}. */
+  void add(Group group, long first, long last, IntPredicate isAsked, Runnable release) {
+    if (size == groups.length) {
+      groups = Arrays.copyOf(groups, 2 * size);
+      legs = Arrays.copyOf(legs, 2 * size);
+      words = Arrays.copyOf(words, 2 * size * WIDTH);
+    }
+    words[size * WIDTH + FIRST] = first;
+    words[size * WIDTH + LAST] = last;
+    groups[size] = group;
+    legs[size++] = new Leg(isAsked, release);
+    group.addReader();
+  }
+
+  void releaseAll() {
+    while (size > 0) {
+      release(size - 1);
+    }
+  }
+
+  /** Gives the gaps that are new, and releases the legs that are finished. */
+  void follow(Consumer<Gap> gaps) {
+    for (int leg = size - 1; leg >= 0; leg--) {
+      Group group = groups[leg];
+      long last = words[leg * WIDTH + LAST];
+      group.gaps().forEach(gaps);
+      lead = Math.max(lead, Math.min(group.lead(), last));
+      if (group.through() >= last && group.leastOf(legs[leg].isAsked) >= last) {
+        release(leg);
+      }
+    }
+    // Each group judges its members by each other, and one may have none but late ones.
+    for (int leg = 0; leg < size; leg++) {
+      groups[leg].urge(Math.min(lead, words[leg * WIDTH + LAST]));
+    }
+  }
+
+  /** A leg that was added later may begin below what has been told, which stands all the same. */
+  Coverage coverage(Coverage told) {
+    long least = Epochs.FOREVER;
+    boolean isInStep = told.late().isEmpty();
+    for (int leg = 0; leg < size; leg++) {
+      least = Math.min(least, covered(leg, groups[leg].through()));
+      isInStep &= groups[leg].late().isEmpty();
+    }
+    long through = Math.max(least, told.through());
+    return new Coverage(through, isInStep ? List.of() : late(told, least, through));
+  }
+
+  /**
+   * The same, with each of these nodes listed that has more to say. Only so can a coverage tell
+   * that a closed node has answered for all time.
+   */
+  Coverage coverageByNode(Coverage told, int[] nodes) {
+    List<Coverage.Late> late = new ArrayList<>();
+    for (int node : nodes) {
+      long least = Epochs.FOREVER;
+      for (int leg = 0; leg < size; leg++) {
+        if (legs[leg].isAsked.test(node)) {
+          least = Math.min(least, covered(leg, groups[leg].throughOf(node)));
+        }
+      }
+      least = Math.max(least, told.leastAt(new int[] {node}));
+      if (least < Epochs.FOREVER) {
+        late.add(new Coverage.Late(node, least));
+      }
+    }
+    return new Coverage(Epochs.FOREVER, late);
+  }
+
+  private List<Coverage.Late> late(Coverage told, long least, long through) {
+    SortedMap<Integer, Long> behind = new TreeMap<>();
+    told.late().forEach(was -> behind.put(was.node(), least));
+    for (int leg = 0; leg < size; leg++) {
+      for (Coverage.Late late : groups[leg].late()) {
+        if (legs[leg].isAsked.test(late.node())) {
+          behind.merge(late.node(), Math.min(least, covered(leg, late.through())), Math::min);
+        }
+      }
+    }
+    List<Coverage.Late> late = new ArrayList<>();
+    int next = 0;
+    for (var entry : behind.entrySet()) {
+      boolean wasLate = next < told.late().size() && told.late().get(next).node() == entry.getKey();
+      long epoch =
+          Math.max(entry.getValue(), wasLate ? told.late().get(next++).through() : told.through());
+      if (epoch < through) {
+        late.add(new Coverage.Late(entry.getKey(), epoch));
+      }
+    }
+    return late;
+  }
+
+  /** How far a leg's rows are covered at a node that has answered through an epoch. */
+  private long covered(int leg, long epoch) {
+    return epoch >= words[leg * WIDTH + LAST]
+        ? Epochs.FOREVER
+        : Math.max(epoch, words[leg * WIDTH + FIRST] - 1);
+  }
+
+  private void release(int leg) {
+    Runnable release = legs[leg].release;
+    groups[leg].removeReader();
+    size--;
+    groups[leg] = groups[size];
+    legs[leg] = legs[size];
+    System.arraycopy(words, size * WIDTH, words, leg * WIDTH, WIDTH);
+    release.run();
+  }
+}

@@ -1,0 +1,66 @@
+package obligo.engine.session;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import obligo.model.Epochs;
+import obligo.model.Layout;
+
+/**
+ * When a node writes to hubs: once it has dealt with each odd epoch. All nodes do so at about the
+ * same time, with no clock in common, so a hub can serve them in one round. Frames do not ride on
+ * other packets meanwhile, since a hub that heard of some nodes early would take the rest for late.
+ */
+final class Turns {
+  /** A frame waits no longer than this, as the next epoch may never end. */
+  static final int LONGEST_WAIT_MS = 170;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Layout layout;
+
+  /** By partition, when what waits for its hub must leave. */
+  private final long[] dueMs;
+
+  private long turn;
+
+  Turns(Layout layout) {
+    this.layout = layout;
+    dueMs = new long[layout.partitions()];
+    Arrays.fill(dueMs, NEVER);
+  }
+
+  void sendBy(int hub, long timeMs) {
+    dueMs[layout.partitionOf(hub)] = Math.min(dueMs[layout.partitionOf(hub)], timeMs);
+  }
+
+  /** Whether the node has closed, so that there is no later epoch to wait for. */
+  boolean areOver() {
+    return turn == Epochs.FOREVER / 2;
+  }
+
+  /** The last epoch of the last turn. Hubs are waiting for anything that is told of it later. */
+  long lastEpoch() {
+    return 2 * turn - 1;
+  }
+
+  /** Notes that the node has dealt with all epochs before this one, which may be for ever. */
+  void reach(long epoch, long nowMs) {
+    if (epoch / 2 > turn) {
+      turn = epoch / 2;
+      Arrays.setAll(dueMs, each -> dueMs[each] == NEVER ? NEVER : nowMs);
+    }
+  }
+
+  /** Gives each hub whose frames are to leave now, and returns when to call again. */
+  long release(long nowMs, IntConsumer hubs) {
+    long nextMs = NEVER;
+    for (int partition = 0; partition < dueMs.length; partition++) {
+      if (dueMs[partition] <= nowMs) {
+        dueMs[partition] = NEVER;
+        hubs.accept(layout.hub(partition));
+      }
+      nextMs = Math.min(nextMs, dueMs[partition]);
+    }
+    return nextMs;
+  }
+}
