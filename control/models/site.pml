@@ -11,6 +11,7 @@
  * Each BROKEN_ name drops one precaution, and must make the check fail.
  */
 #define EPOCHS 4
+#define SEATS 2
 #define STAND_IN 1
 #define SUCCESSOR 2
 
@@ -22,26 +23,27 @@ byte declaredAsGap, acknowledged;
 
 bool isLost, isReplaced;
 
-/* The deployment file of the process that leads the partition. */
-bool leaderHasTheNewFile;
+/* Each seat of the partition has its own deployment file, and may lead at any time. */
+bool hasTheNewFile[SEATS];
 
 active proctype operator() {
   isLost = true;
-  isReplaced = true;
-  leaderHasTheNewFile = true
+  isReplaced = true
 }
 
-active proctype standIn() {
+active [SEATS] proctype seat() {
+  byte own = _pid - 1;
 end:
   do
-  :: d_step { /* It asks for the lease. Its requests end with its own process's old file. */
+  :: d_step { isReplaced -> hasTheNewFile[own] = true }
+  :: d_step { /* Its stand-in takes the lease. */
 #ifdef BROKEN_A_STAND_IN_OUTLASTS_THE_NEW_FILE
        isLost ->
 #else
-       isLost && !leaderHasTheNewFile ->
+       isLost && !hasTheNewFile[own] ->
 #endif
        holder = STAND_IN }
-  :: d_step { /* A record of it is committed, however late. */
+  :: d_step { /* A record of a stand-in is committed, however late. */
        holder == STAND_IN && declared < EPOCHS ->
        declaredAsGap = declaredAsGap | (1 << declared);
        declared++;
@@ -54,14 +56,14 @@ active proctype successor() {
   bool hasLease;
 end:
   do
-  :: d_step { /* Its request fences the stand-in, but the hub answers only with the new file. */
+  :: d_step { /* Its request fences the stand-in, but it hears no answer until every seat has the new file. */
        isReplaced ->
        holder = SUCCESSOR;
        if
-#ifdef BROKEN_A_HUB_ANSWERS_WITH_THE_OLD_FILE
-       :: !hasLease ->
+#ifdef BROKEN_ONLY_THE_LEADER_IS_ASKED
+       :: !hasLease && hasTheNewFile[0] ->
 #else
-       :: !hasLease && leaderHasTheNewFile ->
+       :: !hasLease && hasTheNewFile[0] && hasTheNewFile[1] ->
 #endif
           hasLease = true;
 #ifndef BROKEN_THE_LEDGER_MAY_SEND_THOSE_EPOCHS

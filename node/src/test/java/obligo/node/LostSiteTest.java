@@ -7,6 +7,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.Json;
@@ -59,13 +60,20 @@ class LostSiteTest {
           .containsExactlyInAnyOrder("a 0.0 met", "a 0.1 undecided", "c 0.0 undecided");
       assertThat(cluster.status("c").stopped().get("a")).contains("lost with its site");
 
-      cluster.stop("log-1");
-      cluster.start("log-1");
+      Path ofLog2 = Files.copy(cluster.file, folder.resolve("of-log-2.json"));
+      cluster.stop("log-2");
+      cluster.start("log-2", ofLog2);
       int asked = askAt(cluster, "c", epoch + 1);
       Await.until(
           "the log works again", () -> verdicts(cluster).contains("c " + asked + ".0 undecided"));
 
       replaceTheWest(cluster);
+      // If it came to lead with that file, it would stand in again, for epochs that have events.
+      Await.until(
+          "the successor waits for the seat that has the old file",
+          () ->
+              cluster.get("b", "/v1/nodes/b/position").body().contains("deployment file: [log-2]"));
+      Files.copy(cluster.file, ofLog2, StandardCopyOption.REPLACE_EXISTING);
       int ofB = positionOnceAccepted(cluster, "b");
       assertThat(ofB).isGreaterThan(asked);
       int ofA = askAt(cluster, "a", positionOnceAccepted(cluster, "a"));

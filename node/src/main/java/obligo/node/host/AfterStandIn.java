@@ -2,65 +2,137 @@ package obligo.node.host;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import obligo.model.Position;
 import obligo.storage.Journal;
+import obligo.storage.Transport;
 
 /**
  * Lets the journal of a lost site's node go on, on the new machines. Its {@link StandIn} has told
  * the verdict log that its epochs had no instances, so events that were sent for those would never
- * be judged. The journal therefore ends them as a gap before it answers its ledger.
+ * be judged. So the journal answers nothing until three things have happened, in this order:
+ *
+ * <ol>
+ *   <li>every seat of its partition has said that it will stand in no more;
+ *   <li>its monitor has had the lease, and with it the end of the stand-in's gap;
+ *   <li>it has saved that gap.
+ * </ol>
  */
 final class AfterStandIn {
-  private static final String WAITING =
-      "its machines are new, and it is ending the epochs that were lost with its site as a gap."
-          + " That needs the verdict log, and the new deployment file there";
-
   private static final String UNACCEPTED =
-      "its journal was lost with its site. Run './obligo accept-loss', and it ends the lost epochs as a gap";
+      "its journal was lost with its site. Run './obligo accept-loss', and it ends the lost epochs"
+          + " as a gap";
+
+  private static final String ENDING =
+      "its machines are new, and it is asking the control log and the verdict log how far a stand-in"
+          + " had come";
 
   private final JournalReplica replica;
   private final Journal journal;
   private final LostProcesses lost;
+  private final Transport transport;
   private final List<String> seats;
-  private CompletableFuture<?> ending = CompletableFuture.completedFuture(null);
-  private boolean isDone;
+  private final int node;
 
-  AfterStandIn(JournalReplica replica, Journal journal, LostProcesses lost) {
+  /** The seats of its partition that have stopped standing in. */
+  private final Set<String> stopped = ConcurrentHashMap.newKeySet();
+
+  private CompletableFuture<?> ending = CompletableFuture.completedFuture(null);
+  private volatile boolean isDone;
+
+  AfterStandIn(JournalReplica replica, Journal journal, LostProcesses lost, Transport transport) {
     this.replica = replica;
     this.journal = journal;
     this.lost = lost;
+    this.transport = transport;
     seats = replica.group().seats();
+    node = replica.address.participant();
   }
 
-  /** Why the journal may not answer yet. Each call takes the next step, if one is due. */
-  synchronized Optional<String> step(BooleanSupplier isLossAccepted) {
-    if (isDone || !mayHaveHadAStandIn()) {
-      return Optional.empty();
-    } else if (replica.knowsTheRules() && ending.isDone() && count(lost::isSuccessor) > 0) {
-      Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
-      isDone = missing.isEmpty() && replica.knowsTheRules();
-      if (missing.isPresent() && !isLossAccepted.getAsBoolean()) {
-        return Optional.of(UNACCEPTED);
+  /** Call this about once a second. */
+  void tend() {
+    if (lost.haveLostTheirMajority(seats)) {
+      isDone = false;
+      stopped.clear();
+    } else if (isPending() && count(lost::isSuccessor) > 0) {
+      int generations = lost.generationsOf(seats);
+      List<String> awaited = awaited();
+      for (String seat : awaited) {
+        var _ =
+            HandoverCalls.ask(transport, seat, node, generations).thenRun(() -> stopped.add(seat));
       }
-      missing.ifPresent(this::endAsAGap);
+      if (awaited.isEmpty()) {
+        lost.noteHandover(replica.name(), generations);
+      }
     }
-    return Optional.of(WAITING).filter(_ -> !isDone && replica.leading());
   }
 
-  private void endAsAGap(JournalLoss.Epochs missing) {
+  /** Whether its monitor may take a lease, which no stand-in would then take back. */
+  boolean mayHearTheLog() {
+    return !isPending() || (count(lost::isSuccessor) > 0 && awaited().isEmpty());
+  }
+
+  /**
+   * Why the journal may not answer yet. Each call takes the next step, if one is due.
+   *
+   * @param hasASource which ends the lost epochs as a gap by itself
+   */
+  Optional<String> step(boolean hasASource, BooleanSupplier isLossAccepted) {
+    if (!isPending() || !replica.isElected()) {
+      return Optional.empty();
+    } else if (count(lost::isSuccessor) > 0 && !awaited().isEmpty()) {
+      return Optional.of(
+          "its machines are new, and these must first run with the new deployment file: "
+              + awaited());
+    }
+    return hasASource ? Optional.empty() : endTheGap(isLossAccepted);
+  }
+
+  private synchronized Optional<String> endTheGap(BooleanSupplier isLossAccepted) {
+    if (!replica.knowsTheRules() || !ending.isDone()) {
+      return Optional.of(ENDING);
+    }
+    Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
+    if (missing.isEmpty()) {
+      // That is also the answer if the monitor has just stopped.
+      isDone = replica.knowsTheRules() && replica.leading();
+      return Optional.of(ENDING).filter(_ -> !isDone);
+    } else if (!isLossAccepted.getAsBoolean()) {
+      return Optional.of(UNACCEPTED);
+    }
     Position next = journal.savedHere().next();
-    ending = journal.append(List.of(GapJournal.gap(next.epoch(), next.offset(), missing.last())));
+    ending =
+        journal.append(List.of(GapJournal.gap(next.epoch(), next.offset(), missing.get().last())));
+    return Optional.of(ENDING);
+  }
+
+  /** A seat that is itself still lost never runs again. */
+  private List<String> awaited() {
+    return lost.wasHandedOver(replica.name(), lost.generationsOf(seats))
+        ? List.of()
+        : replica.cluster.seats().ofStandIn(node).stream()
+            .filter(seat -> !stopped.contains(seat) && !lost.isLost(seat))
+            .toList();
   }
 
   /** If all the seats were lost, the journal can have had its first epoch only as that gap. */
-  private boolean mayHaveHadAStandIn() {
-    boolean isEmpty = journal.savedHere().wholeEpochs() == replica.cluster.offset().firstEpoch();
+  private boolean isPending() {
+    if (isDone || lost.areKnownToBeNone()) {
+      return false;
+    }
     long gone = count(seat -> lost.isSuccessor(seat) || lost.isLost(seat));
-    long unknown = isEmpty ? count(lost::mayBeSuccessor) : 0;
-    return 2 * Math.max(gone, unknown) > seats.size() && (isEmpty || gone < seats.size());
+    if (2 * gone > seats.size()) {
+      return gone < seats.size() || isEmpty();
+    }
+    return 2 * count(lost::mayBeSuccessor) > seats.size() && isEmpty();
+  }
+
+  private boolean isEmpty() {
+    return journal.savedHere().wholeEpochs() == replica.cluster.offset().firstEpoch();
   }
 
   private long count(Predicate<String> test) {

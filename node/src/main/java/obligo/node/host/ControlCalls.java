@@ -81,9 +81,15 @@ final class ControlCalls {
   }
 
   static boolean takes(byte[] request) {
-    byte[] tag = request(false, new byte[0]);
-    int length = tag.length - 1;
-    return request.length > length && Arrays.equals(request, 0, length, tag, 0, length);
+    return beginsWith(TAG, request);
+  }
+
+  static boolean beginsWith(int tag, byte[] request) {
+    var out = new ByteWriter();
+    out.writeVarint(tag);
+    int length = out.size();
+    return request.length > length
+        && Arrays.equals(request, 0, length, out.toByteArray(), 0, length);
   }
 
   /** The link of a hub that runs on that thread. */

@@ -46,6 +46,7 @@ import obligo.node.security.Umask;
 import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
 import obligo.storage.Store;
+import obligo.storage.Transport;
 import obligo.transport.Address;
 import obligo.transport.Relay;
 import obligo.transport.Wire;
@@ -181,11 +182,12 @@ public final class Host implements AutoCloseable {
     store = opened;
     backups = new Backups(this, opened, folder, settings.reserveBytes());
     var _ = opened.unreadable().thenAccept(this::cannotRead);
-    calls.listen(
-        (caller, request) ->
-            ControlCalls.takes(request)
-                ? control.serve(caller, request)
-                : opened.serve(caller, request));
+    Transport callsAndSelf =
+        (process, group, request) ->
+            process.equals(name)
+                ? serve(name, request, opened)
+                : calls.call(process, group, request);
+    calls.listen((caller, request) -> serve(caller, request, opened));
     control.open(opened);
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
@@ -199,7 +201,15 @@ public final class Host implements AutoCloseable {
               ? new PartitionReplica(
                   cluster, seat, deployment.settings(), opened, heap, wire, control)
               : new JournalReplica(
-                  cluster, seat, deployment.settings(), opened, heap, wire, time, lost));
+                  cluster,
+                  seat,
+                  deployment.settings(),
+                  opened,
+                  heap,
+                  wire,
+                  time,
+                  lost,
+                  callsAndSelf));
     }
     for (Replica replica : replicas.values()) {
       replica.witness = ownWitness;
@@ -256,6 +266,16 @@ public final class Host implements AutoCloseable {
             deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));
   }
 
+  private CompletableFuture<byte[]> serve(String caller, byte[] request, Store opened) {
+    StandIns own = standIns;
+    if (own != null && HandoverCalls.takes(request)) {
+      return HandoverCalls.serve(request, own);
+    }
+    return ControlCalls.takes(request)
+        ? control.serve(caller, request)
+        : opened.serve(caller, request);
+  }
+
   private boolean hasAStandIn(int participant) {
     return !cluster.layout().isHub(participant)
         && lost.haveLostTheirMajority(cluster.seats().of(participant));
@@ -273,7 +293,7 @@ public final class Host implements AutoCloseable {
     Wire wire = wires.get(to);
     if (wire != null && Relay.takes(packet)) {
       Relay.forward(cluster.layout(), to, from, packet, wire);
-    } else if (replica != null && replica.isVouchedFor()) {
+    } else if (replica != null && replica.mayHearOthers()) {
       replica.monitors.deliver(from, packet);
     }
   }

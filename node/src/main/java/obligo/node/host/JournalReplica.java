@@ -37,6 +37,7 @@ import obligo.storage.Outcome;
 import obligo.storage.Recovery;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.storage.Transport;
 import obligo.storage.journal.Frontier;
 import obligo.transport.Address;
 import obligo.transport.Wire;
@@ -84,7 +85,8 @@ public final class JournalReplica extends Replica {
       ProcessHeap heap,
       Wire wire,
       SourceTime time,
-      LostProcesses lost) {
+      LostProcesses lost,
+      Transport transport) {
     super(cluster, address, settings.tuning(), store, heap);
     epochMs = settings.tuning().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
@@ -100,7 +102,7 @@ public final class JournalReplica extends Replica {
         cluster.core() == Core.NEW
             ? new NewNodeCore(this, journal.store()::open, wire)
             : new OldNodeCore(this, wire);
-    afterStandIn = new AfterStandIn(this, journal, lost);
+    afterStandIn = new AfterStandIn(this, journal, lost, transport);
     monitors.start(
         (term, inbox, budget) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
@@ -208,6 +210,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   void tend() {
+    afterStandIn.tend();
     var _ = whyUnsound();
     journal.askLeaderIfChecked();
     if (!leading()) {
@@ -258,16 +261,13 @@ public final class JournalReplica extends Replica {
 
   /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
   Optional<String> whyUnsound() {
-    // A source ends its lost epochs as a gap anyway.
     Optional<String> handover =
-        cluster.sources().at(address.participant()).isPresent()
-            ? Optional.empty()
-            : afterStandIn.step(/* isLossAccepted= */ () -> whatIsLost().isEmpty());
+        afterStandIn.step(
+            cluster.sources().at(address.participant()).isPresent(), () -> whatIsLost().isEmpty());
     if (handover.isPresent()) {
       return handover;
     }
-    // It goes by who is elected, since it can save batches a moment before its monitor starts.
-    if (isLocal() || !status().leaderSeat().equals(OptionalInt.of(address.replica()))) {
+    if (isLocal() || !isElected()) {
       return Optional.empty();
     }
     loss.noteLead(System.nanoTime());
@@ -277,6 +277,16 @@ public final class JournalReplica extends Replica {
       journal.markChecked();
     }
     return lost.or(() -> Optional.of(JournalLoss.UNCHECKED).filter(_ -> !journal.isChecked()));
+  }
+
+  /** It can save batches from then on, which is a moment before its monitor starts. */
+  boolean isElected() {
+    return status().leaderSeat().equals(OptionalInt.of(address.replica()));
+  }
+
+  @Override
+  boolean mayHearOthers() {
+    return isVouchedFor() && afterStandIn.mayHearTheLog();
   }
 
   private Optional<String> whatIsLost() {

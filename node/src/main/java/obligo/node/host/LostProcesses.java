@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,7 @@ final class LostProcesses {
   private final Directory directory;
   private final Replacements marks;
   private final Set<LostProcess> lost = ConcurrentHashMap.newKeySet();
+  private final Map<String, Boolean> handovers = new ConcurrentHashMap<>();
   private volatile boolean hasHeardTheControlLog;
 
   LostProcesses(Directory directory, Replacements marks) {
@@ -78,6 +80,26 @@ final class LostProcesses {
   /** Whether {@link #isSuccessor} may deny it only because this process has just started. */
   boolean mayBeSuccessor(String process) {
     return !hasHeardTheControlLog && directory.process(process).generation() > 0;
+  }
+
+  boolean areKnownToBeNone() {
+    return hasHeardTheControlLog && lost.isEmpty();
+  }
+
+  /** It rises with each replacement of one of these processes. */
+  int generationsOf(List<String> seats) {
+    return seats.stream().mapToInt(marks::of).sum();
+  }
+
+  /** Nobody stands in any more for this node, whose seats are of these {@link #generationsOf}. */
+  void noteHandover(String node, int generations) {
+    marks.noteHandover(node, generations);
+    handovers.put(node + "." + generations, true);
+  }
+
+  boolean wasHandedOver(String node, int generations) {
+    return handovers.computeIfAbsent(
+        node + "." + generations, _ -> marks.isMarkedHandedOver(node, generations));
   }
 
   List<String> names() {

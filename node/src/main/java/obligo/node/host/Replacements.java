@@ -90,6 +90,18 @@ final class Replacements implements Generations, IngestLease.Predecessors {
     return exists(lostMark(process), process.name());
   }
 
+  synchronized void noteHandover(String node, int generations) {
+    note(handoverMark(node, generations));
+  }
+
+  boolean isMarkedHandedOver(String node, int generations) {
+    return exists(handoverMark(node, generations), node);
+  }
+
+  private Path handoverMark(String node, int generations) {
+    return marks.resolve(node + "." + generations + ".handed-over");
+  }
+
   private Path lostMark(LostProcess process) {
     return marks.resolve(process.name() + "." + process.generation() + ".lost");
   }

@@ -91,6 +91,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     return own != null && own.isSatisfied();
   }
 
+  /** Whether packets are passed to its monitor. */
+  boolean mayHearOthers() {
+    return isVouchedFor();
+  }
+
   /** Present if it leads a node that has a source. */
   Optional<SourceStatus> sourceStatus() {
     return Optional.empty();

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -11,8 +12,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.engine.Throttle;
+import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,19 @@ final class StandIns implements AutoCloseable {
   void tend() {
     if (!partitions.isEmpty() && !lost.names().isEmpty()) {
       thread.execute(this::begin);
+    }
+  }
+
+  <T> CompletableFuture<T> onItsThread(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, thread);
+  }
+
+  /** On its thread: throws unless it has stopped standing in for that generation of a node. */
+  void requireOver(int node, int generations) {
+    if (node >= cluster.layout().nodes()
+        || lost.generationsOf(cluster.seats().of(node)) < generations
+        || running.containsKey(node)) {
+      throw new BadInput("this process may still stand in for node " + node);
     }
   }
 
