@@ -45,7 +45,7 @@ class ReplacedMachineTest {
       throws IOException {
     Path oldFile = Files.copy(cluster.file, cluster.file.resolveSibling("on-m1.json"));
     cluster.start("a", oldFile);
-    List.of("b", "c").forEach(cluster::start);
+    List.of("b", "c", "log-0", "log-1", "log-2").forEach(cluster::start);
     assertThat(cluster.postToLeader("{'node':'a','epoch':0}").statusCode()).isEqualTo(200);
 
     Deployment replaced = replaceM1();
