@@ -27,12 +27,14 @@
     <module>client</module>
     <module>node</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>testbed</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>
@@ -126,6 +128,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -59,6 +59,16 @@ public final class Operator {
     return new Seeker(endpoints).call(call, endpoints.patience(), reader::read);
   }
 
+  /** Posts a body that may be taken twice, to a process that may be silent for so long. */
+  public String postRepeatable(String path, String contentType, byte[] body, Duration silence) {
+    var request =
+        endpoints
+            .request()
+            .header("Content-Type", contentType)
+            .POST(BodyPublishers.ofByteArray(body));
+    return text(Call.repeatable(path, request, silence));
+  }
+
   public Vocabulary vocabulary() {
     return SchemaJson.fromText(get("/v1/schema"));
   }

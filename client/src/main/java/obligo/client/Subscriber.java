@@ -1,5 +1,6 @@
 package obligo.client;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import obligo.formats.Cursor;
 import obligo.formats.CursorRefused;
@@ -97,16 +99,31 @@ public final class Subscriber implements AutoCloseable {
 
   /** Writes each verdict as a line of JSON, flushing as they arrive. */
   public void printTo(OutputStream out) {
+    read(frame -> write(frame, out));
+  }
+
+  /**
+   * Gives the action each block of the log as lines of JSON, with the cursor after it. A block of
+   * which the query selects nothing has no lines.
+   */
+  public void forEachBlock(BiConsumer<byte[], Cursor> action) {
     read(
         frame -> {
-          VerdictJson json = new VerdictJson(vocabulary(), versions, out);
-          json.write(frame, cursor().orElseThrow());
-          try {
-            json.flush();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
+          var lines = new ByteArrayOutputStream();
+          Cursor after = write(frame, lines);
+          action.accept(lines.toByteArray(), after);
         });
+  }
+
+  private Cursor write(Verdicts frame, OutputStream out) {
+    VerdictJson json = new VerdictJson(vocabulary(), versions, out);
+    Cursor after = json.write(frame, cursor().orElseThrow());
+    try {
+      json.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return after;
   }
 
   /**

@@ -465,6 +465,61 @@ paths:
         "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/nodes/{node}/topic:
+    post:
+      operationId: postMessages
+      summary: For the connector to Kafka alone, and it may change in any release. Only the node's leader takes it.
+      x-role: ledger
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, example: b}
+      requestBody:
+        content:
+          application/vnd.obligo.topic: {}
+      responses:
+        "200": {description: Where to read on., content: {application/json: {schema: {$ref: "#/components/schemas/TopicPosition"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/nodes/{node}/skip:
+    post:
+      operationId: skip
+      summary: Pass over the record at which a partition has halted. With neither a partition nor an offset, stop waiting for idle partitions, and end the epochs up to now as gaps.
+      x-role: operator
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, example: b}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [as]
+              properties:
+                as: {enum: [irrelevant, gap]}
+                partition: {type: integer}
+                offset: {type: integer, format: int64}
+            example: {as: gap}
+      responses:
+        "200": {description: It is saved., content: {application/json: {schema: {$ref: "#/components/schemas/TopicPosition"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sinks/{topic}:
+    post:
+      operationId: sinkReports
+      summary: For the connector to Kafka alone. Only the leader of the log's first partition takes it.
+      x-role: reader
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}, example: verdicts}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [problem], properties: {problem: {type: string}}}
+            example: {problem: ""}
+      responses:
+        "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/role:
     get:
       operationId: role
@@ -1001,6 +1056,21 @@ components:
         late: {type: integer, format: int64, description: "Those of the saved events whose own epochs had been sealed, so that they went to a later one."}
         repeated: {type: integer, format: int64}
         passed_over: {type: integer, format: int64, description: Records of types that are not declared.}
+
+    TopicPosition:
+      type: object
+      required: [now_ms, id, partitions]
+      properties:
+        now_ms: {type: integer, format: int64}
+        id: {type: string, description: Kafka's id of the topic.}
+        partitions:
+          type: array
+          items:
+            type: object
+            required: [offset, waits]
+            properties:
+              offset: {type: integer, format: int64, description: "The first that is not saved, or -1."}
+              waits: {type: boolean}
 
     Source:
       description: How a node's source is doing. Null if the node takes batches.

@@ -69,8 +69,14 @@ final class LocalServers implements AutoCloseable {
 
   /** A cluster that begins now, with sources that are written with single quotes. */
   static LocalServers withSources(Path folder, String sources) throws IOException {
+    return withSources(folder, sources, "");
+  }
+
+  /** The same, with members before the sources. */
+  static LocalServers withSources(Path folder, String sources, String before) throws IOException {
     Files.writeString(
-        folder.resolve("sources.json"), ("{'sources': [" + sources + "]}").replace('\'', '"'));
+        folder.resolve("sources.json"),
+        ("{" + before + "'sources': [" + sources + "]}").replace('\'', '"'));
     var timetable = new Timetable(System.currentTimeMillis() / 100, 0, true);
     return new LocalServers(folder, Settings.DEFAULT.withTimetable(timetable));
   }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.node.security.Grant;
+import obligo.sources.TopicPost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,13 @@ class OpenApiTest {
   void start(@TempDir Path folder, @TempDir Path another) throws IOException {
     cluster = Scene.start(folder);
     withSources =
-        LocalServers.withSources(another, "{'from': 'http', 'at': 'a', 'time': 'arrival'}");
+        LocalServers.withSources(
+            another,
+            """
+        {'from': 'http', 'at': 'a', 'time': 'arrival'},
+        {'from': 'kafka', 'at': 'b', 'topic': 't', 'properties': 'k.properties', 'time': 'record', 'lateness': '1s'}
+        """,
+            "'sinks': [{'to': 'kafka', 'topic': 'verdicts', 'properties': 'k.properties'}], ");
     served = cluster.get("a", "/openapi.yaml").body();
     document = new YAMLMapper().readTree(served);
     // Clients must allow for more fields, but here a field that is not described is a mistake.
@@ -218,14 +225,19 @@ class OpenApiTest {
 
   private HttpResponse<String> send(Operation operation, String to, String body, String token) {
     LocalServers servers = cluster;
-    if (operation.template.endsWith("/events")) {
+    var bytes = HttpRequest.BodyPublishers.ofString(body);
+    if (operation.template.endsWith("/topic")) {
+      to = "b";
+      bytes = HttpRequest.BodyPublishers.ofByteArray(TopicPost.saying("").toBytes());
+    } else if (operation.template.startsWith("/v1/sinks")) {
+      to = "log-0";
+    }
+    if (operation.template.matches(".*/(events|topic|skip|sinks/.*)")) {
       servers = withSources;
       token = twinTokens.getOrDefault(token, token);
     }
     return servers.send(
-        servers
-            .request(to, operation.target(), token)
-            .method(operation.method, HttpRequest.BodyPublishers.ofString(body)));
+        servers.request(to, operation.target(), token).method(operation.method, bytes));
   }
 
   private void check(Operation operation, HttpResponse<String> answer, int status) {

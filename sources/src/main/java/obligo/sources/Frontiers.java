@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +31,26 @@ final class Frontiers {
   private record Backlog(long reachedMs, long untilMs) {}
 
   private final long retryMs;
+  private final boolean isOfATopic;
   private final Map<String, Progress> writers = new LinkedHashMap<>();
 
   /** Both times ascend, so the first is the one furthest behind. */
   private final Deque<Backlog> backlogs = new ArrayDeque<>();
 
-  Frontiers(Source.Timing timing) {
-    retryMs = timing.retryMs();
-    timing.writers().forEach(name -> writers.put(name, Progress.NONE));
+  Frontiers(Source source) {
+    retryMs = source.timing().retryMs();
+    isOfATopic = source.isOfATopic();
+    keepOnly(source.timing().writers());
+  }
+
+  /** These are the writers from now on. */
+  void keepOnly(List<String> names) {
+    writers.keySet().retainAll(new HashSet<>(names));
+    names.forEach(name -> writers.putIfAbsent(name, Progress.NONE));
+  }
+
+  List<String> names() {
+    return List.copyOf(writers.keySet());
   }
 
   void wrote(String writer, long timeMs) {
@@ -50,6 +63,9 @@ final class Frontiers {
 
   /** A post's newest event is older than the clock would let it be. More may follow it. */
   void hasBacklog(long reachedMs, long nowMs) {
+    if (isOfATopic) {
+      return;
+    }
     long untilMs = Math.ceilDiv(nowMs + retryMs, BACKLOG_STEP_MS) * BACKLOG_STEP_MS;
     while (!backlogs.isEmpty() && backlogs.getLast().reachedMs >= reachedMs) {
       backlogs.removeLast();
@@ -67,6 +83,9 @@ final class Frontiers {
 
   /** The time that every writer has reached. No writer's fast clock takes it beyond the node's. */
   long reachedByAll(long clockMs) {
+    if (isOfATopic && writers.isEmpty()) {
+      return 0;
+    }
     long reached = writers.isEmpty() ? withoutBacklog(clockMs) : clockMs;
     for (Progress writer : writers.values()) {
       reached = Math.min(reached, Math.max(writer.greatestMs, withoutBacklog(writer.aliveMs)));
@@ -119,6 +138,9 @@ final class Frontiers {
   void read(ByteReader in) {
     for (int count = in.readCount(); count > 0; count--) {
       String name = in.readText();
+      if (isOfATopic) {
+        writers.putIfAbsent(name, Progress.NONE);
+      }
       wrote(name, in.readVarint());
       isAlive(name, in.readVarint());
     }

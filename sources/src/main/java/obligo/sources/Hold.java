@@ -7,7 +7,8 @@ import obligo.formats.ByteWriter;
 /**
  * Stops a source's time while writers may have something to send again: after it had no leader,
  * stood still or refused a post. Their silence then proves nothing, so it seals nothing and forgets
- * no id.
+ * no id. A topic keeps what was not taken, so its source is never held, and its stamps are the
+ * times that the topic has been read to.
  */
 final class Hold {
   /** Writers that double their pauses come back within an outage's length, and seldom pass this. */
@@ -18,6 +19,7 @@ final class Hold {
 
   private final long retryMs;
   private final long stallMs;
+  private final boolean isOfATopic;
   private long lastMs;
   private long sealsHeldUntilMs;
   private long idsHeldUntilMs;
@@ -26,7 +28,9 @@ final class Hold {
   private String refusal = "";
   private long refusedMs;
 
-  Hold(Source.Timing timing) {
+  Hold(Source source) {
+    Source.Timing timing = source.timing();
+    isOfATopic = source.isOfATopic();
     retryMs = timing.retryMs();
     stallMs = Math.clamp(timing.latenessMs() / 2, SHORTEST_STALL_MS, LONGEST_UNNOTICED_STALL_MS);
   }
@@ -42,7 +46,7 @@ final class Hold {
 
   /** Why it is on, if it is. */
   Optional<String> reason() {
-    return lastMs < sealsHeldUntilMs ? Optional.of(reason) : Optional.empty();
+    return lastMs < sealsHeldUntilMs && !isOfATopic ? Optional.of(reason) : Optional.empty();
   }
 
   /** Why it refused a post, unless the writer's time to send it again has passed. */
@@ -66,7 +70,11 @@ final class Hold {
           Math.min(2 * elapsedMs, backoffMs(elapsedMs)),
           "its process stood still, or its clock leapt");
     }
-    stampMs += nowMs < idsHeldUntilMs ? 0 : Math.clamp(elapsedMs, 0, stallMs);
+    stampMs += nowMs < idsHeldUntilMs || isOfATopic ? 0 : Math.clamp(elapsedMs, 0, stallMs);
+  }
+
+  void topicIsReadUntil(long timeMs) {
+    stampMs = Math.max(stampMs, timeMs);
   }
 
   /** Whether writers that had to wait so long for the source may be late through its fault. */

@@ -17,12 +17,12 @@ import obligo.sources.NoRoomForRecords.Kind;
  *
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
  * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
- * {@code more}, unless that would be empty.
+ * {@code more}, unless that would be empty. Only a topic's source has {@link Offsets}.
  *
  * <pre>
  * entry    = (see {@link Batcher}) position
  * seal     = count (epoch index time)* position more?      see {@link LateEvent}
- * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil
+ * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
  * </pre>
  */
@@ -68,6 +68,7 @@ public final class LiveSource {
   private final Hold hold;
   private final SteadyWriters steady;
   private final KnownTypes knownTypes;
+  private final Offsets offsets = new Offsets();
   private RecordCounts counts = RecordCounts.NONE;
   private long positions;
   private long lastLateMs;
@@ -85,9 +86,9 @@ public final class LiveSource {
     source = context.source();
     times = source.times();
     batcher = new Batcher(context, nextEpoch);
-    frontiers = new Frontiers(source.timing());
+    frontiers = new Frontiers(source);
     lateness = new Lateness(source.timing());
-    hold = new Hold(source.timing());
+    hold = new Hold(source);
     steady = new SteadyWriters(source.timing());
     knownTypes = new KnownTypes(context.first().types().size());
   }
@@ -109,9 +110,16 @@ public final class LiveSource {
         knownTypes.read(in);
       }
     }
+    if (source.isOfATopic()) {
+      frontiers.keepOnly(offsets.writers());
+    }
     lastServedMs = hold.lastMs();
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);
+  }
+
+  public boolean isOfATopic() {
+    return source.isOfATopic();
   }
 
   /** When an earlier leader last saved anything, or 0. */
@@ -131,6 +139,11 @@ public final class LiveSource {
    * @throws NoRoomForRecords which needs no call of {@link #refused}
    */
   public Batcher.Placed take(Post post, long nowMs) {
+    return take(post, nowMs, () -> {});
+  }
+
+  /** What {@code onPlaced} changes of the position is saved with the post. */
+  Batcher.Placed take(Post post, long nowMs, Runnable onPlaced) {
     advanceTo(nowMs);
     List<SourceRecord> records =
         source.isByArrival()
@@ -139,6 +152,7 @@ public final class LiveSource {
     var delays = new Delays(post);
     requireRoomForEpochs(post, nowMs);
     Batcher.Placed placed = place(post, records, delays);
+    onPlaced.run();
     counts = counts.plus(placed.counts());
     if (placed.counts().late() > 0) {
       lastLateMs = nowMs;
@@ -161,12 +175,23 @@ public final class LiveSource {
     }
     long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
     frontiers.wrote(post.writer, newestMs);
-    noteLead(post.writer, newestMs - nowMs, nowMs);
+    noteLead(
+        source.isOfATopic() ? "partition " + post.writer : post.writer, newestMs - nowMs, nowMs);
     if (newestMs < post.arrivedMs - lateness.ms()
         && times.epochAt(newestMs) >= batcher.nextEpoch()) {
       frontiers.hasBacklog(newestMs, nowMs);
     }
 
+    return withPosition(placed, moved);
+  }
+
+  /** An entry without events, for what has changed of some partitions. */
+  Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
+    advanceTo(nowMs);
+    return withPosition(batcher.place(List.of(), 0, hold.stampMs(), _ -> {}), partitions);
+  }
+
+  private Batcher.Placed withPosition(Batcher.Placed placed, List<String> moved) {
     var entry = new ByteWriter(placed.entry().length + 128);
     entry.writeRaw(placed.entry(), 0, placed.entry().length);
     writePosition(moved, entry);
@@ -193,8 +218,9 @@ public final class LiveSource {
       return;
     }
     String why =
-        "the source has sealed nothing since %s, and has no room for more open epochs. Mend what ./obligo status names; or restart the processes with a larger -Xmx; or give up the missing events with ?gap=true"
-            .formatted(times.start(batcher.nextEpoch()));
+        "the source has sealed nothing since %s, and has no room for more open epochs. Mend what ./obligo status names; or restart the processes with a larger -Xmx; or give up the missing events with %s"
+            .formatted(
+                times.start(batcher.nextEpoch()), isOfATopic() ? "./obligo skip" : "?gap=true");
     boolean isAhead = !frontiers.before(frontiers.claimedBy(post.writer, nowMs)).isEmpty();
     if (percent >= 100) {
       hold.refused(why);
@@ -206,9 +232,7 @@ public final class LiveSource {
 
   private Batcher.Placed place(Post post, List<SourceRecord> records, Delays delays) {
     try {
-      int writer =
-          source.isByArrival() ? 0 : Math.max(0, source.timing().writers().indexOf(post.writer));
-      return batcher.place(records, writer, hold.stampMs(), delays);
+      return batcher.place(records, rankOf(post.writer), hold.stampMs(), delays);
     } catch (NoRoomForRecords refusal) {
       String why = String.valueOf(refusal.getMessage());
       if (refusal.kind() == Kind.IDS) {
@@ -218,6 +242,13 @@ public final class LiveSource {
       }
       throw refusal;
     }
+  }
+
+  private int rankOf(String writer) {
+    if (source.isOfATopic()) {
+      return Integer.parseInt(writer);
+    }
+    return source.isByArrival() ? 0 : Math.max(0, source.timing().writers().indexOf(writer));
   }
 
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
@@ -272,7 +303,7 @@ public final class LiveSource {
     batcher.sealed(batches);
     var position = new ByteWriter();
     LateEvent.writeAll(batcher.lateEvents(), position);
-    writePosition(source.timing().writers(), position);
+    writePosition(frontiers.names(), position);
     if (!steady.isEmpty() || !knownTypes.steps().isEmpty()) {
       steady.write(position);
       knownTypes.write(position);
@@ -317,6 +348,30 @@ public final class LiveSource {
         .filter(_ -> !silent.isEmpty());
   }
 
+  SourceContext context() {
+    return context;
+  }
+
+  Offsets offsets() {
+    return offsets;
+  }
+
+  Frontiers frontiers() {
+    return frontiers;
+  }
+
+  long sealedUntilMs() {
+    return times.startMs(batcher.nextEpoch());
+  }
+
+  long latenessMs() {
+    return lateness.ms();
+  }
+
+  long unsealedEvents() {
+    return batcher.unsealedEvents();
+  }
+
   private String aboutLateEvents() {
     return "events came after their epochs were sealed, last at %s, and verdicts have missed them. It waits %s now. Raise \"lateness\" in sources.json, or find the slow writer"
         .formatted(Instant.ofEpochMilli(lastLateMs), Durations.text(lateness.ms()));
@@ -330,6 +385,9 @@ public final class LiveSource {
   private void advanceTo(long nowMs) {
     hold.advanceTo(nowMs);
     frontiers.advanceTo(nowMs);
+    if (source.isOfATopic()) {
+      hold.topicIsReadUntil(Math.max(sealedUntilMs(), frontiers.reachedByAll(nowMs)));
+    }
     lateness.advanceTo(hold.stampMs());
   }
 
@@ -341,6 +399,9 @@ public final class LiveSource {
     counts.write(out);
     out.writeVarint(lastLateMs);
     out.writeVarint(lostUntilMs);
+    if (source.isOfATopic()) {
+      offsets.write(writers, out);
+    }
   }
 
   private void readPosition(ByteReader in) {
@@ -357,6 +418,9 @@ public final class LiveSource {
       for (int field = 0; field < FIELDS_AFTER_THE_NUMBER; field++) {
         var _ = in.readVarint();
       }
+    }
+    if (source.isOfATopic()) {
+      offsets.read(in, number);
     }
   }
 

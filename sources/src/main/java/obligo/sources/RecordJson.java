@@ -75,14 +75,33 @@ public final class RecordJson {
         if (record.node() != SourceRecord.NO_NODE && record.node() != node) {
           throw new BadInput(reader.where() + "this record is another node's; post it there");
         }
-        Event event = record.event();
-        memory.accept(
-            RECORD_BYTES
-                + (event == null ? DecodedSize.of(record.type()) : DecodedSize.ofFields(event)));
+        memory.accept(heapOf(record));
         records.add(record);
       }
     }
     return records;
+  }
+
+  static long heapOf(SourceRecord record) {
+    Event event = record.event();
+    return RECORD_BYTES
+        + (event == null ? DecodedSize.of(record.type()) : DecodedSize.ofFields(event));
+  }
+
+  /** The one record of a message. A message without a value is passed over. */
+  SourceRecord read(TopicPost.Message message, long nowMs) {
+    byte[] value = message.value();
+    if (value == null) {
+      return maker.stamped(
+          SourceRecord.nothingAt(SourceRecord.NO_TIME), message.timestampMs(), nowMs);
+    }
+    try (var reader = new Reader(JsonLines.parser(value), JsonLines.parser(value), nowMs)) {
+      SourceRecord record = reader.next();
+      if (record == null || reader.next() != null) {
+        throw new BadInput("a message must hold one JSON object");
+      }
+      return maker.stamped(record, message.timestampMs(), nowMs);
+    }
   }
 
   /** Reads a file of any size, which must be opened twice. Closing the reader closes both. */

@@ -14,6 +14,7 @@ import tools.jackson.core.JsonPointer;
  * @param at the name of the node or the group
  * @param times the deployment's one timetable, which all its sources share
  * @param statesBeginOff whether every state is off when the first epoch begins
+ * @param kafka null if its records are posted
  */
 public record Source(
     String at,
@@ -21,14 +22,22 @@ public record Source(
     Shape shape,
     Timing timing,
     EpochTimes times,
-    boolean statesBeginOff) {
+    boolean statesBeginOff,
+    @Nullable Kafka kafka) {
   /** What a writer may be called. */
   public static final Pattern WRITER = Pattern.compile("[A-Za-z0-9_.-]{1,253}");
 
   /**
+   * Where its records come from.
+   *
+   * @param cutsIdle whether a partition that has been read to its end counts as up to date
+   */
+  public record Kafka(Topic topic, boolean cutsIdle) {}
+
+  /**
    * Where a record has its parts.
    *
-   * @param time null if an event happens when it arrives
+   * @param time null if an event happens when it arrives, or at Kafka's timestamp
    * @param unit of Unix time, or null for ISO 8601
    * @param restatingType the type of the records that restate the states
    */
@@ -68,15 +77,19 @@ public record Source(
   /** The same source, for just one of its nodes. */
   public Source narrowedTo(int node, Topology topology) {
     return new Source(
-        topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff);
+        topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff, kafka);
   }
 
   /** Whether its writers are {@code "any"}, and give their records' times. */
   public boolean isByClock() {
-    return timing.writers.isEmpty() && !isByArrival();
+    return timing.writers.isEmpty() && shape.time != null && !isOfATopic();
   }
 
   public boolean isByArrival() {
-    return shape.time == null;
+    return shape.time == null && !isOfATopic();
+  }
+
+  public boolean isOfATopic() {
+    return kafka != null;
   }
 }

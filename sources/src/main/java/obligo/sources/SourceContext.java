@@ -29,7 +29,10 @@ public record SourceContext(
     return roomBytes.getAsLong() / 8;
   }
 
+  /** The epochs by which a topic's partitions may differ must fit, or none could go on. */
   long mostOpenEpochs() {
-    return roomBytes.getAsLong() / 8 / OpenEpochs.BYTES_OF_AN_EPOCH;
+    long ofLeads =
+        source.isOfATopic() ? 4 * TopicSource.MOST_LEAD_MS / source.times().epochMs() : 0;
+    return ofLeads + roomBytes.getAsLong() / 8 / OpenEpochs.BYTES_OF_AN_EPOCH;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.model.BadInput;
@@ -26,22 +27,24 @@ record SourceJson(Json source, RuleSet rules) {
           "node",
           "lateness",
           "max_lateness",
-          "writers",
-          "retry",
           "repeats_within",
           "max_ahead",
           "states",
           "lost_until");
+  private static final List<String> OF_HTTP = List.of("writers", "retry");
+  private static final List<String> OF_KAFKA = List.of("topic", "properties", "idle");
   private static final int MOST_WRITERS = 1000;
   private static final long MINUTE_MS = 60_000;
   private static final long USUAL_RETRY_MS = 10_000;
   private static final long LONGEST_MS = TimeUnit.DAYS.toMillis(30);
 
   Source read() {
-    if (!source.get("from").text().equals("http")) {
-      throw source.get("from").bad("must be \"http\", the only kind of source that there is");
+    if (!isKafka() && !source.get("from").text().equals("http")) {
+      throw source.get("from").bad("must be \"http\" or \"kafka\"");
     }
-    requireOnly(source, MEMBERS);
+    requireOnly(
+        source,
+        Stream.concat(MEMBERS.stream(), (isKafka() ? OF_KAFKA : OF_HTTP).stream()).toList());
     Json at = source.get("at");
     List<Integer> nodes =
         rules
@@ -57,7 +60,26 @@ record SourceJson(Json source, RuleSet rules) {
         shape,
         timing(shape),
         Sources.timesOf(rules),
-        states.equals(Optional.of("off")));
+        states.equals(Optional.of("off")),
+        isKafka() ? kafka(nodes.size()) : null);
+  }
+
+  private boolean isKafka() {
+    return source.get("from").text().equals("kafka");
+  }
+
+  private Source.Kafka kafka(int nodes) {
+    if (nodes > 1) {
+      var _ =
+          require(
+              "node",
+              "which points to the name of each record's node, since one topic serves a group");
+    }
+    String idle = source.find("idle").map(Json::text).orElse("wait");
+    if (!idle.equals("wait") && !idle.equals("cut")) {
+      throw source.get("idle").bad("must be \"wait\" or \"cut\"");
+    }
+    return new Source.Kafka(Topic.read(source), idle.equals("cut"));
   }
 
   /** Were it ignored, a misspelt "id" would let every repeat in. */
@@ -86,9 +108,17 @@ record SourceJson(Json source, RuleSet rules) {
     Json time =
         require(
             "time",
-            "which points to each record's time, as \"/ts\" does. Or write \"arrival\", if events happen when they are posted");
+            "which points to each record's time, as \"/ts\" does. Or write "
+                + (isKafka()
+                    ? "\"record\", for Kafka's timestamp"
+                    : "\"arrival\", if events happen when they are posted"));
     boolean isByArrival = time.text().equals("arrival");
-    if (isByArrival) {
+    boolean isByRecord = time.text().equals("record");
+    if (isKafka() ? isByArrival : isByRecord) {
+      throw time.bad("may be \"arrival\" only over HTTP, and \"record\" only from Kafka");
+    } else if (isByRecord) {
+      refuse("unit", "means nothing when the time is \"record\"");
+    } else if (isByArrival) {
       List.of("unit", "max_lateness", "max_ahead")
           .forEach(name -> refuse(name, "means nothing when the time is \"arrival\""));
     }
@@ -99,7 +129,7 @@ record SourceJson(Json source, RuleSet rules) {
             .filter(it -> !it.text().isEmpty())
             .map(SourceJson::pointer)
             .orElse(JsonPointer.empty()),
-        isByArrival ? null : pointer(time),
+        isByArrival || isByRecord ? null : pointer(time),
         source.find("unit").map(SourceJson::unit).orElse(null),
         optionalPointer("id").orElse(null),
         optionalPointer("node").orElse(null),
@@ -107,7 +137,7 @@ record SourceJson(Json source, RuleSet rules) {
   }
 
   private Source.Timing timing(Source.Shape shape) {
-    if (shape.time() != null) {
+    if (shape.time() != null || isKafka()) {
       var _ =
           require(
               "lateness",
@@ -122,18 +152,20 @@ record SourceJson(Json source, RuleSet rules) {
       throw source.get("max_lateness").bad("must be at least the lateness");
     }
     long retry = duration("retry", USUAL_RETRY_MS);
+    long repeatsWithin = duration("repeats_within", Math.max(MINUTE_MS, 2 * (lateness + retry)));
     return new Source.Timing(
         writers(),
         lateness,
         maxLateness,
         retry,
-        duration("repeats_within", Math.max(MINUTE_MS, 2 * (lateness + retry))),
+        // A topic's ids expire by its slowest partition, which a record may be ahead of.
+        repeatsWithin + (isKafka() ? TopicSource.MOST_LEAD_MS : 0),
         duration("max_ahead", MINUTE_MS),
         source.find("lost_until").map(SourceJson::timeMs).orElse(0L));
   }
 
   private List<String> writers() {
-    if (source.find("lateness").isEmpty() && source.find("writers").isEmpty()) {
+    if (isKafka() || (source.find("lateness").isEmpty() && source.find("writers").isEmpty())) {
       return List.of();
     }
     String forms =

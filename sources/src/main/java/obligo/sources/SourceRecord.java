@@ -26,6 +26,11 @@ public record SourceRecord(
   /** A digest of a record's id and its event, of 96 bits. Equal digests are taken for a repeat. */
   public record Id(long high, int low) {}
 
+  /** One that is passed over, whatever is declared later. */
+  static SourceRecord nothingAt(long timeNs) {
+    return new SourceRecord(timeNs, "", null, null, false, false, NO_NODE);
+  }
+
   public long timeMs() {
     return Timestamps.toMs(timeNs);
   }

@@ -32,4 +32,21 @@ public record SourceStatus(
     boolean stalled,
     int silentWriters,
     @Nullable String fastClock,
-    List<KnownTypes.Step> knownTypes) {}
+    List<KnownTypes.Step> knownTypes) {
+  SourceStatus withSilent(int partitions, boolean hasHalted) {
+    return new SourceStatus(
+        sealedUntil,
+        waitedEpochs,
+        latenessMs,
+        statedLatenessMs,
+        unsealedEvents,
+        records,
+        late,
+        refused,
+        waiting,
+        stalled || hasHalted,
+        partitions,
+        fastClock,
+        knownTypes);
+  }
+}

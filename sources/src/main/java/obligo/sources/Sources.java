@@ -1,10 +1,12 @@
 package obligo.sources;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
@@ -12,9 +14,9 @@ import obligo.model.BadInput;
 import obligo.model.EpochTimes;
 
 /** What {@code sources.json} says. A node that it does not name takes batches. */
-public record Sources(List<Source> all) {
+public record Sources(List<Source> all, List<Sink> sinks) {
   public static final String FILE = "sources.json";
-  public static final Sources NONE = new Sources(List.of());
+  public static final Sources NONE = new Sources(List.of(), List.of());
 
   /** A folder's sources, if it has any. Complaints begin with the file's path. */
   public static Sources of(WorkloadFolder folder) {
@@ -28,10 +30,14 @@ public record Sources(List<Source> all) {
 
   public static Sources fromText(String text, RuleSet rules) {
     Json document = Json.parse(text);
-    SourceJson.requireOnly(document, List.of("sources"));
+    SourceJson.requireOnly(document, List.of("sources", "sinks"));
+    List<Sink> sinks = sinksIn(document);
     List<Source> all = new ArrayList<>();
     Set<Integer> served = new HashSet<>();
-    for (Json member : document.get("sources").elements()) {
+    for (Json member :
+        sinks.isEmpty()
+            ? document.get("sources").elements()
+            : document.find("sources").map(Json::elements).orElse(List.of())) {
       all.add(new SourceJson(member, rules).read());
       for (int node : all.getLast().nodes()) {
         if (!served.add(node)) {
@@ -41,7 +47,33 @@ public record Sources(List<Source> all) {
         }
       }
     }
-    return new Sources(List.copyOf(all));
+    return new Sources(List.copyOf(all), sinks);
+  }
+
+  private static List<Sink> sinksIn(Json document) {
+    List<Sink> sinks = new ArrayList<>();
+    Set<String> topics = new HashSet<>();
+    for (Json member : document.find("sinks").map(Json::elements).orElse(List.of())) {
+      sinks.add(Sink.read(member));
+      if (!topics.add(sinks.getLast().topic().name())) {
+        throw member.bad("is a second sink for its topic; a topic has one");
+      }
+    }
+    return List.copyOf(sinks);
+  }
+
+  /** Those that are read or written. */
+  public List<Topic> topics() {
+    return Stream.concat(
+            all.stream().flatMap(it -> Stream.ofNullable(it.kafka())).map(Source.Kafka::topic),
+            sinks.stream().map(Sink::topic))
+        .toList();
+  }
+
+  /** The files of Kafka's settings in a folder, each of which has been checked. */
+  public List<Path> settingsFilesIn(Path folder) {
+    topics().forEach(topic -> topic.settingsIn(folder));
+    return topics().stream().map(Topic::properties).distinct().map(folder::resolve).toList();
   }
 
   /** The epochs of a deployment with sources count from 1970. */
@@ -69,6 +101,11 @@ public record Sources(List<Source> all) {
 
   public Optional<Source> at(int node) {
     return all.stream().filter(source -> source.nodes().contains(node)).findAny();
+  }
+
+  /** The nodes that read a topic, in ascending order. */
+  public List<Integer> nodesWithTopics() {
+    return nodes().stream().filter(node -> at(node).orElseThrow().isOfATopic()).toList();
   }
 
   /** The nodes that have a source, in ascending order. */

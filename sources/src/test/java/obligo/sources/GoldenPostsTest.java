@@ -3,6 +3,7 @@ package obligo.sources;
 import static obligo.sources.TestNode.record;
 import static obligo.sources.TestNode.sale;
 
+import java.util.List;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
@@ -21,5 +22,25 @@ class GoldenPostsTest {
     GOLDEN.pin("source-post", node.take("a", lines, false).entry());
     node.runUntil(22_000);
     GOLDEN.pin("source-position", node.position.orElseThrow());
+  }
+
+  @Test
+  void steadyWritersAreWrittenAsTheyWere() {
+    var node = new TestNode("'lateness': '2s', 'writers': 'any'");
+    node.runUntil(20_000);
+    node.post("web-1", sale(1, 20_000));
+    node.runUntil(21_000);
+    GOLDEN.pin("source-position-with-writers", node.position.orElseThrow());
+  }
+
+  @Test
+  void aTopicsOffsetsAreWrittenAsTheyWere() {
+    var node = new TestNode(TopicSourceTest.TOPIC);
+    node.runUntil(20_000);
+    node.feed(1, List.of());
+    node.feed(1, List.of(TopicSourceTest.part(0, TopicPost.NO_OFFSET, List.of(sale(1, 9_000)))));
+    GOLDEN.pin("topic-post", node.lastEntry());
+    node.runUntil(21_000);
+    GOLDEN.pin("topic-position", node.position.orElseThrow());
   }
 }

@@ -29,14 +29,22 @@ final class Shop {
 
   static Source source(String members) {
     String states = members.contains("'states'") ? "" : "'states': 'off', ";
-    String text = "{'sources': [{'from': 'http', 'at': 'all', " + states + members + "}]}";
+    String from =
+        members.contains("'topic'")
+            ? "'from': 'kafka', 'at': 'till', 'properties': 'k.properties', "
+            : "'from': 'http', 'at': 'all', ";
+    String text = "{'sources': [{" + from + states + members + "}]}";
     return Sources.fromText(text.replace('\'', '"'), RULES).all().getFirst();
   }
 
   static List<SourceRecord> read(Source source, String lines, long nowMs) {
+    return json(source).read(lines.replace('\'', '"').getBytes(UTF_8), 0, nowMs, _ -> {});
+  }
+
+  static RecordJson json(Source source) {
     var maker =
         new RecordMaker(
             source, new Vocabulary(RULES.schema(), NODES), RULES.states(), RULES.schema(), 7);
-    return new RecordJson(maker).read(lines.replace('\'', '"').getBytes(UTF_8), 0, nowMs, _ -> {});
+    return new RecordJson(maker);
   }
 }

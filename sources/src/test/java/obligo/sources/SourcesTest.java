@@ -40,7 +40,15 @@ class SourcesTest {
           'time': 'arrival', 'unit': 's'                        | unit means nothing
           'time': 'arrival', 'ids': '/uid'                      | sources[0].ids is not known
           'time': 'arrival', 'repeats_within': '1m'             | needs an "id"
-          'time': 'arrival'}, {'from': 'kafka'                  | sources[1].from must be "http"
+          'time': 'arrival'}, {'from': 'file'                   | sources[1].from must be "http" or "kafka"
+          'time': 'record', 'lateness': '1s'                    | "record" only from Kafka
+          'topic': 't', 'time': 'arrival'                       | "arrival" only over HTTP
+          'topic': 't', 'time': 'record'                        | lacks "lateness"
+          'topic': 't', 'time': 'record', 'writers': 'any'      | writers is not known
+          'topic': 'a b', 'time': 'record', 'lateness': '1s'    | topic must consist of
+          'topic': 't', 'time': 'record', 'lateness': '1s', 'idle': 'yes' | idle must be "wait" or "cut"
+          'time': 'arrival'}], 'sinks': [{'to': 'kafka', 'only': ['bad']  | only[0] must be "met"
+          'time': 'arrival'}], 'sinks': [{'to': 'kafka', 'topic': 't', 'properties': '../k.properties' | in the same folder
           'time': 'arrival'}, {'from': 'http', 'at': 'tills'    | at must name a node or a group
           'time': 'arrival'}, {'from': 'http', 'at': 'till'     | lacks "states", since the rules have the state open
           'states': 'x', 'time': 'arrival'}, {'from': 'http', 'at': 'bank', 'time': 'arrival', 'states': 'x' | second source for bank

@@ -27,6 +27,7 @@ final class TestNode {
   private final SourceContext context;
   private final List<Entry> entries = new ArrayList<>();
   private LiveSource live;
+  private Optional<TopicSource> topic = Optional.empty();
 
   TestNode(String members) {
     this(members, 1 << 24, EpochLimits.NONE);
@@ -68,6 +69,27 @@ final class TestNode {
         live.take(new LiveSource.Post(writer, records, clock(), clock(), declaresGap), clock());
     entries.add(new Entry(placed, live.stampMs()));
     return placed;
+  }
+
+  TopicSource topic() {
+    return topic.orElseThrow();
+  }
+
+  /** The topic's id is always the same. */
+  TopicPosition feed(int partitions, List<TopicPost.Part> parts) {
+    var post = new TopicPost("", topic().position(clock()).id(), "id", partitions, parts);
+    TopicPost sent = TopicPost.parse(post.toBytes(), _ -> {});
+    RecordJson json = Shop.json(context.source());
+    topic()
+        .take(
+            sent,
+            sent.parts().stream().map(it -> TopicRecords.read(it, json, clock(), _ -> {})).toList(),
+            clock());
+    return topic().position(clock());
+  }
+
+  byte[] lastEntry() {
+    return entries.getLast().placed.entry();
   }
 
   void noteSilentReplica() {
@@ -113,6 +135,11 @@ final class TestNode {
     var next = new LiveSource(context, nextEpoch());
     entries.forEach(entry -> next.restore(entry.placed.entry()));
     next.begin(position, clock());
+    if (next.isOfATopic()) {
+      topic =
+          Optional.of(
+              new TopicSource(next, it -> entries.add(new Entry(it, next.stampMs())), clock()));
+    }
     return next;
   }
 
@@ -161,7 +188,7 @@ final class TestNode {
     return batches.isEmpty() ? FIRST_EPOCH : batches.getLast().through() + 1;
   }
 
-  private long clock() {
+  long clock() {
     return Shop.NOON_MS + nowMs;
   }
 }

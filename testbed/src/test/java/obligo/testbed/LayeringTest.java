@@ -35,6 +35,7 @@ class LayeringTest {
           "client",
           "node",
           "cli",
+          "kafka",
           "testbed");
   private static final String[] CORE = {
     "obligo.engine..",
@@ -100,6 +101,17 @@ class LayeringTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             packages(MODULES.subList(MODULES.indexOf("language"), MODULES.indexOf("client"))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void kafkaStaysInsideItsConnector() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("obligo.kafka..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.kafka..", "obligo.kafka..")
         .check(CLASSES);
   }
 

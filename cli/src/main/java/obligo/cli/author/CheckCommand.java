@@ -72,7 +72,7 @@ public final class CheckCommand implements Subcommand {
   public Integer call() throws IOException {
     WorkloadFolder workload = monitors.load(folder);
     RuleSet rules = workload.ruleSet();
-    var _ = Sources.of(workload);
+    var _ = Sources.of(workload).settingsFilesIn(workload.path());
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
       if (monitors.core == Core.NEW) {

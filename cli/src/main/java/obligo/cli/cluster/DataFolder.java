@@ -132,6 +132,7 @@ public record DataFolder(Path path) {
   private Deployment certified() throws IOException {
     Deployment deployment = deployment();
     Secrets.of(deployment).certifyMissing(deployment.processes());
+    new KafkaSetUp(deployment).issueTokens();
     return deployment;
   }
 
@@ -203,18 +204,30 @@ public record DataFolder(Path path) {
   private void copySources(WorkloadFolder workload) throws IOException {
     Path copy = path.resolve(WORKLOAD).resolve(Sources.FILE);
     Optional<String> text = workload.sourcesJson();
+    for (Path settings : Sources.of(workload).settingsFilesIn(workload.path())) {
+      DurableFiles.replaceSecret(
+          copy.resolveSibling(settings.getFileName()), Files.readString(settings));
+    }
     if (text.isPresent()) {
       DurableFiles.replace(copy, text.get());
+    } else {
+      Files.deleteIfExists(copy);
     }
   }
 
-  /** All that {@code sources.json} says may change from one run to the next, except its nodes. */
+  /**
+   * All that {@code sources.json} says may change from one run to the next, except its nodes and
+   * their kinds.
+   */
   private void updateSources(WorkloadFolder given) throws IOException {
     WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
-    if (!Sources.of(given).nodes().equals(Sources.of(own).nodes())) {
+    Sources wanted = Sources.of(given);
+    Sources kept = Sources.of(own);
+    if (!wanted.nodes().equals(kept.nodes())
+        || !wanted.nodesWithTopics().equals(kept.nodesWithTopics())) {
       throw new BadInput(
           path
-              + " holds a cluster in which other nodes have sources; keep those, or use another --data");
+              + " holds a cluster in which other nodes have sources, or of other kinds; keep those, or use another --data");
     }
     copySources(given);
   }

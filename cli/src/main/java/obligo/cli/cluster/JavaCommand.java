@@ -60,6 +60,11 @@ public final class JavaCommand {
    */
   private static final List<String> LOWER_PRIORITY = List.of("nice", "-n", "5");
 
+  /**
+   * Its clients would log each attempt to connect. The connector says when trouble begins and ends.
+   */
+  private static final String QUIET_KAFKA = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=error";
+
   private final Path deploymentFile;
   private final List<ProcessSpec> onMachine;
   private final boolean crowded;
@@ -109,8 +114,28 @@ public final class JavaCommand {
         : java;
   }
 
+  /** The process that reads and writes Kafka for these. Only it has Kafka's jars. */
+  static List<String> connector(Path deploymentFile, List<ProcessSpec> processes) {
+    String classPath = classPathArgument();
+    String folder = System.getProperty("obligo.lib");
+    if (folder != null) {
+      classPath += File.pathSeparator + Path.of(folder, "kafka", "*");
+    }
+    List<String> command =
+        java(List.of("-XX:+UseSerialGC", QUIET_KAFKA), classPath, "obligo.kafka.Connector");
+    command.add(deploymentFile.toAbsolutePath().normalize().toString());
+    processes.forEach(process -> command.add(process.name()));
+    return List.copyOf(command);
+  }
+
   /** A JVM on this one's class path, with the options that all processes share. */
   static List<String> java(List<String> options, Class<?> main, String... arguments) {
+    List<String> command = java(options, classPathArgument(), main.getName());
+    command.addAll(List.of(arguments));
+    return List.copyOf(command);
+  }
+
+  private static List<String> java(List<String> options, String classPath, String main) {
     List<String> command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -124,9 +149,8 @@ public final class JavaCommand {
     command.addAll(options);
     String more = System.getenv().getOrDefault("OBLIGO_PROCESS_OPTS", "");
     Pattern.compile("\\s+").splitAsStream(more).filter(it -> !it.isEmpty()).forEach(command::add);
-    command.addAll(List.of("-cp", classPathArgument(), main.getName()));
-    command.addAll(List.of(arguments));
-    return List.copyOf(command);
+    command.addAll(List.of("-cp", classPath, main));
+    return command;
   }
 
   /** The launcher's jars are one folder, and naming that keeps a hundred paths out of ps. */

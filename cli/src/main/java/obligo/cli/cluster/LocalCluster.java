@@ -111,6 +111,11 @@ public final class LocalCluster implements AutoCloseable {
     return processes.children();
   }
 
+  /** For its connector to Kafka, which is none of the {@link #children}. */
+  public Processes processes() {
+    return processes;
+  }
+
   /** Throws if a process has ended, with the last thing that it said. */
   public void requireAlive() {
     processes.requireAlive();

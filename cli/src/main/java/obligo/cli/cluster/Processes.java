@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
+import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 
 /** The processes that this one has started. They stop when it is closed, or when the JVM exits. */
@@ -29,9 +31,13 @@ public final class Processes implements AutoCloseable {
   /** One started process. Its output goes to the end of {@code log}. */
   public record Child(ProcessSpec spec, List<String> command, Path log, Process process) {}
 
+  /** It keeps nothing and nothing stands in for it, so it is always started again. */
+  private record Connector(List<String> command, Path log, Process process) {}
+
   private final List<Child> children = new ArrayList<>();
   private final Thread stopOnExit = new Thread(this::stopAtExit, "stop-processes");
   private final Runnable cleanUp;
+  private Optional<Connector> connector = Optional.empty();
   private boolean stopped;
   private boolean failed;
   private volatile boolean watched;
@@ -49,7 +55,7 @@ public final class Processes implements AutoCloseable {
   /** {@code cleanUp} runs once they have stopped, unless an error has pointed to a log. */
   static Processes start(Path deploymentFile, List<ProcessSpec> specs, Runnable cleanUp)
       throws IOException, InterruptedException {
-    Path logs = PrivateFiles.createFolders(deploymentFile.toAbsolutePath().resolveSibling("logs"));
+    Path logs = logsBeside(deploymentFile);
     var java = new JavaCommand(deploymentFile, specs);
     var processes = new Processes(cleanUp);
     Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
@@ -57,11 +63,49 @@ public final class Processes implements AutoCloseable {
       for (ProcessSpec spec : specs) {
         processes.add(spec, java.of(spec), logs.resolve(spec.name() + ".log"));
       }
+      processes.addConnector(deploymentFile, specs);
     } catch (IOException | RuntimeException e) {
       processes.close();
       throw e;
     }
     return processes;
+  }
+
+  /** Starts only the process that reads and writes Kafka for these, if they need one. */
+  public static Processes startConnector(Path deploymentFile, List<ProcessSpec> specs)
+      throws IOException {
+    var processes = new Processes(() -> {});
+    Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
+    processes.addConnector(deploymentFile, specs);
+    return processes;
+  }
+
+  private static Path logsBeside(Path deploymentFile) throws IOException {
+    return PrivateFiles.createFolders(deploymentFile.toAbsolutePath().resolveSibling("logs"));
+  }
+
+  private synchronized void addConnector(Path deploymentFile, List<ProcessSpec> specs)
+      throws IOException {
+    if (!stopped
+        && !new KafkaSetUp(DeploymentFile.read(deploymentFile)).filesFor(specs).isEmpty()) {
+      List<String> command = JavaCommand.connector(deploymentFile, specs);
+      Path log = logsBeside(deploymentFile).resolve("kafka.log");
+      connector = Optional.of(new Connector(command, log, spawn(command, log)));
+    }
+  }
+
+  public synchronized Optional<Process> connector() {
+    return connector.map(Connector::process);
+  }
+
+  /** Starts the connector again if it has ended. */
+  public synchronized void tendConnector() throws IOException {
+    Connector ended = connector.filter(it -> !stopped && !it.process.isAlive()).orElse(null);
+    if (ended != null) {
+      System.err.println(obituary("kafka", ended.process, ended.log) + "; starting it again");
+      connector =
+          Optional.of(new Connector(ended.command, ended.log, spawn(ended.command, ended.log)));
+    }
   }
 
   /** Better one clear error now than one in the log of each process later. */
@@ -138,6 +182,7 @@ public final class Processes implements AutoCloseable {
         System.err.println(obituary(child));
       }
     }
+    tendConnector();
     return !stopped;
   }
 
@@ -159,14 +204,16 @@ public final class Processes implements AutoCloseable {
   }
 
   private static Child spawn(ProcessSpec spec, List<String> command, Path log) throws IOException {
+    return new Child(spec, command, log, spawn(command, log));
+  }
+
+  private static Process spawn(List<String> command, Path log) throws IOException {
     PrivateFiles.open(log).close();
-    Process process =
-        new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-            .start();
-    return new Child(spec, command, log, process);
+    return new ProcessBuilder(command)
+        .redirectInput(new File("/dev/null"))
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+        .start();
   }
 
   /**
@@ -192,6 +239,7 @@ public final class Processes implements AutoCloseable {
       return;
     }
     stopped = true;
+    connector().map(Process::destroyForcibly).ifPresent(Processes::awaitEnd);
     children.forEach(child -> child.process().destroy());
     long deadline = System.nanoTime() + TIME_TO_STOP.toNanos();
     try {
@@ -216,14 +264,18 @@ public final class Processes implements AutoCloseable {
   }
 
   private static String obituary(Child child) {
-    int status = child.process().exitValue();
+    return obituary(child.spec().name(), child.process(), child.log());
+  }
+
+  private static String obituary(String name, Process process, Path log) {
+    int status = process.exitValue();
     String how = status > 128 ? "by signal " + (status - 128) : "with status " + status;
-    try (var lines = Files.lines(child.log(), ISO_8859_1)) {
+    try (var lines = Files.lines(log, ISO_8859_1)) {
       String last = lines.filter(line -> line.matches("\\S.*")).reduce("", (_, later) -> later);
       String said = status > 128 || last.isEmpty() ? "" : ": " + last;
-      return child.spec().name() + " ended " + how + said + " (see " + child.log() + ")";
+      return name + " ended " + how + said + " (see " + log + ")";
     } catch (IOException | UncheckedIOException e) {
-      return child.spec().name() + " ended " + how + ", and its log cannot be read: " + e;
+      return name + " ended " + how + ", and its log cannot be read: " + e;
     }
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.Subcommand;
+import obligo.cli.cluster.KafkaSetUp;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.security.Secrets;
@@ -31,6 +32,7 @@ public final class CertsCommand implements Subcommand {
     Secrets secrets = Secrets.of(deployment);
     secrets.certify(renew.stream().map(deployment::process).toList());
     secrets.certifyMissing(deployment.processes());
+    new KafkaSetUp(deployment).issueTokens();
     System.out.println(secrets.authorityCertificate());
     System.err.println("every process has a certificate; no machine needs a copy of ca.key");
     return 0;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.KafkaSetUp;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
     name = "pack",
     description = {
       "Copy the files that one machine needs into a folder.",
-      "It gets its own processes' keys, and neither the authority's key nor any token.",
+      "It gets its own processes' keys, and neither the authority's key nor any token but those for Kafka.",
       "After a restore, its processes' data is moved there too."
     },
     footer = {"", "Example:", "  ./obligo pack cluster/deployment.json m1 for-m1"})
@@ -80,6 +81,7 @@ public final class PackCommand implements Subcommand {
     List<Path> files = new ArrayList<>();
     files.add(file.toAbsolutePath().normalize());
     files.addAll(DataFolder.filesOfWorkload(Path.of(deployment.rules())));
+    files.addAll(new KafkaSetUp(deployment).filesFor(processes));
     files.add(secrets.authorityCertificate());
     files.add(secrets.tokens().file());
     processes.forEach(process -> files.add(secrets.identity(process.name())));

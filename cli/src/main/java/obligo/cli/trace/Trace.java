@@ -101,7 +101,7 @@ public final class Trace implements AutoCloseable {
       Source source = sourceOf(entry).orElse(null);
       if (source == null) {
         continue;
-      } else if (source.isByArrival()) {
+      } else if (source.shape().time() == null) {
         throw new BadInput(
             entry
                 + " does not say when its records arrived; point the source's \"time\" to a time in them");

@@ -124,6 +124,9 @@ public record Cluster(
       // A node that lost its source would never place the events that it had acknowledged.
       sha.update(("sources at " + sources.nodes() + "\n").getBytes(UTF_8));
     }
+    if (!sources.nodesWithTopics().isEmpty()) {
+      sha.update(("topics at " + sources.nodesWithTopics() + "\n").getBytes(UTF_8));
+    }
     sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
     folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));
     return Arrays.copyOf(sha.digest(), 8);

@@ -79,6 +79,7 @@ public final class Host implements AutoCloseable {
   private final ControlCalls control;
   private final IngestLease lease;
   private final AgreedClock clock;
+  private final SinkReports sinks;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
   private volatile @Nullable StandIns standIns;
@@ -95,6 +96,7 @@ public final class Host implements AutoCloseable {
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
+    sinks = new SinkReports(cluster.sources().sinks());
     replacements = new Replacements(identity, directory, fatal::complete);
     lost = new LostProcesses(directory, replacements);
     Credentials credentials = new Credentials(identity, cluster.digestForPeers());
@@ -298,6 +300,14 @@ public final class Host implements AutoCloseable {
     }
   }
 
+  public boolean watchesTheSinks() {
+    return partition(0).filter(Replica::leading).isPresent();
+  }
+
+  public SinkReports sinks() {
+    return sinks;
+  }
+
   public AgreedClock clock() {
     return clock;
   }
@@ -455,6 +465,9 @@ public final class Host implements AutoCloseable {
     clock.tend();
     Optional.ofNullable(store).ifPresent(opened -> lost.names().forEach(opened::giveUpOn));
     Optional.ofNullable(standIns).ifPresent(StandIns::tend);
+    if (!watchesTheSinks()) {
+      sinks.beginAgain();
+    }
     replicas.values().forEach(Replica::tend);
     backups().tend(System.nanoTime());
     if (replicas.values().stream().anyMatch(Replica::leading)) {
@@ -515,6 +528,7 @@ public final class Host implements AutoCloseable {
                     .ledgersClock()
                     .complaint()
                     .ifPresent(why -> all.add(Trouble.Cause.WRONG_CLOCK.of(journal.name(), why))));
+    all.addAll(sinks.troubles());
     alerter.trouble().ifPresent(all::add);
     return all;
   }
@@ -550,7 +564,7 @@ public final class Host implements AutoCloseable {
 
   @Override
   public void close() {
-    journals().forEach(journal -> journal.source().ifPresent(HttpSource::close));
+    journals().forEach(journal -> journal.source().ifPresent(NodeSource::close));
     Optional.ofNullable(standIns).ifPresent(StandIns::close);
     replicas.values().forEach(replica -> replica.monitors.close());
     Optional.ofNullable(witness).ifPresent(ControlWitness::close);

@@ -60,7 +60,7 @@ public final class JournalReplica extends Replica {
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
-  private final Optional<HttpSource> source;
+  private final Optional<NodeSource> source;
   private final JournalLoss loss;
   private final AfterStandIn afterStandIn;
   private final NodeCore core;
@@ -115,7 +115,7 @@ public final class JournalReplica extends Replica {
             .at(address.participant())
             .map(
                 its ->
-                    new HttpSource(
+                    new NodeSource(
                         name(),
                         its,
                         time.clock(),
@@ -143,7 +143,7 @@ public final class JournalReplica extends Replica {
   }
 
   /** Present if the node keeps its own epochs. */
-  public Optional<HttpSource> source() {
+  public Optional<NodeSource> source() {
     return source;
   }
 
@@ -428,7 +428,7 @@ public final class JournalReplica extends Replica {
 
   @Override
   Optional<SourceStatus> sourceStatus() {
-    return source.flatMap(HttpSource::status);
+    return source.flatMap(NodeSource::status);
   }
 
   @Override

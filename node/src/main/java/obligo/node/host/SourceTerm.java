@@ -3,13 +3,15 @@ package obligo.node.host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import obligo.model.Batch;
-import obligo.node.host.HttpSource.Answer;
-import obligo.node.host.HttpSource.NotSaved;
+import obligo.node.host.NodeSource.Answer;
+import obligo.node.host.NodeSource.NotSaved;
 import obligo.sources.Batcher;
 import obligo.sources.EmptyPosts;
 import obligo.sources.LiveSource;
@@ -17,6 +19,10 @@ import obligo.sources.NoRoomForRecords;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
 import obligo.sources.SourceStatus;
+import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicRecords;
+import obligo.sources.TopicSource;
 import obligo.storage.Outcome;
 import obligo.storage.SourceJournal;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +55,7 @@ final class SourceTerm {
   private final EmptyPosts emptyPosts = new EmptyPosts();
   private CompletableFuture<?> lastPost = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> unsavedSeal;
+  private @Nullable TopicSource topic;
   private long sealedMs;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
@@ -68,7 +75,9 @@ final class SourceTerm {
     journal.readAll(source::restore);
     long nowMs = time.clock().nowMs();
     source.begin(journal.position(), nowMs);
-    if (source.lastServedMs() < time.copiedAtMs()) {
+    if (source.isOfATopic()) {
+      topic = new TopicSource(source, this::savePost, nowMs);
+    } else if (source.lastServedMs() < time.copiedAtMs()) {
       source.noteLoss(Math.min(time.copiedAtMs(), nowMs));
       // It is saved at once, since the next leader's folder may be a new one.
       var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
@@ -110,15 +119,48 @@ final class SourceTerm {
     // A post without events can only lead to seals, which are what makes room.
     boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
     Optional<String> full = journal.whyFull();
+    Optional<String> busy = whyTooBusy(nowMs);
     if (hasEvents && full.isPresent()) {
       refused(full.get());
-      answer.complete(HttpSource.unavailable(full.get()));
-    } else if (hasEvents && overload != null && nowMs - overload.sinceMs > OVERLOAD_PATIENCE_MS) {
-      refused(overload.why);
-      answer.complete(new NotSaved(new Outcome.Busy(overload.why)));
+      answer.complete(NodeSource.unavailable(full.get()));
+    } else if (hasEvents && busy.isPresent()) {
+      refused(busy.get());
+      answer.complete(new NotSaved(new Outcome.Busy(busy.get())));
     } else {
       take(post, nowMs, answer);
     }
+  }
+
+  private Optional<String> whyTooBusy(long nowMs) {
+    return Optional.ofNullable(overload)
+        .filter(it -> nowMs - it.sinceMs > OVERLOAD_PATIENCE_MS)
+        .map(Overload::why);
+  }
+
+  CompletableFuture<TopicPosition> feed(TopicPost post, List<TopicRecords> parts) {
+    return change(
+        (reading, nowMs) -> {
+          Optional<String> why = journal.whyFull().or(() -> whyTooBusy(nowMs));
+          if (why.isPresent() && !parts.isEmpty()) {
+            reading.refuse(why.get(), nowMs);
+          } else {
+            reading.take(post, parts, nowMs);
+          }
+        });
+  }
+
+  /** Gives the position once all before it is saved. */
+  CompletableFuture<TopicPosition> change(ObjLongConsumer<TopicSource> change) {
+    TopicSource reading = Objects.requireNonNull(topic);
+    change.accept(reading, time.clock().nowMs());
+    TopicPosition position = reading.position(time.clock().nowMs());
+    return lastPost.thenApply(_ -> position);
+  }
+
+  private void savePost(Batcher.Placed placed) {
+    var extent =
+        new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
+    lastPost = journal.savePost(extent, placed.entry());
   }
 
   private void take(LiveSource.Post post, long nowMs, CompletableFuture<Answer> answer) {
@@ -131,14 +173,11 @@ final class SourceTerm {
       answer.complete(new NotSaved(isFinal ? new Outcome.TooLarge(why) : new Outcome.Busy(why)));
       return;
     }
-    var extent =
-        new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
-    Answer saved = new HttpSource.Saved(placed.counts());
-    Answer inDoubt = HttpSource.unavailable("this process lost the lead while it saved the post");
-    lastPost =
-        journal
-            .savePost(extent, placed.entry())
-            .whenComplete((_, failure) -> answer.complete(failure == null ? saved : inDoubt));
+    savePost(placed);
+    Answer saved = new NodeSource.Saved(placed.counts());
+    Answer inDoubt = NodeSource.unavailable("this process lost the lead while it saved the post");
+    var _ =
+        lastPost.whenComplete((_, failure) -> answer.complete(failure == null ? saved : inDoubt));
   }
 
   /**
@@ -161,8 +200,8 @@ final class SourceTerm {
     if (unsavedSeal == null && notReady.isEmpty()) {
       seal(source.due(answeredUntilMs, nowMs), nowMs);
     }
-    status =
-        source.status(notReady.or(() -> Optional.ofNullable(overload).map(Overload::why)), nowMs);
+    Optional<String> why = notReady.or(() -> Optional.ofNullable(overload).map(Overload::why));
+    status = topic == null ? source.status(why, nowMs) : topic.status(why, nowMs);
   }
 
   private void readBack(long fromEpoch, long throughEpoch, Consumer<byte[]> posts) {

@@ -32,7 +32,7 @@ record SourceTerms(
 
   private SourceContext context(SavedPosts posts) {
     return new SourceContext(
-        source,
+        source.narrowedTo(replica.address.participant(), replica.cluster.vocabulary().topology()),
         replica.cluster.offset().firstEpoch(),
         replica.cluster.vocabulary().schema(),
         replica::newestSchema,

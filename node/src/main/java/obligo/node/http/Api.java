@@ -38,14 +38,11 @@ public final class Api {
     Schemas schemas = new Schemas(host, leaders);
     Ingest ingest = new Ingest(host, directory, schemas, metrics);
     forwarding = new Forwarding(peers);
+    var formats = new RecordFormats(host, directory, schemas);
+    var topics = new Topics(host, leaders, formats);
     events =
         new EventPosts(
-            host,
-            directory,
-            ingest,
-            schemas,
-            new SourceLeaders(host, directory, peers, forwarding),
-            metrics);
+            host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
     Verdicts verdicts = new Verdicts(host, peers, new RuleNames(host, overviews));
@@ -59,6 +56,10 @@ public final class Api {
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
             post(
                 EventPosts.PATH, ANY_TOKEN, (request, path) -> events.post(request, path.group(1))),
+            post(Topics.PATH, ANY_TOKEN, (request, path) -> topics.post(request, path.group(1))),
+            post(Topics.SKIP, OPERATOR, (request, path) -> topics.skip(request, path.group(1))),
+            post(
+                Topics.SINK, READER, (request, path) -> topics.sinkReports(request, path.group(1))),
             get(
                 "/v1/nodes/([^/]+)/position",
                 ANY_TOKEN,

@@ -2,29 +2,20 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.net.URI;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import obligo.formats.Json;
-import obligo.formats.Vocabulary;
-import obligo.language.RuleSet;
-import obligo.language.State;
 import obligo.model.BadInput;
-import obligo.model.Schema;
-import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
-import obligo.node.host.HttpSource;
+import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Grant;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
-import obligo.sources.RecordJson;
-import obligo.sources.RecordMaker;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 import obligo.sources.Sources;
@@ -40,30 +31,19 @@ final class EventPosts {
           + (Ingest.MAX_BODY_BYTES >> 20)
           + " MiB; send fewer lines at a time";
 
-  /** The means to read a node's records, and what they were made from. */
-  private record Format(Schema schema, List<State> states, RecordJson json) {}
-
   private final Host host;
   private final Ingest ingest;
-  private final Schemas schemas;
+  private final RecordFormats formats;
   private final SourceLeaders leaders;
   private final Metrics metrics;
-  private final long secret;
-  private final Map<Integer, Format> formats = new ConcurrentHashMap<>();
 
   EventPosts(
-      Host host,
-      Directory directory,
-      Ingest ingest,
-      Schemas schemas,
-      SourceLeaders leaders,
-      Metrics metrics) {
+      Host host, Ingest ingest, RecordFormats formats, SourceLeaders leaders, Metrics metrics) {
     this.host = host;
     this.ingest = ingest;
-    this.schemas = schemas;
+    this.formats = formats;
     this.leaders = leaders;
     this.metrics = metrics;
-    this.secret = HexFormat.fromHexDigitsToLong(directory.deployment().digestSecret());
     if (!host.cluster().sources().isEmpty()) {
       var _ = PauseDetector.shared();
     }
@@ -108,7 +88,8 @@ final class EventPosts {
     Matcher path = TARGET.matcher(target);
     if (path.matches() && sender.grant().mayWriteAs(path.group(1))) {
       host.cluster().vocabulary().topology().number(path.group(1)).stream()
-          .filter(node -> host.cluster().sources().at(node).isPresent())
+          .filter(
+              node -> host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent())
           .forEach(node -> leaders.tellOfRefusal(node, reasonOf(problem), sender.token()));
     }
   }
@@ -127,19 +108,21 @@ final class EventPosts {
       throw Problem.notFound(
           "%s takes batches, at /v1/batches, since %s did not name it when the cluster began"
               .formatted(name, Sources.FILE));
+    } else if (host.cluster().sources().at(node).orElseThrow().isOfATopic()) {
+      throw Problem.notFound(name + " reads a topic of Kafka; write its events there");
     }
     return node;
   }
 
   private void saveHere(Request request, int node, long beganMs) throws IOException {
     long startNanos = System.nanoTime();
-    HttpSource source = ingest.requireLead(request, node).source().orElseThrow();
-    HttpSource.Answer answer;
-    try (HttpSource.Arrival arrival = source.arrive()) {
+    NodeSource source = ingest.requireLead(request, node).source().orElseThrow();
+    NodeSource.Answer answer;
+    try (NodeSource.Arrival arrival = source.arrive()) {
       try {
         Map<String, String> query = query(request);
         boolean declaresGap = query.containsKey("gap");
-        List<SourceRecord> records = read(request, source.source(), node);
+        List<SourceRecord> records = read(request, node);
         boolean needsWriter = !declaresGap || !records.isEmpty();
         String writer =
             needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
@@ -153,8 +136,8 @@ final class EventPosts {
       }
     }
     switch (answer) {
-      case HttpSource.Saved(RecordCounts counts) -> request.json(ReportJson.write(counts));
-      case HttpSource.NotSaved(Outcome why) -> throw ingest.problemOf(request, why);
+      case NodeSource.Saved(RecordCounts counts) -> request.json(ReportJson.write(counts));
+      case NodeSource.NotSaved(Outcome why) -> throw ingest.problemOf(request, why);
     }
     metrics.acknowledged(System.nanoTime() - startNanos);
   }
@@ -186,28 +169,16 @@ final class EventPosts {
     return Source.WRITER.matcher(given).matches() ? given : request.origin();
   }
 
-  private List<SourceRecord> read(Request request, Source source, int node) throws IOException {
+  private List<SourceRecord> read(Request request, int node) throws IOException {
     if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
       throw Problem.badRequest("compressed bodies are not taken");
     }
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-    RequestMemory memory = request.memory();
-    long undecoded = memory.reserved();
-    Vocabulary known = schemas.heardOf().vocabulary();
-    while (true) {
-      List<SourceRecord> records =
-          format(source, node, known).read(body, node, host.clock().nowMs(), memory::reserve);
-      if (records.stream().allMatch(record -> record.event() != null)) {
-        return records;
-      }
-      Vocabulary confirmed = schemas.lately(request.token()).vocabulary();
-      host.journal(node).orElseThrow().noteDeclared(confirmed.schema());
-      if (confirmed.schema().types().size() == known.schema().types().size()) {
-        return records;
-      }
-      known = confirmed;
-      memory.shrinkTo(undecoded);
-    }
+    return formats.read(
+        request,
+        node,
+        json -> json.read(body, node, host.clock().nowMs(), request.memory()::reserve),
+        RecordFormats::anyIsPassedOver);
   }
 
   /** An empty post speaks of the moment when it was sent, and does not say when that was. */
@@ -216,18 +187,5 @@ final class EventPosts {
       throw Problem.unavailable(
           "this empty post may have waited long for a process that stood still");
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.
-  private RecordJson format(Source source, int node, Vocabulary known) {
-    RuleSet rules = host.newestRules();
-    Format format = formats.get(node);
-    if (format == null || format.schema != known.schema() || format.states != rules.states()) {
-      Vocabulary first = host.cluster().vocabulary();
-      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret);
-      format = new Format(known.schema(), rules.states(), new RecordJson(maker));
-      formats.put(node, format);
-    }
-    return format.json;
   }
 }

@@ -28,8 +28,8 @@ import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Core;
 import obligo.node.host.Host;
-import obligo.node.host.HttpSource;
 import obligo.node.host.JournalReplica;
+import obligo.node.host.NodeSource;
 import obligo.node.host.PartitionReplica;
 import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.Findings;
@@ -115,7 +115,7 @@ final class Records {
           JournalReplica replica = host.journal(numberOf(cluster, asked.node())).orElseThrow();
           if (replica
               .source()
-              .flatMap(HttpSource::status)
+              .flatMap(NodeSource::status)
               .filter(it -> it.records().late() == 0)
               .isPresent()) {
             return new LateSearch.Result(List.of());

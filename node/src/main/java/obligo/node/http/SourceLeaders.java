@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
-import obligo.node.host.HttpSource;
 import obligo.node.host.JournalReplica;
+import obligo.node.host.NodeSource;
 
 /** Gets a post, or the news of its refusal, to the process that leads its node. */
 final class SourceLeaders {
@@ -63,7 +63,7 @@ final class SourceLeaders {
 
   /** The leader must not take a refused writer's silence for absence. This never blocks. */
   void tellOfRefusal(int node, String why, String token) {
-    Optional<HttpSource> ledHere =
+    Optional<NodeSource> ledHere =
         host.journal(node).filter(JournalReplica::leading).flatMap(JournalReplica::source);
     if (ledHere.isPresent()) {
       ledHere.get().refused(why);

@@ -23,6 +23,7 @@ public record Trouble(String cause, String subject, String detail) {
     SOURCE_STALLED,
     LATE_EVENTS,
     WRONG_CLOCK,
+    SINK_STOPPED,
     SLOW_DISK,
     FULL_DISK,
     NO_ALERTER;

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,6 +26,7 @@ import obligo.cli.cluster.Processes;
 import obligo.client.LoggedVerdict;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
+import obligo.formats.Json;
 import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
@@ -38,17 +41,55 @@ import obligo.sources.RecordCounts;
 final class OrdersCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final Map<String, Process> running = new HashMap<>();
-  private final List<ServiceInstance> instances = new ArrayList<>();
+  private final List<Shipper> shippers = new ArrayList<>();
+  private final Optional<Broker> broker;
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  /** The bank is sealed by its node's clock, and the others by their writers. */
   OrdersCluster(Path folder, String timing) throws IOException, InterruptedException {
+    this(folder, overHttp(timing), Optional.empty());
+  }
+
+  /** Each service writes to a topic, and all verdicts go to another. */
+  static OrdersCluster overKafka(Path folder, String timing) throws Exception {
+    var broker = new Broker(folder);
+    try {
+      for (String service : Orders.SERVICES) {
+        broker.create(service, KafkaShipper.PARTITIONS);
+      }
+      Files.writeString(folder.resolve("kafka.properties"), broker.properties(Broker.PASSWORD));
+      String source =
+          "{'from': 'kafka', 'at': '%1$s', 'topic': '%1$s', 'properties': 'kafka.properties', 'time': '/ts', 'id': '/uid', %2$s}";
+      String sink = "{'to': 'kafka', 'topic': 'verdicts', 'properties': 'kafka.properties'}";
+      String sources =
+          Orders.SERVICES.stream()
+              .map(name -> source.formatted(name, timing))
+              .collect(Collectors.joining(",", "{'sinks': [" + sink + "], 'sources': [", "]}"));
+      return new OrdersCluster(folder, sources, Optional.of(broker));
+    } catch (Exception | Error e) {
+      broker.close();
+      throw e;
+    }
+  }
+
+  /** Over Kafka with {@code -Dposts.via=kafka}, and else over HTTP. */
+  static OrdersCluster asAsked(Path folder, String timing) throws Exception {
+    return System.getProperty("posts.via", "http").equals("kafka")
+        ? overKafka(folder, timing)
+        : new OrdersCluster(folder, timing);
+  }
+
+  /** The bank is sealed by its node's clock, and the others by their writers. */
+  private static String overHttp(String timing) {
     String source =
         "{'from': 'http', 'at': '%s', 'time': '/ts', 'id': '/uid', 'writers': %s, " + timing + "}";
-    String sources =
-        Orders.SERVICES.stream()
-            .map(name -> source.formatted(name, name.equals("bank") ? "'any'" : "['w0', 'w1']"))
-            .collect(Collectors.joining(",", "{'sources': [", "]}"));
+    return Orders.SERVICES.stream()
+        .map(name -> source.formatted(name, name.equals("bank") ? "'any'" : "['w0', 'w1']"))
+        .collect(Collectors.joining(",", "{'sources': [", "]}"));
+  }
+
+  private OrdersCluster(Path folder, String sources, Optional<Broker> broker)
+      throws IOException, InterruptedException {
+    this.broker = broker;
     Files.writeString(folder.resolve("sources.json"), sources.replace('\'', '"'));
     Files.writeString(
         folder.resolve("topology.json"), "{\"nodes\": [\"shop\", \"bank\", \"depot\"]}");
@@ -65,10 +106,28 @@ final class OrdersCluster implements AutoCloseable {
         Stream.concat(Orders.SERVICES.stream(), Stream.of("log-0"))
             .map(name -> cluster.deployment().process(name).url(cluster.deployment().settings()))
             .toList();
+    List<Future<Long>> sending = new ArrayList<>();
     for (int each = 0; each < 2 * Orders.SERVICES.size(); each++) {
-      instances.add(new ServiceInstance(orders, each / 2, each % 2, urls, cluster.token()));
+      shippers.add(
+          broker.isPresent()
+              ? new KafkaShipper(broker.get(), Orders.SERVICES.get(each / 2), each % 2)
+              : new HttpShipper(each / 2, each % 2, urls, cluster.token()));
+      sending.add(
+          threads.submit(new ServiceInstance(orders, each / 2, each % 2, shippers.getLast())));
     }
-    return instances.stream().map(threads::submit).toList();
+    return sending;
+  }
+
+  Optional<Broker> broker() {
+    return broker;
+  }
+
+  Process connector() {
+    return cluster.processes().connector().orElseThrow();
+  }
+
+  void startConnector() throws IOException {
+    cluster.processes().tendConnector();
   }
 
   Process process(String name) {
@@ -93,11 +152,26 @@ final class OrdersCluster implements AutoCloseable {
             .start());
   }
 
-  void signal(String name, String signal) throws IOException, InterruptedException {
-    assertThat(
-            new ProcessBuilder("kill", signal, String.valueOf(process(name).pid()))
-                .start()
-                .waitFor())
+  void killFor(List<String> victims, long ms) throws IOException, InterruptedException {
+    System.out.println("killing " + victims + " for " + ms + " ms");
+    victims.forEach(this::kill);
+    Thread.sleep(ms);
+    for (String victim : victims) {
+      start(victim);
+    }
+  }
+
+  static void pauseFor(String name, Process victim, long ms)
+      throws IOException, InterruptedException {
+    System.out.println("pausing " + name + " for " + ms + " ms");
+    signal(victim, "-STOP");
+    Thread.sleep(ms);
+    signal(victim, "-CONT");
+  }
+
+  private static void signal(Process process, String signal)
+      throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("kill", signal, String.valueOf(process.pid())).start().waitFor())
         .isZero();
   }
 
@@ -117,20 +191,55 @@ final class OrdersCluster implements AutoCloseable {
       assertThat(records.saved()).isEqualTo(orders.events(Orders.SERVICES.indexOf(node.name())));
       assertThat(records.late()).isZero();
     }
-    Map<String, BitSet> judged = Map.of("paid", new BitSet(), "shipped", new BitSet());
+    var logged = new Judged(orders);
     try (var log = new Subscriber(cluster.connection().any(), VerdictQuery.ALL)) {
       log.forEach(
-          it -> {
-            assertThat(VerdictJson.word(it.verdict()))
-                .as("%s", it)
-                .isEqualTo(orders.verdict(it.rule(), it.epoch(), it.index().orElseThrow()));
-            BitSet seen = Objects.requireNonNull(judged.get(it.rule()));
-            int order = (int) orders.order(it.epoch(), it.index().orElseThrow());
-            assertThat(seen.get(order)).as("%s again", it).isFalse();
-            seen.set(order);
-          });
+          it ->
+              logged.check(
+                  it.rule(), it.epoch(), it.index().orElseThrow(), VerdictJson.word(it.verdict())));
     }
-    assertThat(judged.values()).allMatch(seen -> seen.cardinality() == orders.events(1));
+    assertThat(logged.isComplete()).isTrue();
+    if (broker.isPresent()) {
+      keepAliveUntil(() -> inKafka(orders).isComplete());
+    }
+  }
+
+  private Judged inKafka(Orders orders) {
+    var written = new Judged(orders);
+    broker
+        .orElseThrow()
+        .read(
+            "verdicts",
+            line -> {
+              Json it = Json.parse(line);
+              written.check(
+                  it.get("rule").text(),
+                  it.get("epoch").integer(),
+                  it.get("index").integer(),
+                  it.get("verdict").text());
+            });
+    return written;
+  }
+
+  /** Verdicts that are right, and of which none came twice. */
+  private record Judged(Orders orders, Map<String, BitSet> byRule) {
+    Judged(Orders orders) {
+      this(orders, Map.of("paid", new BitSet(), "shipped", new BitSet()));
+    }
+
+    void check(String rule, long epoch, long index, String verdict) {
+      assertThat(verdict)
+          .as("%s %d.%d", rule, epoch, index)
+          .isEqualTo(orders.verdict(rule, epoch, index));
+      BitSet seen = Objects.requireNonNull(byRule.get(rule));
+      int order = (int) orders.order(epoch, index);
+      assertThat(seen.get(order)).as("%s %d.%d again", rule, epoch, index).isFalse();
+      seen.set(order);
+    }
+
+    boolean isComplete() {
+      return byRule.values().stream().allMatch(seen -> seen.cardinality() == orders.events(1));
+    }
   }
 
   /** The broken verdicts that the sorted events would not give, each with its explanation. */
@@ -155,7 +264,9 @@ final class OrdersCluster implements AutoCloseable {
   }
 
   private void awaitAllVerdicts() throws InterruptedException {
-    keepAliveUntil(() -> status().nodes().stream().allMatch(OrdersCluster::hasSealedAll));
+    // Events that are in Kafka may not have reached their nodes yet.
+    Instant sent = broker.isPresent() ? Instant.now().plusSeconds(3) : Instant.EPOCH;
+    keepAliveUntil(() -> status().nodes().stream().allMatch(node -> hasSealedAll(node, sent)));
     long sealed = shop().savedThrough() + 1;
     keepAliveUntil(() -> shop().progressedThrough() >= sealed && shop().openInstances() == 0);
     // Records reach the log in order. A cluster whose epochs go on ending is never "settled".
@@ -168,8 +279,8 @@ final class OrdersCluster implements AutoCloseable {
       if (round % 300 == 0) {
         System.out.println("still waiting: " + status());
       }
-      for (ServiceInstance instance : instances) {
-        instance.post("");
+      for (Shipper shipper : shippers) {
+        shipper.post("");
       }
       Thread.sleep(100);
     }
@@ -183,10 +294,11 @@ final class OrdersCluster implements AutoCloseable {
         .orElseThrow();
   }
 
-  private static boolean hasSealedAll(ClusterStatus.Node node) {
+  private static boolean hasSealedAll(ClusterStatus.Node node, Instant until) {
     return node.name().equals(node.servedBy())
         && node.source() != null
-        && node.source().unsealedEvents() == 0;
+        && node.source().unsealedEvents() == 0
+        && Instant.parse(node.source().sealedUntil()).isAfter(until);
   }
 
   @Override
@@ -194,5 +306,7 @@ final class OrdersCluster implements AutoCloseable {
     threads.shutdownNow();
     running.keySet().forEach(this::kill);
     cluster.close();
+    shippers.forEach(Shipper::close);
+    broker.ifPresent(Broker::close);
   }
 }

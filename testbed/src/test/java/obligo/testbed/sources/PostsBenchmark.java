@@ -11,14 +11,14 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Posts JSON to one node of a real cluster at a steady rate, and checks every verdict. It runs only
  * when named, with {@code -Dtest=PostsBenchmark}, and takes {@code -Dposts.rate} and {@code
- * -Dposts.seconds}.
+ * -Dposts.seconds}. With {@code -Dposts.via=kafka} the events and the verdicts go through Kafka.
  */
 class PostsBenchmark {
   @Test
   void run(@TempDir Path folder) throws Exception {
     int rate = Integer.getInteger("posts.rate", 100_000);
     int seconds = Integer.getInteger("posts.seconds", 100);
-    try (var cluster = new OrdersCluster(folder, "'lateness': '10s'")) {
+    try (var cluster = OrdersCluster.asAsked(folder, "'lateness': '10s'")) {
       var orders = new Orders(1, System.currentTimeMillis(), rate, seconds, 10, 8000);
       List<Future<Long>> sending = cluster.send(orders);
       Thread.sleep(seconds * 500L);

@@ -2,7 +2,6 @@ package obligo.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +53,9 @@ class PostsUnderFaultsTest {
         String victim = Orders.SERVICES.get(random.nextInt(Orders.SERVICES.size()));
         long ms = random.nextLong(20_000);
         switch (fault % 3) {
-          case 0 -> killFor(cluster, List.of(victim), ms);
-          case 1 -> pauseFor(cluster, victim, ms);
-          default -> killFor(cluster, Orders.SERVICES, ms);
+          case 0 -> cluster.killFor(List.of(victim), ms);
+          case 1 -> OrdersCluster.pauseFor(victim, cluster.process(victim), ms);
+          default -> cluster.killFor(Orders.SERVICES, ms);
         }
       }
       for (Future<Long> each : sending) {
@@ -69,7 +68,7 @@ class PostsUnderFaultsTest {
   @Test
   @EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
   void withTooLittleLatenessFalseAlarmsEndWithinAMinuteAndEachIsExplained() throws Exception {
-    try (var cluster = new OrdersCluster(folder, "'lateness': '2s'")) {
+    try (var cluster = OrdersCluster.asAsked(folder, "'lateness': '2s'")) {
       var orders =
           new Orders(
               1, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
@@ -87,23 +86,5 @@ class PostsUnderFaultsTest {
           .allMatch(it -> it.epoch() * 100 < orders.startMs() + 60_000);
       assertThat(alarms.values()).allMatch(story -> story.contains("was late"));
     }
-  }
-
-  private static void killFor(OrdersCluster cluster, List<String> victims, long ms)
-      throws IOException, InterruptedException {
-    System.out.println("killing " + victims + " for " + ms + " ms");
-    victims.forEach(cluster::kill);
-    Thread.sleep(ms);
-    for (String victim : victims) {
-      cluster.start(victim);
-    }
-  }
-
-  private static void pauseFor(OrdersCluster cluster, String victim, long ms)
-      throws IOException, InterruptedException {
-    System.out.println("pausing " + victim + " for " + ms + " ms");
-    cluster.signal(victim, "-STOP");
-    Thread.sleep(ms);
-    cluster.signal(victim, "-CONT");
   }
 }

@@ -10,23 +10,30 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import obligo.model.BadInput;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 import obligo.sources.SourceStatus;
+import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicRecords;
+import obligo.sources.TopicSource;
 import obligo.storage.Outcome;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the events that are posted to one node, while this process leads its journal. It has a
- * thread of its own, so that reading the journal back holds up nobody else. Any thread may call it.
+ * Takes the events of one node's source, while this process leads its journal. It has a thread of
+ * its own, so that reading the journal back holds up nobody else. Any thread may call it.
  */
-public final class HttpSource implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpSource.class);
+public final class NodeSource implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSource.class);
   private static final int TICK_MS = 20;
   private static final int FOLLOWERS_TICK_MS = 200;
   private static final int ANSWER_WITHIN_S = 15;
@@ -52,7 +59,7 @@ public final class HttpSource implements AutoCloseable {
   private volatile @Nullable SourceTerm term;
 
   /** {@code newTerm} gives nothing unless this process leads. */
-  HttpSource(
+  NodeSource(
       String name, Source source, AgreedClock clock, Supplier<Optional<SourceTerm>> newTerm) {
     this.clock = clock;
     this.name = name;
@@ -84,6 +91,42 @@ public final class HttpSource implements AutoCloseable {
   /** A post has got an answer other than 200, or none, and its writer may send it again. */
   public void refused(String why) {
     inTerm(leading -> leading.refused(why), () -> {});
+  }
+
+  /** Takes what it can of a topic's messages. The answer is as that of {@link #change}. */
+  public Optional<TopicPosition> feed(TopicPost post, List<TopicRecords> parts) {
+    return onTopic(term -> term.feed(post, parts));
+  }
+
+  /**
+   * Gives the topic's position once the change is saved, or nothing if that is not known. It throws
+   * {@link BadInput} if the change is refused.
+   */
+  public Optional<TopicPosition> change(ObjLongConsumer<TopicSource> change) {
+    return onTopic(term -> term.change(change));
+  }
+
+  private Optional<TopicPosition> onTopic(
+      Function<SourceTerm, CompletableFuture<TopicPosition>> task) {
+    var answer = new CompletableFuture<Supplier<Optional<TopicPosition>>>();
+    inTerm(
+        leading -> {
+          try {
+            var _ =
+                task.apply(leading)
+                    .whenComplete((saved, _) -> answer.complete(() -> Optional.ofNullable(saved)));
+          } catch (TopicSource.NotHalted refusal) {
+            answer.complete(
+                () -> {
+                  throw new BadInput(String.valueOf(refusal.getMessage()), refusal);
+                });
+          }
+        },
+        () -> answer.complete(Optional::empty));
+    return answer
+        .completeOnTimeout(Optional::empty, ANSWER_WITHIN_S, TimeUnit.SECONDS)
+        .join()
+        .get();
   }
 
   /** One post, from its headers to its answer. */

@@ -1,0 +1,67 @@
+package obligo.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import obligo.formats.DurableFiles;
+import obligo.language.FolderListing;
+import obligo.language.WorkloadFolder;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.KafkaDuties;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
+import obligo.node.security.Tokens;
+import obligo.sources.Sources;
+
+/** What a deployment needs if its {@code sources.json} names topics. */
+public final class KafkaSetUp {
+  private final Deployment deployment;
+  private final Path folder;
+  private final Optional<WorkloadFolder> workload;
+  private final KafkaDuties duties;
+
+  /** The deployment's paths are absolute. */
+  public KafkaSetUp(Deployment deployment) {
+    this.deployment = deployment;
+    folder = Path.of(deployment.rules());
+    // Thousands of rules take a while to compile.
+    workload =
+        Optional.of(folder)
+            .filter(it -> Files.exists(FolderListing.entry(it, Sources.FILE)))
+            .map(WorkloadFolder::loadStored);
+    duties = new KafkaDuties(deployment, workload.map(Sources::of).orElse(Sources.NONE));
+  }
+
+  /** Makes the connectors' tokens that are missing, or have been revoked. */
+  public void issueTokens() throws IOException {
+    for (int node : duties.sources().nodesWithTopics()) {
+      String name = workload.orElseThrow().topology().nodes().get(node);
+      keep(duties.tokenOf(node), new Grant.Ledger(name));
+    }
+    if (!duties.sources().sinks().isEmpty()) {
+      keep(duties.sinksToken(), new Grant.Reader());
+    }
+  }
+
+  private void keep(Path file, Grant grant) throws IOException {
+    Tokens tokens = Secrets.of(deployment).tokens();
+    if (!Files.exists(file) || tokens.check(Files.readString(file)).isEmpty()) {
+      DurableFiles.replaceSecret(file, tokens.issue(grant));
+    }
+  }
+
+  /** The tokens and the settings that the machine of these processes needs, if any. */
+  public List<Path> filesFor(List<ProcessSpec> processes) {
+    List<String> names = processes.stream().map(ProcessSpec::name).toList();
+    List<Path> files = new ArrayList<>(duties.tokensOf(names));
+    duties.topicsOf(names).stream()
+        .map(topic -> folder.resolve(topic.properties()))
+        .distinct()
+        .forEach(files::add);
+    return files;
+  }
+}

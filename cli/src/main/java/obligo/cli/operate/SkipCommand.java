@@ -1,0 +1,76 @@
+package obligo.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.Locale;
+import obligo.cli.ConnectionOptions;
+import obligo.cli.Subcommand;
+import obligo.client.Operator;
+import obligo.formats.Json;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo skip}. */
+@Command(
+    name = "skip",
+    description = {
+      "Pass over the record at which a partition of Kafka has halted. ./obligo status names it.",
+      "With only --as gap, stop waiting for idle partitions, and end the epochs up to now as gaps."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./obligo skip bank --partition 2 --offset 1704 --as irrelevant --data cluster"
+    })
+public final class SkipCommand implements Subcommand {
+  enum Meaning {
+    IRRELEVANT,
+    GAP
+  }
+
+  @Parameters(paramLabel = "NODE", description = "The node that reads the topic.")
+  String node = "";
+
+  @Option(names = "--partition", paramLabel = "N", description = "The record's partition.")
+  @Nullable Integer partition;
+
+  @Option(names = "--offset", paramLabel = "N", description = "The record's offset.")
+  @Nullable Long offset;
+
+  @Option(
+      names = "--as",
+      required = true,
+      paramLabel = "WHAT",
+      description = "irrelevant, if no rule needs it; or gap, to leave undecided those that may.")
+  Meaning meaning = Meaning.GAP;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    if ((partition == null) != (offset == null) || (offset == null && meaning != Meaning.GAP)) {
+      throw new BadInput("give both --partition and --offset; or neither, with --as gap");
+    }
+    String body =
+        Json.write(
+            out -> {
+              out.writeStartObject()
+                  .writeStringProperty("as", meaning.name().toLowerCase(Locale.ROOT));
+              if (partition != null && offset != null) {
+                out.writeNumberProperty("partition", partition)
+                    .writeNumberProperty("offset", offset);
+              }
+              out.writeEndObject();
+            });
+    new Operator(connection.endpoints())
+        .post("/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/skip", body);
+    System.err.println(node + " goes on");
+    return 0;
+  }
+}

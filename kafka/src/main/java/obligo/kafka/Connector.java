@@ -1,0 +1,92 @@
+package obligo.kafka;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.client.Endpoints;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.KafkaDuties;
+import obligo.node.security.Secrets;
+import obligo.sources.Sink;
+import obligo.sources.Source;
+import obligo.sources.Sources;
+
+/** Runs the readers and the writers of one machine's processes, each on a thread. */
+public final class Connector {
+  private final Deployment deployment;
+  private final List<String> local;
+
+  private Connector(Deployment deployment, List<String> local) {
+    this.deployment = deployment;
+    this.local = local;
+  }
+
+  /** The arguments are the deployment file, and the names of the machine's processes. */
+  public static void main(String[] arguments) throws IOException {
+    // Whoever started it starts it again.
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          failure.printStackTrace();
+          Runtime.getRuntime().halt(1);
+        });
+    try {
+      var local = List.of(arguments).subList(1, arguments.length);
+      new Connector(DeploymentFile.read(Path.of(arguments[0])), local).start();
+    } catch (BadInput e) {
+      System.err.println(e.getMessage());
+      System.exit(2);
+    }
+  }
+
+  private void start() throws IOException {
+    Path folder = Path.of(deployment.rules());
+    WorkloadFolder workload = WorkloadFolder.loadStored(folder);
+    Sources sources = Sources.of(workload);
+    var duties = new KafkaDuties(deployment, sources);
+    List<Thread> threads = new ArrayList<>();
+    for (int node : duties.nodesOf(local)) {
+      String name = workload.topology().nodes().get(node);
+      Source source = sources.at(node).orElseThrow();
+      Endpoints any = endpoints(duties.tokenOf(node));
+      var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
+      threads.add(
+          new Thread(new TopicReader(name, source, beginningMs(source), folder, leader), name));
+    }
+    for (Sink sink : duties.sinksOf(local)) {
+      Endpoints any = endpoints(duties.sinksToken());
+      var watcher =
+          new LocalLeader(
+              any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
+      threads.add(new Thread(new VerdictWriter(sink, folder, any, watcher), sink.topic().name()));
+    }
+    threads.forEach(Thread::start);
+  }
+
+  private long beginningMs(Source source) {
+    return source.times().startMs(deployment.settings().timetable().firstEpoch());
+  }
+
+  private List<?> localSeatsOf(int participant) {
+    return deployment.seats(participant).stream()
+        .filter(local::contains)
+        .map(name -> deployment.process(name).url(deployment.settings()))
+        .toList();
+  }
+
+  private Endpoints endpoints(Path tokenFile) throws IOException {
+    if (!Files.isReadable(tokenFile)) {
+      throw new BadInput(
+          tokenFile + " cannot be read; ./obligo certs makes it, and pack copies it");
+    }
+    var urls = deployment.processes().reversed().stream().map(it -> it.url(deployment.settings()));
+    Endpoints plain = Endpoints.of(urls.toList(), Files.readString(tokenFile));
+    return deployment.settings().clientTls()
+        ? plain.trusting(Secrets.of(deployment).authorityCertificate())
+        : plain;
+  }
+}

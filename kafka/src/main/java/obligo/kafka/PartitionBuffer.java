@@ -1,0 +1,91 @@
+package obligo.kafka;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicPost.Message;
+
+/** All the messages of a partition between the node's saved offset and the consumer's position. */
+final class PartitionBuffer {
+  private static final int BYTES_BESIDE_A_VALUE = 64;
+
+  private final int partition;
+  private final Deque<Message> messages = new ArrayDeque<>();
+  private long from;
+  private long next;
+  private long bytes;
+  private boolean hasLossAhead;
+
+  PartitionBuffer(int partition, long offset) {
+    this.partition = partition;
+    from = offset;
+    next = offset;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** To fetch at a loss only fails, and is of no use until all before it is saved. */
+  boolean takesMore(long mostBytes) {
+    return bytes < mostBytes && !(hasLossAhead && hasNews());
+  }
+
+  void noteLossAhead() {
+    hasLossAhead = true;
+  }
+
+  void add(Message message) {
+    messages.add(message);
+    bytes += bytesOf(message);
+    next = message.offset() + 1;
+  }
+
+  /** The consumer has come so far. Offsets have holes, where transactions end or were aborted. */
+  void reached(long position) {
+    next = position;
+  }
+
+  /** Drops what the node has saved. Returns false if the consumer must seek there instead. */
+  boolean dropBefore(long saved) {
+    if (saved < from || saved > next) {
+      return false;
+    }
+    while (!messages.isEmpty() && messages.getFirst().offset() < saved) {
+      bytes -= bytesOf(messages.removeFirst());
+    }
+    from = saved;
+    return true;
+  }
+
+  boolean hasNews() {
+    return next > from;
+  }
+
+  /**
+   * Its first messages, and at least one if it has any.
+   *
+   * @param endOffset where the partition ended at the time {@code endedAtMs}
+   */
+  TopicPost.Part part(long mostBytes, long endOffset, long endedAtMs) {
+    List<Message> taken = new ArrayList<>();
+    long through = next;
+    long room = mostBytes;
+    for (Message message : messages) {
+      room -= bytesOf(message);
+      if (room < 0 && !taken.isEmpty()) {
+        through = message.offset();
+        break;
+      }
+      taken.add(message);
+    }
+    return new TopicPost.Part(
+        partition, from, through, false, through >= endOffset ? endedAtMs : 0, taken);
+  }
+
+  static long bytesOf(Message message) {
+    return BYTES_BESIDE_A_VALUE + (message.value() == null ? 0 : message.value().length);
+  }
+}

@@ -1,0 +1,83 @@
+package obligo.kafka;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import obligo.model.BadInput;
+import obligo.node.report.ReportJson;
+import obligo.sources.Source;
+import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries a topic's messages to one node, whenever a process of this machine leads it. */
+final class TopicReader implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
+  private static final long STAND_BY_MS = 250;
+  private static final long AFTER_A_FAILURE_MS = 1000;
+
+  /** The first posts of a reading come before anything is fetched. */
+  private static final int POSTS_TO_PROVE_IT_WORKS = 8;
+
+  private final String node;
+  private final Source source;
+  private final long beginningMs;
+  private final Clients clients;
+  private final LocalLeader leader;
+  private String problem = "";
+
+  /** {@code beginningMs} is when the cluster's first epoch began. */
+  TopicReader(String node, Source source, long beginningMs, Path folder, LocalLeader leader) {
+    this.node = node;
+    this.source = source;
+    this.beginningMs = beginningMs;
+    this.clients = new Clients(Objects.requireNonNull(source.kafka()).topic(), folder);
+    this.leader = leader;
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        try {
+          Optional<TopicPosition> position = post(TopicPost.saying(problem));
+          if (position.isPresent()) {
+            readWhileLedHere(position.get());
+          }
+          Thread.sleep(STAND_BY_MS);
+        } catch (KafkaException | BadInput e) {
+          note(clients.describe(e));
+          Thread.sleep(AFTER_A_FAILURE_MS);
+        }
+      }
+    } catch (InterruptedException _) {
+      // That is how it is stopped.
+    }
+  }
+
+  private void readWhileLedHere(TopicPosition first) throws InterruptedException {
+    try (var reading = new TopicReading(clients, source, beginningMs)) {
+      var at = Optional.of(first);
+      for (long posts = 0; at.isPresent(); posts++) {
+        note(posts < POSTS_TO_PROVE_IT_WORKS ? problem : "");
+        at = post(reading.next(at.get(), problem));
+      }
+      note("its node did not take a post: " + leader.trouble());
+    }
+  }
+
+  private Optional<TopicPosition> post(TopicPost post) {
+    return leader
+        .post(TopicPost.CONTENT_TYPE, post.toBytes())
+        .map(text -> ReportJson.read(text, TopicPosition.class));
+  }
+
+  private void note(String now) {
+    if (!now.equals(problem)) {
+      LOG.info("{}, from {}: {}", node, clients.topic().name(), now.isEmpty() ? "reading" : now);
+    }
+    problem = now;
+  }
+}

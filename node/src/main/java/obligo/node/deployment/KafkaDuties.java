@@ -1,0 +1,49 @@
+package obligo.node.deployment;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import obligo.sources.Sink;
+import obligo.sources.Source;
+import obligo.sources.Sources;
+import obligo.sources.Topic;
+
+/** What the connector of a machine with some processes must be ready to read and write. */
+public record KafkaDuties(Deployment deployment, Sources sources) {
+  /** A topic is read beside the leader of its node. */
+  public List<Integer> nodesOf(List<String> processes) {
+    return sources.nodesWithTopics().stream().filter(node -> hasSeat(node, processes)).toList();
+  }
+
+  /** Sinks run beside the leader of the log's first partition. */
+  public List<Sink> sinksOf(List<String> processes) {
+    return hasSeat(deployment.layout().hub(0), processes) ? sources.sinks() : List.of();
+  }
+
+  public List<Topic> topicsOf(List<String> processes) {
+    List<Source> read = nodesOf(processes).stream().flatMap(it -> sources.at(it).stream()).toList();
+    return new Sources(read, sinksOf(processes)).topics();
+  }
+
+  /** The files of the tokens that it needs. There are none if it has nothing to do. */
+  public List<Path> tokensOf(List<String> processes) {
+    List<Path> files = new ArrayList<>(nodesOf(processes).stream().map(this::tokenOf).toList());
+    if (!sinksOf(processes).isEmpty()) {
+      files.add(sinksToken());
+    }
+    return files;
+  }
+
+  public Path tokenOf(int node) {
+    return Path.of(deployment.secrets(), "kafka-source-" + node + ".token");
+  }
+
+  public Path sinksToken() {
+    return Path.of(deployment.secrets(), "kafka-sinks.token");
+  }
+
+  private boolean hasSeat(int participant, List<String> processes) {
+    return !Collections.disjoint(deployment.seats(participant), processes);
+  }
+}

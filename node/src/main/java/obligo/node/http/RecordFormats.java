@@ -1,0 +1,73 @@
+package obligo.node.http;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.State;
+import obligo.model.Schema;
+import obligo.node.deployment.Directory;
+import obligo.node.host.Host;
+import obligo.sources.RecordJson;
+import obligo.sources.RecordMaker;
+import obligo.sources.Source;
+import obligo.sources.SourceRecord;
+
+/** Reads sources' records. One is passed over only on the control log's recent word. */
+final class RecordFormats {
+  /** The means to read a node's records, and what they were made from. */
+  private record Format(Schema schema, List<State> states, RecordJson json) {}
+
+  private final Host host;
+  private final Schemas schemas;
+  private final long secret;
+  private final Map<Integer, Format> formats = new ConcurrentHashMap<>();
+
+  RecordFormats(Host host, Directory directory, Schemas schemas) {
+    this.host = host;
+    this.schemas = schemas;
+    this.secret = HexFormat.fromHexDigitsToLong(directory.deployment().digestSecret());
+  }
+
+  static boolean anyIsPassedOver(List<SourceRecord> records) {
+    return records.stream().anyMatch(record -> record.event() == null);
+  }
+
+  /** {@code reading} is repeated if it passed something over, and more has been declared. */
+  <T> T read(Request request, int node, Function<RecordJson, T> reading, Predicate<T> passesOver) {
+    RequestMemory memory = request.memory();
+    long undecoded = memory.reserved();
+    Vocabulary known = schemas.heardOf().vocabulary();
+    while (true) {
+      T records = reading.apply(format(node, known));
+      if (!passesOver.test(records)) {
+        return records;
+      }
+      Vocabulary confirmed = schemas.lately(request.token()).vocabulary();
+      host.journal(node).orElseThrow().noteDeclared(confirmed.schema());
+      if (confirmed.schema().types().size() == known.schema().types().size()) {
+        return records;
+      }
+      known = confirmed;
+      memory.shrinkTo(undecoded);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.
+  private RecordJson format(int node, Vocabulary known) {
+    RuleSet rules = host.newestRules();
+    Format format = formats.get(node);
+    if (format == null || format.schema != known.schema() || format.states != rules.states()) {
+      Source source = host.cluster().sources().at(node).orElseThrow();
+      Vocabulary first = host.cluster().vocabulary();
+      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret);
+      format = new Format(known.schema(), rules.states(), new RecordJson(maker));
+      formats.put(node, format);
+    }
+    return format.json;
+  }
+}

@@ -1,0 +1,17 @@
+package obligo.sources;
+
+import java.util.List;
+
+/**
+ * Where the reader of a node's topic is to go on.
+ *
+ * @param nowMs the node's time, no later than when the reader gets this
+ * @param id the topic that the offsets are of, or empty at first
+ */
+public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
+  /**
+   * @param offset the first that is not saved, or {@link TopicPost#NO_OFFSET}
+   * @param waits whether its next message would not be taken now
+   */
+  public record Partition(long offset, boolean waits) {}
+}

@@ -1,0 +1,292 @@
+package obligo.sources;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.sources.Offsets.Mark;
+
+/**
+ * Feeds a {@link LiveSource} from a topic, with each partition as a named writer.
+ *
+ * <p>It takes the partitions in step: no record that is far ahead of the slowest one. What is not
+ * taken waits in Kafka. So a backlog of days needs no more room than live traffic does, and a
+ * repeat in another partition comes while its id is remembered. A record that waits still shows how
+ * far its partition has come.
+ */
+public final class TopicSource {
+  static final long MOST_LEAD_MS = 10_000;
+
+  /** With more, it waits for the seals if those lag. */
+  private static final long MANY_UNSEALED_EVENTS = 200_000;
+
+  private static final long PAUSE_AFTER_A_REFUSAL_MS = 200;
+  private static final long READER_IS_SILENT_AFTER_MS = 10_000;
+
+  /** Nothing has been changed. */
+  public static final class NotHalted extends RuntimeException {
+    private NotHalted(String message) {
+      super(message);
+    }
+  }
+
+  private final LiveSource live;
+  private final SourceContext context;
+  private final int node;
+  private final Offsets offsets;
+  private final Frontiers frontiers;
+  private final Consumer<Batcher.Placed> journal;
+
+  /** By partition, what is wrong with the message at its offset. */
+  private final Map<Integer, String> flaws = new TreeMap<>();
+
+  /** The partitions whose next record has been seen, and not taken. */
+  private final Set<Integer> withMore = new HashSet<>();
+
+  private String problem = "";
+  private long heardMs;
+  private long refusedMs;
+
+  /** For a source of one node that has begun. {@code journal} must save each entry, in order. */
+  public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, long nowMs) {
+    this.live = live;
+    this.context = live.context();
+    this.node = context.source().nodes().getFirst();
+    this.offsets = live.offsets();
+    this.frontiers = live.frontiers();
+    this.journal = journal;
+    heardMs = nowMs;
+  }
+
+  /** Takes as much of a post as it can. */
+  public void take(TopicPost post, List<TopicRecords> parts, long nowMs) {
+    heardMs = nowMs;
+    problem = post.problem();
+    if (post.partitions() == 0 || !post.knownId().equals(offsets.id())) {
+      return;
+    }
+    boolean isSameTopic = post.id().equals(offsets.id());
+    if (offsets.describe(post.id(), post.partitions())) {
+      flaws.clear();
+      withMore.clear();
+      frontiers.keepOnly(offsets.writers());
+      journal.accept(live.noteOffsets(offsets.writers(), nowMs));
+    }
+    List<Progress> all = new ArrayList<>();
+    for (TopicRecords part : isSameTopic ? parts : List.<TopicRecords>of()) {
+      all.add(new Progress(part));
+    }
+    try {
+      for (boolean moved = !sealsLag(); moved; ) {
+        moved = false;
+        for (Progress part : all) {
+          moved |= part.advance(nowMs);
+        }
+      }
+    } catch (NoRoomForRecords _) {
+      // The source has noted why, for its status. The rest waits in Kafka.
+      refusedMs = nowMs;
+    }
+  }
+
+  /** A post cannot be taken now. Its messages wait in Kafka. */
+  public void refuse(String why, long nowMs) {
+    heardMs = nowMs;
+    refusedMs = nowMs;
+    live.refused(why, nowMs);
+  }
+
+  public TopicPosition position(long nowMs) {
+    boolean allWait = sealsLag() || nowMs - refusedMs < PAUSE_AFTER_A_REFUSAL_MS;
+    long horizonMs = horizonMs();
+    return new TopicPosition(
+        nowMs,
+        offsets.id(),
+        IntStream.range(0, offsets.partitions())
+            .mapToObj(
+                number ->
+                    new TopicPosition.Partition(
+                        offsets.of(number).offset(),
+                        allWait
+                            || flaws.containsKey(number)
+                            || (withMore.contains(number) && greatestMs(number) > horizonMs)))
+            .toList());
+  }
+
+  /** Passes over the message at which a partition has halted, or throws {@link NotHalted}. */
+  public void skip(int partition, long offset, boolean asGap, long nowMs) {
+    if (!flaws.containsKey(partition) || offsets.of(partition).offset() != offset) {
+      throw new NotHalted(
+          "partition %d has not halted at offset %d; ./obligo status names those that have"
+              .formatted(partition, offset));
+    }
+    flaws.remove(partition);
+    offsets.set(partition, new Mark(offset + 1, asGap || offsets.of(partition).hasLoss()));
+    journal.accept(live.noteOffsets(List.of(Integer.toString(partition)), nowMs));
+  }
+
+  /** Stops waiting for the partitions that have nothing to read. The epochs up to now are gaps. */
+  public void declareGap(long nowMs) {
+    live.noteLoss(nowMs);
+    for (int partition = 0; partition < offsets.partitions(); partition++) {
+      if (!withMore.contains(partition)) {
+        frontiers.isAlive(Integer.toString(partition), nowMs);
+      }
+    }
+    journal.accept(live.noteOffsets(offsets.writers(), nowMs));
+  }
+
+  /** The source's status, in the terms of a topic. */
+  public SourceStatus status(Optional<String> whyNotSealed, long nowMs) {
+    List<String> idle =
+        frontiers.silent(nowMs).stream()
+            .filter(it -> !withMore.contains(Integer.valueOf(it)))
+            .toList();
+    Optional<String> why = aboutFlaws().or(() -> whyNotSealed).or(() -> whyBehind(idle, nowMs));
+    return live.status(why, nowMs).withSilent(idle.size(), !flaws.isEmpty());
+  }
+
+  private Optional<String> aboutFlaws() {
+    return flaws.entrySet().stream()
+        .findFirst()
+        .map(
+            flaw ->
+                "partition %1$d has halted at offset %2$d: %3$s. To pass over that record: ./obligo skip %4$s --partition %1$d --offset %2$d --as irrelevant, or --as gap"
+                    .formatted(
+                        flaw.getKey(),
+                        offsets.of(flaw.getKey()).offset(),
+                        flaw.getValue(),
+                        context.source().at()));
+  }
+
+  private Optional<String> whyBehind(List<String> idle, long nowMs) {
+    if (nowMs - heardMs > READER_IS_SILENT_AFTER_MS) {
+      return Optional.of(
+          "no process reads its topic. See logs/kafka.log on the machine of its leader");
+    } else if (!problem.isEmpty()) {
+      return Optional.of("its topic cannot be read: " + problem);
+    } else if (!idle.isEmpty()) {
+      return Optional.of(
+          "these partitions are idle or behind: %s. An idle one needs records with a time, or the source \"idle\": \"cut\""
+              .formatted(String.join(", ", idle)));
+    }
+    return Optional.of("it is catching up").filter(_ -> !frontiers.silent(nowMs).isEmpty());
+  }
+
+  private long slowestMs() {
+    return Math.max(live.sealedUntilMs(), frontiers.reachedByAll(Long.MAX_VALUE - MOST_LEAD_MS));
+  }
+
+  private long horizonMs() {
+    return slowestMs() + MOST_LEAD_MS;
+  }
+
+  private long greatestMs(int partition) {
+    return frontiers.claimedBy(Integer.toString(partition), Long.MAX_VALUE);
+  }
+
+  private boolean sealsLag() {
+    return live.unsealedEvents() > MANY_UNSEALED_EVENTS
+        && slowestMs() - live.latenessMs() - live.sealedUntilMs() > MOST_LEAD_MS;
+  }
+
+  /** A record of another node, or from before the cluster, shows only how far its partition is. */
+  private SourceRecord forThisNode(SourceRecord record) {
+    boolean isAnothers = record.node() != SourceRecord.NO_NODE && record.node() != node;
+    return isAnothers || record.timeMs() < context.source().times().startMs(context.firstEpoch())
+        ? SourceRecord.nothingAt(record.timeNs())
+        : record;
+  }
+
+  /** How much of one part has been taken. */
+  private final class Progress {
+    private final TopicRecords read;
+    private final TopicPost.Part part;
+    private final String writer;
+    private long offset;
+    private int taken;
+    private boolean hasBegun;
+
+    Progress(TopicRecords read) {
+      this.read = read;
+      part = read.part();
+      writer = Integer.toString(part.partition());
+      offset = part.from();
+    }
+
+    /** Returns whether it got any further. */
+    boolean advance(long nowMs) {
+      List<SourceRecord> records = read.records();
+      if (offsets.of(part.partition()).offset() != offset) {
+        return false;
+      }
+      int end = taken;
+      for (long horizonMs = horizonMs(); end < records.size(); end++) {
+        if (records.get(end).timeMs() > horizonMs) {
+          break;
+        }
+      }
+      if (hasBegun && end == taken) {
+        return false;
+      }
+      save(end, nowMs);
+      hasBegun = true;
+      taken = end;
+      offset = read.offsetAfter(end);
+      noteWhatIsLeft();
+      return true;
+    }
+
+    private void save(int end, long nowMs) {
+      List<SourceRecord> all = read.records();
+      List<SourceRecord> records =
+          all.subList(taken, end).stream().map(TopicSource.this::forThisNode).toList();
+      long nextMs = end < all.size() ? all.get(end).timeMs() : 0;
+      long idleAtMs = end == part.messages().size() ? Math.min(part.idleAtMs(), nowMs) : 0;
+      long firstMs =
+          records.stream()
+              .mapToLong(SourceRecord::timeMs)
+              .filter(timeMs -> timeMs > 0)
+              .findFirst()
+              .orElse(Math.max(nextMs, idleAtMs));
+      boolean hasLoss = offsets.of(part.partition()).hasLoss() || (part.followsLoss() && !hasBegun);
+      if (hasLoss && firstMs > 0) {
+        // What is missing was written before that, and so is at most the lateness ahead of it.
+        live.noteLoss(firstMs + live.latenessMs() + 1);
+      }
+      var mark = new Mark(read.offsetAfter(end), hasLoss && firstMs == 0);
+      if (mark.equals(offsets.of(part.partition()))
+          && Math.max(nextMs, idleAtMs) <= greatestMs(part.partition())) {
+        return;
+      }
+      journal.accept(
+          live.take(
+              new LiveSource.Post(writer, records, nowMs, 0, false),
+              nowMs,
+              () -> {
+                offsets.set(part.partition(), mark);
+                frontiers.wrote(writer, nextMs);
+                frontiers.isAlive(writer, idleAtMs);
+              }));
+    }
+
+    private void noteWhatIsLeft() {
+      boolean isAtTheEnd = taken == read.records().size();
+      if (isAtTheEnd && read.flaw().isPresent()) {
+        flaws.put(part.partition(), read.flaw().get());
+      } else {
+        flaws.remove(part.partition());
+      }
+      if (isAtTheEnd) {
+        withMore.remove(part.partition());
+      } else {
+        withMore.add(part.partition());
+      }
+    }
+  }
+}
