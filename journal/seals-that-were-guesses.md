@@ -5,7 +5,7 @@ The options were weighed by reasoning, and only the chosen ones were built. Each
 
 | guess | chosen | not chosen |
 | --- | --- | --- |
-| the leader's clock is right | the lower median of the clocks of a process and its peers. The reply to a ping carries the time, and the monotonic clock carries a reading forward | to give up the lead: a cluster with two wrong clocks would have no leader. To halt at a leap: that misses a clock that is wrong at the start |
+| the leader's clock is right | the lower median of the clocks of a process and its peers. Each asks the others for their times, and the monotonic clock carries a reading forward | to give up the lead: a cluster with two wrong clocks would have no leader. To halt at a leap: that misses a clock that is wrong at the start |
 | an empty post was sent just now | it vouches only for the writer's post before it, which must have been answered first. In the first second after a silence, it vouches for the post before that silence, since held posts come in a burst | to believe it after `retry`: wrong if the path stays broken. To require a time in it: exact, but a record of an undeclared type is that already |
 | a silent writer under `"any"` is idle | one that posted steadily is waited for, up to `max_lateness`. This is kept in the position, since the fault that cuts off a writer often takes the leader too | to wait for every writer that was ever heard: one `curl` would delay its own verdict by a minute. A gap on giving up: each retired instance would leave long windows undecided |
 | a long silence of all processes was an outage | a folder keeps the inode and birth time of an empty file. If they change, it is a copy, and the time since the source's last entry is a gap | a mark that only a restoring command sets: it misses copies by hand. The file's change time: a `chown` at each start of a container would make a gap |

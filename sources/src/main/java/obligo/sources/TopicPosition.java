@@ -10,6 +10,8 @@ import java.util.List;
  */
 public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
   /**
+   * How far one is.
+   *
    * @param offset the first that is not saved, or {@link TopicPost#NO_OFFSET}
    * @param waits whether its next message would not be taken now
    */

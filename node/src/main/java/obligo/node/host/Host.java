@@ -78,6 +78,7 @@ public final class Host implements AutoCloseable {
   private final RpcProtocol calls;
   private final ControlCalls control;
   private final IngestLease lease;
+  private final ClockCalls clockCalls;
   private final AgreedClock clock;
   private final SinkReports sinks;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
@@ -113,9 +114,11 @@ public final class Host implements AutoCloseable {
             process -> directory.process(process).copyPort(),
             lost.generations(),
             false);
-    calls = new RpcProtocol(copy, timeOfDayMs);
+    calls = new RpcProtocol(copy);
+    clockCalls = new ClockCalls(calls, timeOfDayMs);
     clock =
-        new AgreedClock(peers(), calls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
+        new AgreedClock(
+            peers(), clockCalls::timeAt, () -> System.nanoTime() / 1_000_000, timeOfDayMs);
     control = new ControlCalls(name, cluster, lost.sparing(calls));
     lease =
         new IngestLease(
@@ -269,6 +272,9 @@ public final class Host implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> serve(String caller, byte[] request, Store opened) {
+    if (ClockCalls.takes(request)) {
+      return clockCalls.serve();
+    }
     StandIns own = standIns;
     if (own != null && HandoverCalls.takes(request)) {
       return HandoverCalls.serve(request, own);

@@ -3,12 +3,10 @@ package obligo.node.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import obligo.model.BadInput;
 import obligo.node.link.Frames.Frame;
 import obligo.storage.Transport;
@@ -38,15 +36,9 @@ public final class RpcProtocol implements Transport {
   }
 
   private final Links links;
-  private final LongSupplier timeOfDayMs;
   private final Map<String, Open> open = new HashMap<>();
 
   public RpcProtocol(Links links) {
-    this(links, System::currentTimeMillis);
-  }
-
-  public RpcProtocol(Links links, LongSupplier timeOfDayMs) {
-    this.timeOfDayMs = timeOfDayMs;
     this.links = links;
   }
 
@@ -63,11 +55,6 @@ public final class RpcProtocol implements Transport {
   /** An empty call, which every process answers that hears this one. */
   public CompletableFuture<byte[]> ping(String process) {
     return call(process, EMPTY);
-  }
-
-  /** The time of day at a process, which is its answer to a ping. */
-  public CompletableFuture<Long> timeAt(String process) {
-    return ping(process).thenApply(reply -> ByteBuffer.wrap(reply).getLong());
   }
 
   private CompletableFuture<byte[]> call(String process, byte[] request) {
@@ -126,8 +113,7 @@ public final class RpcProtocol implements Transport {
     private void serve(String peer, Connection via, long number, byte[] request) {
       var _ =
           (request.length == 0
-                  ? CompletableFuture.completedFuture(
-                      ByteBuffer.allocate(Long.BYTES).putLong(timeOfDayMs.getAsLong()).array())
+                  ? CompletableFuture.completedFuture(EMPTY)
                   : service.serve(peer, request))
               .handle(
                   (reply, failure) ->
