@@ -9,7 +9,7 @@ import obligo.sources.TopicPost.Message;
 
 /** All the messages of a partition between the node's saved offset and the consumer's position. */
 final class PartitionBuffer {
-  private static final int BYTES_BESIDE_A_VALUE = 64;
+  private static final long BYTES_BESIDE_A_VALUE = 64;
 
   private final int partition;
   private final Deque<Message> messages = new ArrayDeque<>();

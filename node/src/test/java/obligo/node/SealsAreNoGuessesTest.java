@@ -138,7 +138,10 @@ class SealsAreNoGuessesTest {
     String[] saved = {""};
     Await.until(
         "the post is saved",
-        () -> (saved[0] = post("/v1/nodes/" + path, lines).body()).contains("\"saved\""));
+        () -> {
+          saved[0] = post("/v1/nodes/" + path, lines).body();
+          return saved[0].contains("\"saved\"");
+        });
     return saved[0];
   }
 

@@ -213,9 +213,10 @@ class KafkaTest {
   }
 
   private int skip(long offset, String as) {
-    String line = "skip a --partition 0 --offset %d --as %s --data %s";
-    return Obligo.commandLine()
-        .execute(line.formatted(offset, as, cluster.folder().path()).split(" "));
+    String line =
+        "skip a --partition 0 --offset %d --as %s --data %s"
+            .formatted(offset, as, cluster.folder().path());
+    return Obligo.commandLine().execute(line.split(" "));
   }
 
   private ProducerRecord<String, String> stamped(int partition, String type, String node) {

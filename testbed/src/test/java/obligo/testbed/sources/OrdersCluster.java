@@ -57,12 +57,13 @@ final class OrdersCluster implements AutoCloseable {
         broker.create(service, KafkaShipper.PARTITIONS);
       }
       Files.writeString(folder.resolve("kafka.properties"), broker.properties(Broker.PASSWORD));
-      String source =
-          "{'from': 'kafka', 'at': '%1$s', 'topic': '%1$s', 'properties': 'kafka.properties', 'time': '/ts', 'id': '/uid', %2$s}";
+      String members =
+          "'from': 'kafka', 'properties': 'kafka.properties', 'time': '/ts', 'id': '/uid', "
+              + timing;
       String sink = "{'to': 'kafka', 'topic': 'verdicts', 'properties': 'kafka.properties'}";
       String sources =
           Orders.SERVICES.stream()
-              .map(name -> source.formatted(name, timing))
+              .map(name -> "{'at': '%1$s', 'topic': '%1$s', %2$s}".formatted(name, members))
               .collect(Collectors.joining(",", "{'sinks': [" + sink + "], 'sources': [", "]}"));
       return new OrdersCluster(folder, sources, Optional.of(broker));
     } catch (Exception | Error e) {
