@@ -12,7 +12,7 @@ import obligo.model.Layout;
  */
 final class Turns {
   /** A frame waits no longer than this, as the next epoch may never end. */
-  static final int LONGEST_WAIT_MS = 170;
+  static final int LONGEST_WAIT_MS = 160;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -22,6 +22,10 @@ final class Turns {
   private final long[] dueMs;
 
   private long turn;
+  private long reached;
+
+  /** When the wait for the odd epoch ends, if the last was even. Nothing waits for it twice. */
+  private long turnByMs = NEVER;
 
   Turns(Layout layout) {
     this.layout = layout;
@@ -30,7 +34,7 @@ final class Turns {
   }
 
   void sendBy(int hub, long timeMs) {
-    dueMs[layout.partitionOf(hub)] = Math.min(dueMs[layout.partitionOf(hub)], timeMs);
+    dueMs[layout.partitionOf(hub)] = Math.min(dueMs[layout.partitionOf(hub)], Math.min(timeMs, turnByMs));
   }
 
   /** Whether the node has closed, so that there is no later epoch to wait for. */
@@ -45,6 +49,10 @@ final class Turns {
 
   /** Notes that the node has dealt with all epochs before this one, which may be for ever. */
   void reach(long epoch, long nowMs) {
+    if (epoch > reached) {
+      reached = epoch;
+      turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;
+    }
     if (epoch / 2 > turn) {
       turn = epoch / 2;
       Arrays.setAll(dueMs, each -> dueMs[each] == NEVER ? NEVER : nowMs);
