@@ -208,6 +208,11 @@ public final class HubMonitor implements Hub {
     }
 
     @Override
+    public boolean isUrgent(Obligations batch) {
+      return router.isUrgent(batch);
+    }
+
+    @Override
     public boolean hasRoom() {
       return router.hasRoom();
     }

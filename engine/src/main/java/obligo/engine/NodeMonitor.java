@@ -251,8 +251,8 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public boolean mayWait(Obligations batch) {
-      return !urgent.hasAnyOf(batch);
+    public boolean isUrgent(Obligations batch) {
+      return urgent.hasAnyOf(batch);
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class Obligations {
   private long firstEpoch = Epochs.FOREVER;
   private long lastEpoch = -1;
   private boolean isPaced;
+  private boolean isUrgent;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
@@ -176,6 +177,15 @@ public final class Obligations {
   /** Makes an answer due in each epoch from the batch's first to its last, whatever its rows. */
   public void setPaced() {
     isPaced = true;
+  }
+
+  /** Keeps the batch and its answers from waiting for company. */
+  public void setUrgent() {
+    isUrgent = true;
+  }
+
+  public boolean isUrgent() {
+    return isUrgent;
   }
 
   public boolean isPaced() {

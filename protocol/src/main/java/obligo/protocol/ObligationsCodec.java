@@ -25,6 +25,7 @@ final class ObligationsCodec {
   private static final int LISTS_QUESTIONS = 1 << 2;
   private static final int PREFIXES = 1 << 3;
   private static final int SAME_PLACE = 1 << 4;
+  private static final int URGENT = 1 << 5;
 
   // The marks of a row.
   private static final int SAME_KEY = 1;
@@ -90,7 +91,7 @@ final class ObligationsCodec {
       Shape shape = Shapes.of(asked[batch.question(row)], batch, row);
       writeWindow(out, shape, batch.from(row), isSameKey);
       if (batch.isMixed()) {
-        places.write(out, batch.nodesOf(row), shape.number);
+        places.write(out, batch.nodesOf(row), shape.number, isSameKey);
       }
       if (!isSameKey) {
         int low = (int) batch.keyLow(row);
@@ -111,6 +112,7 @@ final class ObligationsCodec {
 
   private void writeHead(MessageWriter out, Obligations batch, Asked[] asked, int prefixBits) {
     int of = batch.isMixed() ? MIXED : Arrays.equals(batch.nodes(), lastPlace) ? SAME_PLACE : 0;
+    of |= batch.isUrgent() ? URGENT : 0;
     of |= batch.isPaced() ? PACED : 0;
     of |= rowsImplyQuestions(batch) ? 0 : LISTS_QUESTIONS;
     of |= prefixBits > 0 ? PREFIXES : 0;
@@ -152,6 +154,9 @@ final class ObligationsCodec {
       lastPlace = places.read(in);
     }
     var batch = (of & MIXED) != 0 ? new Obligations() : new Obligations(lastPlace);
+    if ((of & URGENT) != 0) {
+      batch.setUrgent();
+    }
     if ((of & PACED) != 0) {
       batch.setPaced();
     }
@@ -181,7 +186,7 @@ final class ObligationsCodec {
     long from = in.within(anchor + shape.offset + error, 0, FOREVER - 1);
     long to = shape.epochs == 0 ? FOREVER : in.within(from + shape.epochs - 1, from, FOREVER);
     follow(shape, from);
-    int[] place = batch.isMixed() ? places.read(in, shape.number) : null;
+    int[] place = batch.isMixed() ? places.read(in, shape.number, (marked & SAME_KEY) != 0) : null;
     boolean hasPrefix;
     if ((marked & SAME_KEY) != 0) {
       hasPrefix = batch.prefixBits((int) in.within(batch.size() - 1L, 0, FOREVER)) > 0;

@@ -28,6 +28,11 @@ final class PlacesCodec {
   private final Object2IntOpenCustomHashMap<int[]> numbers =
       new Object2IntOpenCustomHashMap<>(IntArrays.HASH_STRATEGY);
   private final ObjectArrayList<int @Nullable []> byShape = new ObjectArrayList<>();
+
+  /** By whether the row has the key of the row before. */
+  private final Odds[] repeats = {new Odds(), new Odds()};
+
+  private final Odds recurs = new Odds();
   private int @Nullable [] previous;
   private int members;
 
@@ -35,16 +40,19 @@ final class PlacesCodec {
     this.nodes = nodes;
   }
 
-  void write(MessageWriter out, int[] place, int shape) {
-    if (!out.flag(Arrays.equals(place, previous))
-        && !out.flag(Arrays.equals(place, lastOf(shape)))) {
+  void write(MessageWriter out, int[] place, int shape, boolean hasLastKey) {
+    if (!out.flag(repeats[hasLastKey ? 1 : 0], Arrays.equals(place, previous))
+        && !out.flag(recurs, Arrays.equals(place, lastOf(shape)))) {
       write(out, place);
     }
     remember(place, shape);
   }
 
-  int[] read(MessageReader in, int shape) {
-    int[] place = in.flag() ? previous : in.flag() ? lastOf(shape) : read(in);
+  int[] read(MessageReader in, int shape, boolean hasLastKey) {
+    int[] place =
+        in.flag(repeats[hasLastKey ? 1 : 0])
+            ? previous
+            : in.flag(recurs) ? lastOf(shape) : read(in);
     if (place == null) {
       throw in.bytes.bad("a row repeats a place that was never told");
     }

@@ -3,19 +3,23 @@ package obligo.engine.hub;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import obligo.protocol.Feed;
 import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the route of the obligations that one feed could answer. Forwarding costs a row for each
  * obligation and member, and a {@link Rendezvous} a row for each event.
  *
- * <p>It forwards until that has wasted as much as a rendezvous would cost to start, and gives a
- * rendezvous up if it costs twice what forwarding would. Obligations that are older than the
- * rendezvous count in the same way: a few are forwarded, and a backlog has the members feed its
- * epochs once. Every route gives the same answers.
+ * <p>It forwards until that has wasted as much as a rendezvous would cost to start, by a {@link
+ * FeedSample}, and gives a rendezvous up if it costs twice what forwarding would. Obligations that
+ * are older than the rendezvous count in the same way: a few are forwarded, and a backlog has the
+ * members feed its epochs once. Every route gives the same answers.
  */
 final class Flow {
   /** Starting a rendezvous is taken to cost as much as feeding so many epochs, besides its past. */
@@ -27,7 +31,16 @@ final class Flow {
   /** If it has the room, a rendezvous serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
 
+  /** So many obligations in a short time are no thin flow, and do not wait for a sample. */
+  private static final int FLOOD_ROWS = 256;
+
   private final Agenda agenda;
+  private final Peers peers;
+  private final Feed feed;
+
+  /** The members of all the groups that it has been about. */
+  private final BitSet members = new BitSet();
+
   private final long longestPast;
   private final Supplier<Rendezvous> opener;
 
@@ -36,8 +49,10 @@ final class Flow {
 
   private @Nullable Rendezvous current;
 
-  /** Rows for each epoch, as the last rendezvous measured it. */
-  private double feedRate;
+  /** Rows for each node and epoch, as the last rendezvous or sample measured it; or NaN. */
+  private double feedRate = Double.NaN;
+
+  private @Nullable FeedSample sample;
 
   private double wasted;
   private long wastedAt;
@@ -53,9 +68,11 @@ final class Flow {
   /** An epoch, and what the current rendezvous had been fed by then. */
   private record Trial(long start, long rowsFed, long epochsFed) {}
 
-  Flow(Agenda agenda, long longestPast, Supplier<Rendezvous> opener) {
+  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Supplier<Rendezvous> opener) {
     this.agenda = agenda;
-    this.longestPast = longestPast;
+    this.peers = peers;
+    feed = entry.feed;
+    longestPast = entry.longestPast;
     this.opener = opener;
   }
 
@@ -83,6 +100,10 @@ final class Flow {
   /** Joins what has been fed, keeps at most so many bytes of it, and ends what does not pay. */
   void tend(long mostBytes) {
     long newest = agenda.newestEpoch();
+    if (sample != null && sample.isReady(newest)) {
+      feedRate = sample.finish();
+      sample = null;
+    }
     if (current != null) {
       current.join();
       current.trim(newest - LATE_EPOCHS - longestPast, mostBytes);
@@ -130,21 +151,29 @@ final class Flow {
   }
 
   private boolean isWorthFeeding(Obligations rows, IntList unserved) {
-    int members = rows.nodesOf(unserved.getInt(0)).length;
-    double rate = Math.max(feedRate, members);
+    int[] place = rows.nodesOf(unserved.getInt(0));
+    IntStream.of(place).forEach(members::set);
+    boolean isGuess = Double.isNaN(feedRate);
+    double rate = (isGuess ? 1 : Math.max(1, feedRate)) * members.cardinality();
     wasted = Math.max(0, wasted - rate * (double) Math.max(0, present - wastedAt));
     wastedAt = present;
-    wasted += (double) unserved.size() * members;
+    wasted += (double) unserved.size() * place.length;
     long age = Math.max(0, present - firstEpoch(rows, unserved));
-    return wasted >= rate * (double) (START_EPOCHS + age)
-        && (current == null || !current.isCramped());
+    if (wasted < rate * (double) (START_EPOCHS + age) || (current != null && current.isCramped())) {
+      return false;
+    } else if (isGuess && wasted < rate * (double) (FLOOD_ROWS + age)) {
+      if (sample == null) {
+        sample = new FeedSample(peers, feed, members.stream().toArray(), present);
+      }
+      return false;
+    }
+    return true;
   }
 
   private void judge(Rendezvous rendezvous, long newest) {
     long epochs = Math.max(1, rendezvous.epochsFed() - trial.epochsFed);
-    feedRate =
-        (double) (rendezvous.rowsFed() - trial.rowsFed) * rendezvous.feeders() / (double) epochs;
-    if (feedRate * (double) (newest - trial.start) > 2.0 * (double) saved) {
+    feedRate = (double) (rendezvous.rowsFed() - trial.rowsFed) / (double) epochs;
+    if (feedRate * rendezvous.feeders() * (double) (newest - trial.start) > 2.0 * (double) saved) {
       retire();
     }
     trial = new Trial(newest, rendezvous.rowsFed(), rendezvous.epochsFed());

@@ -49,6 +49,9 @@ final class MergedBatch {
   }
 
   void add(Obligations rows, int row, int reader) {
+    if (rows.isUrgent()) {
+      merged.setUrgent();
+    }
     int question = merged.number(rows.questions().get(rows.question(row)));
     int at = find(question, rows, row);
     int shared = table[at] - 1;

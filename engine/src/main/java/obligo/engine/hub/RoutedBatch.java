@@ -48,12 +48,12 @@ final class RoutedBatch {
   private boolean ended;
 
   /** It is given the queries of those of its questions that a rendezvous could answer. */
-  RoutedBatch(Obligations rows, @Nullable Query[] queries, boolean isUrgent, Reply reply) {
+  RoutedBatch(Obligations rows, @Nullable Query[] queries, Reply reply) {
     this.queries = queries;
     this.rows = rows;
     this.reply = reply;
     findings = new Findings(rows);
-    era = Agenda.Era.of(findings.firstEpoch(), findings.lastEpoch(), isUrgent);
+    era = Agenda.Era.of(findings.firstEpoch(), findings.lastEpoch(), rows.isUrgent());
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
   }

@@ -70,9 +70,14 @@ public final class Router implements Answerer {
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
     arrivedRows += batch.size();
     arrivals.add(new Arrival(batch, reply));
-    if (feeds.urgent().hasAnyOf(batch)) {
+    if (batch.isUrgent()) {
       agenda.rounds().hurry();
     }
+  }
+
+  /** Whether a batch, such as that of a feed, serves a rule with several steps. */
+  public boolean isUrgent(Obligations batch) {
+    return feeds.urgent().hasAnyOf(batch);
   }
 
   /** False while so many obligations wait to be routed that no more should be read. */
@@ -150,7 +155,7 @@ public final class Router implements Answerer {
         flows[question] = flowsByFeed.computeIfAbsent(entry, this::newFlow);
       }
     }
-    var batch = new RoutedBatch(rows, queries, feeds.urgent().hasAnyOf(rows), reply);
+    var batch = new RoutedBatch(rows, queries, reply);
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
     Map<Route, IntList> rowsByRoute = new LinkedHashMap<>();
@@ -172,7 +177,8 @@ public final class Router implements Answerer {
   private Flow newFlow(FeedCatalogue.Entry entry) {
     return new Flow(
         agenda,
-        entry.longestPast,
+        peers,
+        entry,
         () -> new Rendezvous(peers, agenda, entry.feed, storeFor(entry.feed)));
   }
 

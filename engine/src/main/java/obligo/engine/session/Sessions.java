@@ -35,8 +35,8 @@ public final class Sessions implements Peers {
   public interface Host extends Answerer {
     void notice(int peer, Notice notice);
 
-    /** Whether a batch, and each answer to it, may wait for the next round. */
-    default boolean mayWait(Obligations batch) {
+    /** Whether a batch that this monitor asks has no time to wait for company. */
+    default boolean isUrgent(Obligations batch) {
       return false;
     }
 
@@ -160,6 +160,9 @@ public final class Sessions implements Peers {
 
   @Override
   public Inquiry ask(int participant, Obligations batch, Listener listener) {
+    if (turns.areOver() || host.isUrgent(batch)) {
+      batch.setUrgent();
+    }
     long id = nextBatch[participant]++;
     var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
     outgoing.put(keyOf(participant, id), asked);
@@ -219,7 +222,9 @@ public final class Sessions implements Peers {
   }
 
   private int waitMs(int peer, Obligations batch) {
-    return !host.mayWait(batch) ? 0 : layout.isHub(peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
+    return batch.isUrgent() || layout.isHub(self)
+        ? 0
+        : layout.isHub(peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
   }
 
   public void send(int peer, Frame frame) {

@@ -12,7 +12,7 @@ final class ThinFlows {
   private static final long PERIOD_MS = 2_000;
 
   /** A flow is heavy as soon as it has had so many keys in one period. */
-  private static final int HEAVY_KEYS = Integer.getInteger("heavy", 160);
+  private static final int HEAVY_KEYS = 160;
 
   /** It is thin again after a period with fewer than this. */
   private static final int THIN_KEYS = HEAVY_KEYS * 2 / 3;

@@ -34,7 +34,8 @@ final class Turns {
   }
 
   void sendBy(int hub, long timeMs) {
-    dueMs[layout.partitionOf(hub)] = Math.min(dueMs[layout.partitionOf(hub)], Math.min(timeMs, turnByMs));
+    dueMs[layout.partitionOf(hub)] =
+        Math.min(dueMs[layout.partitionOf(hub)], Math.min(timeMs, turnByMs));
   }
 
   /** Whether the node has closed, so that there is no later epoch to wait for. */
