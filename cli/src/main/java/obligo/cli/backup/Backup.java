@@ -141,7 +141,9 @@ final class Backup {
     entries.add(save(Manifest.DEPLOYMENT, data.deploymentFile()));
     entries.add(save(Manifest.SECRETS + "/tokens", Secrets.of(deployment).tokens().file()));
     Path rules = Path.of(deployment.rules());
-    for (Path file : DataFolder.filesOfWorkload(rules)) {
+    List<Path> workload = new ArrayList<>(DataFolder.filesOfWorkload(rules));
+    workload.addAll(cluster.sources().settingsFilesIn(rules));
+    for (Path file : workload) {
       entries.add(save(DataFolder.WORKLOAD + "/" + rules.relativize(file), file));
     }
     return entries;

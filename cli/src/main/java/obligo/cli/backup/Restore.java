@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.KafkaSetUp;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.Format;
@@ -51,6 +52,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target) {
             manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
             entry -> writeAtEachSeat(entry, deployment, cluster));
     Secrets.of(deployment).certify(deployment.processes());
+    new KafkaSetUp(deployment).issueTokens();
     target.writeToken(target.operatorToken(deployment));
     for (Path each : Folders.walk(target.path())) {
       if (Files.isDirectory(each)) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import obligo.cli.Obligo;
+import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
 import obligo.client.Operator;
 import obligo.formats.Cursor;
@@ -212,10 +213,34 @@ class KafkaTest {
     await(() -> operator.get("/v1/status").contains("its cursor is refused"));
   }
 
+  @Test
+  @Order(8)
+  void aRestoredBackupReadsOnFromItsOffsetsWithNoGap(@TempDir Path folder) throws Exception {
+    Path backups = folder.resolve("backups");
+    write(0, event("ask", 150, 150));
+    assertThat(run("backup %s --data %s".formatted(backups, cluster.folder().path()))).isZero();
+    write(0, event("reply", 150, 150), event("ask", 151, 151), tick(160));
+    awaitVerdicts("a 150 met", "a 151 broken");
+    List<String> all = verdicts();
+    cluster.close();
+
+    var data = new DataFolder(cluster.folder().path().resolveSibling("restored"));
+    assertThat(run("restore %s --data %s --free-ports".formatted(backups, data.path()))).isZero();
+    WorkloadFolder workload = WorkloadFolder.load(data.path().resolve(DataFolder.WORKLOAD));
+    cluster = LocalCluster.start(workload, data.path(), data.settingsOrDefault(), Set.of());
+    operator = new Operator(cluster.connection().any());
+
+    awaitVerdicts("a 150 met", "a 151 broken");
+    assertThat(verdicts()).containsExactlyInAnyOrderElementsOf(all);
+  }
+
   private int skip(long offset, String as) {
-    String line =
+    return run(
         "skip a --partition 0 --offset %d --as %s --data %s"
-            .formatted(offset, as, cluster.folder().path());
+            .formatted(offset, as, cluster.folder().path()));
+  }
+
+  private static int run(String line) {
     return Obligo.commandLine().execute(line.split(" "));
   }
 
