@@ -36,7 +36,10 @@ class ReplicatedStateStoreTest {
   private static final int ROWS_A_COMMIT = 300;
 
   @TempDir Path root;
+
+  @SuppressWarnings("NullAway.Init") // Each test starts it first.
   private Cluster<Journal> cluster;
+
   private BlockingQueue<Runnable> monitorThread = new LinkedBlockingQueue<>();
   private int commits;
   private long epochs;

@@ -10,6 +10,7 @@ import java.util.Map;
 import obligo.engine.rules.Plans;
 import obligo.engine.settler.JournalReader;
 import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -27,19 +28,36 @@ final class EventFiler {
   /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
   private static final long MOST_LAG_EPOCHS = 30;
 
+  private static final byte[] NO_EVENT = {};
   private static final int ROWS_A_SWEEP = 512;
   private static final int SWEPT_FOR_A_ROW = 2;
 
-  /** An index that a long look-back reads, and the last version of the rules with such a one. */
-  private record Wanted(Index index, int version) {}
+  /** Events are filed by an index, and kept whole only for queries that test or report them. */
+  private record Filing(QueryName index, boolean keepsEvents) {
+    static Filing of(Query.Events query) {
+      return new Filing(query.index().name(), readsEvents(query));
+    }
+
+    static Filing read(ByteReader in) {
+      return new Filing(QueryName.read(in), in.readBool());
+    }
+
+    void write(ByteWriter out) {
+      index.write(out);
+      out.writeBool(keepsEvents);
+    }
+  }
+
+  /** What a long look-back reads, and the last version of the rules with such a one. */
+  private record Wanted(Filing filing, Index index, int version) {}
 
   private final DurableContext context;
   private final EventTable table;
   private final JournalReader journal;
   private final KeyDigest digest;
-  private final Names<QueryName> names;
-  private final Map<QueryName, FiledIndex> filed = new HashMap<>();
-  private final Map<QueryName, Wanted> wanted = new LinkedHashMap<>();
+  private final Names<Filing> names;
+  private final Map<Filing, FiledIndex> filed = new HashMap<>();
+  private final Map<Filing, Wanted> wanted = new LinkedHashMap<>();
   private @Nullable BatchBytes codec;
   private long owedToTheSweep;
 
@@ -48,7 +66,7 @@ final class EventFiler {
     this.table = table;
     journal = new JournalReader(context.journal());
     digest = new KeyDigest(context.plans().cache().digestSecret());
-    names = new Names<>(context.tables(), Progress.INDEX, QueryName::write, QueryName::read);
+    names = new Names<>(context.tables(), Progress.INDEX, Filing::write, Filing::read);
     Progress.FILED.forEach(
         context.tables(),
         (in, number) -> filed.put(names.get(number), FiledIndex.read(in, number)));
@@ -59,7 +77,7 @@ final class EventFiler {
     codec = new BatchBytes(rules.schema(), rules.topology().nodes().size());
     for (Lookup lookup : plan.rules().stream().flatMap(Plans::allLookups).toList()) {
       if (-lookup.first() >= longEpochs() && lookup.query() instanceof Query.Events query) {
-        wanted.put(query.index().name(), new Wanted(query.index(), version));
+        wanted.put(Filing.of(query), new Wanted(Filing.of(query), query.index(), version));
       }
     }
   }
@@ -69,8 +87,12 @@ final class EventFiler {
     return wanted.isEmpty();
   }
 
-  @Nullable FiledIndex filed(Index index) {
-    return filed.get(index.name());
+  @Nullable FiledIndex filed(Query.Events query) {
+    return filed.get(Filing.of(query));
+  }
+
+  static boolean readsEvents(Query.Events query) {
+    return !query.filter().isEmpty() || query.reportsEvents();
   }
 
   /** Types are only ever added, so the newest rules read every event. */
@@ -83,7 +105,7 @@ final class EventFiler {
     long end = context.journal().next() - Math.min(MOST_LAG_EPOCHS, longEpochs() / 2);
     int work = 0;
     if (context.journal().next() >= longEpochs()) {
-      List<Index> indexes = inUse();
+      List<Wanted> indexes = inUse();
       // Those that are furthest on go first, so that a new index holds up no other.
       indexes.sort((one, other) -> Long.compare(stateOf(other).next, stateOf(one).next));
       for (int i = 0, after; i < indexes.size(); i = after) {
@@ -101,33 +123,33 @@ final class EventFiler {
     return 2 * context.durability().ageEpochs();
   }
 
-  private List<Index> inUse() {
+  private List<Wanted> inUse() {
     var rulebook = context.plans().rulebook();
     int oldest = rulebook.inForceAt(context.journal().first()).number();
-    List<Index> indexes = new ArrayList<>();
+    List<Wanted> indexes = new ArrayList<>();
     wanted.values().stream()
         .filter(each -> each.version() >= oldest)
-        .forEach(each -> indexes.add(each.index()));
+        .forEach(each -> indexes.add(each));
     return indexes;
   }
 
-  private FiledIndex stateOf(Index index) {
-    return filed.computeIfAbsent(index.name(), name -> new FiledIndex(names.numberOf(name)));
+  private FiledIndex stateOf(Wanted index) {
+    return filed.computeIfAbsent(index.filing(), name -> new FiledIndex(names.numberOf(name)));
   }
 
   /** For indexes that are equally far. */
-  private int file(List<Index> together, long end, int budget) {
+  private int file(List<Wanted> together, long end, int budget) {
     int work = 0;
     boolean isChanged = false;
     FiledIndex first = stateOf(together.getFirst());
     while (first.next < end && work < budget && context.tables().hasRoom()) {
       Batch epochs = journal.read(first.next, end - 1);
       int rows = 0;
-      for (Index index : together) {
+      for (Wanted index : together) {
         rows += file(index, epochs);
       }
       work += 1 + rows + epochs.events().size() / DurableSettler.EVENTS_A_UNIT;
-      owedToTheSweep += 1L + SWEPT_FOR_A_ROW * rows;
+      owedToTheSweep += 1 + (long) SWEPT_FOR_A_ROW * rows;
       isChanged |= rows > 0;
     }
     // A node with no such events commits only now and then.
@@ -137,16 +159,16 @@ final class EventFiler {
     return work;
   }
 
-  private int file(Index index, Batch epochs) {
-    FiledIndex state = stateOf(index);
+  private int file(Wanted wish, Batch epochs) {
+    FiledIndex state = stateOf(wish);
+    Index index = wish.index();
     int rows = 0;
     for (int position = 0; position < epochs.events().size(); position++) {
       Event event = epochs.events().get(position);
       if (event.type() == index.type().id() && index.key(event, digest)) {
         digest.finish();
-        var value = new ByteWriter();
-        codec().writeEvent(event, value);
-        table.add(index, state.number, digest, epochs.epoch(), position, value.toByteArray());
+        byte[] value = wish.filing().keepsEvents() ? bytesOf(event) : NO_EVENT;
+        table.add(index, state.number, digest, epochs.epoch(), position, value);
         rows++;
       }
     }
@@ -155,6 +177,12 @@ final class EventFiler {
     }
     state.next = epochs.through() + 1;
     return rows;
+  }
+
+  private byte[] bytesOf(Event event) {
+    var out = new ByteWriter();
+    codec().writeEvent(event, out);
+    return out.toByteArray();
   }
 
   /** Rows go once the journal has dropped their epochs, since nobody can ask about those. */

@@ -94,7 +94,7 @@ final class EventHistory implements Answerer {
     long[] filedThrough = new long[batch.questions().size()];
     for (int question = 0; question < filedThrough.length; question++) {
       Query.Events query = queryOf(batch, question);
-      FiledIndex filed = query == null ? null : filer.filed(query.index());
+      FiledIndex filed = query == null ? null : filer.filed(query);
       filedThrough[question] = filed == null ? -1 : filed.next - 1;
     }
     long through = Epochs.FOREVER;
@@ -176,7 +176,7 @@ final class EventHistory implements Answerer {
     private boolean add(Query.Events query, byte[] stored, long epoch, int position) {
       int node = context.node();
       Values report = Values.NONE;
-      if (!query.filter().isEmpty() || query.reportsEvents()) {
+      if (EventFiler.readsEvents(query)) {
         Event event = filer.codec().readEvent(new ByteReader(stored));
         if (!query.matches(event, node, epoch, position, batch.arguments(row))) {
           return true;
@@ -216,7 +216,7 @@ final class EventHistory implements Answerer {
     }
 
     private FiledIndex filedOf(int question) {
-      return requireNonNull(filer.filed(requireNonNull(queryOf(batch, question)).index()));
+      return requireNonNull(filer.filed(requireNonNull(queryOf(batch, question))));
     }
   }
 }

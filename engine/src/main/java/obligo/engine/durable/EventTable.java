@@ -16,7 +16,7 @@ import obligo.protocol.Obligations;
  *
  * <pre>
  * key   = digest (12 bytes) index epoch position
- * value = event
+ * value = [event]
  * </pre>
  */
 final class EventTable {

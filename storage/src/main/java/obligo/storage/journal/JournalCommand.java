@@ -1,6 +1,5 @@
 package obligo.storage.journal;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -128,14 +127,11 @@ final class JournalCommand {
     return Kind.read(in);
   }
 
-  static List<Batch> readBatches(byte[] command, BatchBytes codec) {
+  /** A reader at the first of a command's batches. */
+  static ByteReader atBatches(byte[] command) {
     ByteReader in = new ByteReader(command);
     var _ = readHead(in).orElseThrow();
-    List<Batch> batches = new ArrayList<>();
-    while (in.hasMore()) {
-      batches.add(codec.read(in));
-    }
-    return batches;
+    return in;
   }
 
   static byte[] checkpointPart(long released, byte[] checkpoint, int offset, int length) {

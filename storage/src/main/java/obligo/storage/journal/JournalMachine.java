@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
@@ -81,15 +82,15 @@ final class JournalMachine implements Machine {
 
   /** Holds on to the command that it decoded last, whatever other threads read meanwhile. */
   final class Reader {
-    private Map<Entry, List<Batch>> last = Map.of();
+    private Map<Entry, LongFunction<List<Batch>>> last = Map.of();
 
     List<Batch> batchesOf(long epoch) throws IOException {
       List<Batch> batches = new ArrayList<>();
       for (Entry entry : entriesOf(epoch)) {
         if (!last.containsKey(entry)) {
-          last = Map.of(entry, decode(entry));
+          last = Map.of(entry, decode(entry, epoch));
         }
-        batches.addAll(Batches.of(epoch, Objects.requireNonNull(last.get(entry))));
+        batches.addAll(Objects.requireNonNull(last.get(entry)).apply(epoch));
       }
       return batches;
     }
@@ -106,7 +107,7 @@ final class JournalMachine implements Machine {
   private final PostIndex posts = new PostIndex();
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
-  private final DecodedCommands lastDecoded;
+  private final ReadCommands lastRead;
   private Frontier frontier;
   private Recovery recovery = Recovery.NONE;
   private long first;
@@ -133,7 +134,7 @@ final class JournalMachine implements Machine {
     this.rows = rows;
     this.retention = settings.journalEpochs();
     this.mostRecentBytes = settings.decodedEventBytes();
-    this.lastDecoded = new DecodedCommands(2 * mostRecentBytes);
+    this.lastRead = new ReadCommands(2 * mostRecentBytes);
     this.index = new EpochIndex(settings, log);
     this.codec = codec;
     this.log = log;
@@ -264,7 +265,7 @@ final class JournalMachine implements Machine {
       expected.removeIf(own -> own.term() < term);
       recent.clear();
       recentBytes = 0;
-      lastDecoded.clear();
+      lastRead.clear();
     }
     bytesSinceBatches += in.remaining();
     Format.JOURNAL.readHeader(in);
@@ -389,19 +390,21 @@ final class JournalMachine implements Machine {
     return log.read(entry.span()).getFirst().bytes();
   }
 
-  private List<Batch> decode(Entry entry) throws IOException {
+  /** Gives a command's batches by epoch, beginning with this one. */
+  private LongFunction<List<Batch>> decode(Entry entry, long first) throws IOException {
     synchronized (this) {
       Recent own = recent.get(entry);
-      List<Batch> known = own != null ? own.batches() : lastDecoded.get(entry);
-      if (known != null) {
-        return known;
+      StoredBatches known = lastRead.get(entry);
+      if (own != null) {
+        return epoch -> Batches.of(epoch, own.batches());
+      } else if (known != null) {
+        return known::of;
       }
     }
-    List<Batch> batches = JournalCommand.readBatches(bytesOf(entry), codec);
-    long bytes = Recent.of(batches).bytes();
+    var batches = new StoredBatches(bytesOf(entry), codec, first);
     synchronized (this) {
-      lastDecoded.add(entry, batches, bytes);
+      lastRead.add(entry, batches);
     }
-    return batches;
+    return batches::of;
   }
 }

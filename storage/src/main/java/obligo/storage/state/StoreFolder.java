@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -40,7 +41,7 @@ public final class StoreFolder implements AutoCloseable {
     }
   }
 
-  private interface Call<T extends @Nullable Object> {
+  private interface Call<T> {
     T on(RocksTables tables) throws RocksDBException;
   }
 
@@ -92,7 +93,8 @@ public final class StoreFolder implements AutoCloseable {
   }
 
   public byte @Nullable [] get(Table table, byte[] key) throws IOException {
-    return this.<byte @Nullable []>with(open -> open.get(table, key), null);
+    return with(open -> Optional.ofNullable(open.get(table, key)), Optional.<byte[]>empty())
+        .orElse(null);
   }
 
   public List<Row> scan(Table table, byte[] from, byte[] end, int limit) throws IOException {
@@ -140,11 +142,13 @@ public final class StoreFolder implements AutoCloseable {
     if (next == null) {
       return false;
     }
-    byte[] rest =
-        this.<byte @Nullable []>with(
-            open -> open.digests(BY_DIGEST.get(fillTable), fillFrom, ROWS_A_TURN, next::add), null);
-    if (rest != null) {
-      fillFrom = rest;
+    Table table = BY_DIGEST.get(fillTable);
+    Optional<byte[]> rest =
+        with(
+            open -> Optional.ofNullable(open.digests(table, fillFrom, ROWS_A_TURN, next::add)),
+            Optional.empty());
+    if (rest.isPresent()) {
+      fillFrom = rest.get();
     } else if (++fillTable < BY_DIGEST.size()) {
       fillFrom = Keys.first();
     } else if (next.isFull()) {
@@ -254,7 +258,7 @@ public final class StoreFolder implements AutoCloseable {
     fillFrom = Keys.first();
   }
 
-  private <T extends @Nullable Object> T with(Call<T> call, T ifEmpty) throws IOException {
+  private <T> T with(Call<T> call, T ifEmpty) throws IOException {
     Lock lock = closing.readLock();
     lock.lock();
     try {
