@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
+import obligo.engine.settler.Settler;
 import obligo.engine.store.Tables;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
@@ -64,11 +65,7 @@ public final class DurablePath implements Handover {
 
   /** For a producer that has its lease. The ordinary settler searches the past. */
   public DurablePath(
-      DurableContext context,
-      VerdictProducer producer,
-      Answerer ordinary,
-      long nonce,
-      int epochMs) {
+      DurableContext context, VerdictProducer producer, Settler ordinary, long nonce, int epochMs) {
     this.context = context;
     this.producer = producer;
     tables = context.tables();
@@ -82,7 +79,7 @@ public final class DurablePath implements Handover {
     copier = new Copier(context, pending, rules, owner);
     recopier = new Recopier(context.journal(), producer, owner, copier.next());
     history = new EventHistory(context, ordinary);
-    settler = new DurableSettler(context, history, nonce);
+    settler = new DurableSettler(context, history, ordinary::changesOf, nonce);
     saved = copier.next();
     handedOver = saved;
     lowWatermark = nodes.firstOwedEpoch();

@@ -2,6 +2,7 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import obligo.engine.settler.JournalReader;
+import obligo.engine.settler.StateChanges;
+import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -34,6 +39,7 @@ final class DurableSettler {
 
   private final DurableContext context;
   private final Answerer settler;
+  private final Function<State, StateChanges> states;
   private final JournalReader journal;
   private final StoredQuestions questions;
   private final ObligationTable table;
@@ -42,8 +48,10 @@ final class DurableSettler {
   private final Deque<Request> requests = new ArrayDeque<>();
   private long workDone;
 
-  /** The ordinary {@code settler} searches the past. */
-  DurableSettler(DurableContext context, Answerer settler, long nonce) {
+  /** The ordinary {@code settler} searches the past, and keeps the states. */
+  DurableSettler(
+      DurableContext context, Answerer settler, Function<State, StateChanges> states, long nonce) {
+    this.states = states;
     this.context = context;
     this.settler = settler;
     journal = new JournalReader(context.journal());
@@ -149,12 +157,13 @@ final class DurableSettler {
    */
   private void store(int owner, Feed feed, Lasting.Keep keep) {
     List<byte[]> keys = List.of(table.add(owner, keep.obligations(), keep.tags()));
-    var stored = new Feed.Stored(keep, keys, table.account(owner).mark());
+    var stored =
+        new Feed.Stored(keep, keys, aboutStates(keep.obligations()), table.account(owner).mark());
     context.tables().whenSaved(() -> feed.add(stored));
   }
 
   private void drop(int owner, Feed feed, Lasting.Release release) {
-    List.of(table.keys(owner, release.obligations(), release.tags())).forEach(table::delete);
+    table.release(owner, release.obligations(), release.tags());
     context
         .tables()
         .whenSaved(
@@ -177,14 +186,18 @@ final class DurableSettler {
             byEpoch.computeIfAbsent(feed.through() + 1, _ -> new HashMap<>()).put(owner, feed);
           }
         });
+    long end =
+        questions.states().stream()
+            .mapToLong(query -> states.apply(query.state()).next())
+            .reduce(Epochs.FOREVER + 1, Math::min);
     long enough = workDone + budget;
     byEpoch
         .descendingMap()
         .forEach(
             (first, together) -> {
               for (long next = first;
-                  workDone < enough && !together.isEmpty() && journal.has(next); ) {
-                Batch epochs = journal.read(next, Epochs.FOREVER);
+                  workDone < enough && !together.isEmpty() && journal.has(next) && next < end; ) {
+                Batch epochs = journal.read(next, end - 1);
                 follow(epochs, together);
                 together.values().removeIf(feed -> !feed.takesEpochs());
                 next = epochs.through() + 1;
@@ -208,6 +221,9 @@ final class DurableSettler {
                 feed.addSatisfied(key);
               }
             });
+    for (Query.States state : questions.states()) {
+      follow(state, epochs, together);
+    }
     List<Gap> gaps =
         epochs.end() == Batch.End.SEAL
             ? List.of()
@@ -216,9 +232,46 @@ final class DurableSettler {
     workDone += 1L + rows + epochs.events().size() / EVENTS_A_UNIT;
   }
 
+  /**
+   * A row is told every value from when its feed includes it, even before its window begins. A gap
+   * or a restating sets all keys at once.
+   */
+  private void follow(Query.States state, Batch epochs, Map<Integer, Feed> together) {
+    StateChanges changes = states.apply(state.state());
+    ObligationTable.StateVisitor tell =
+        (asked, high, low) -> {
+          Feed feed = together.get(asked.owner());
+          if (feed != null
+              && feed.includes(asked.tag().instance())
+              && epochs.epoch() <= asked.to()) {
+            changes.read(
+                high,
+                low,
+                epochs.epoch(),
+                Math.min(asked.to(), epochs.through()),
+                (epoch, value) -> feed.addMatch(asked.tag(), epoch, value, Values.NONE));
+          }
+        };
+    if (!changes.keysSetIn(
+        epochs.epoch(),
+        epochs.through(),
+        (high, low) -> workDone += table.visit(state, high, low, tell))) {
+      workDone += table.visitAll(state, tell);
+    }
+  }
+
+  private IntPredicate aboutStates(Obligations batch) {
+    var numbers = new BitSet();
+    for (int i = 0; i < batch.questions().size(); i++) {
+      int number = questions.numberOf(batch.questions().get(i));
+      numbers.set(i, questions.query(number) instanceof Query.States);
+    }
+    return row -> numbers.get(batch.question(row));
+  }
+
   /** Gives the feed those of the events that pass the filter, and says whether any does. */
   private boolean match(StoredObligation asked, Batch epoch, IntList positions, Feed feed) {
-    Query.Events query = questions.query(asked.question());
+    var query = (Query.Events) questions.query(asked.question());
     int count = 0;
     for (int position : positions) {
       Event event = epoch.events().get(position);

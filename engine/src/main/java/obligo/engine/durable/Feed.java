@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import obligo.planner.Need;
 import obligo.planner.Values;
 import obligo.protocol.Answerer;
@@ -23,7 +24,7 @@ final class Feed {
   private static final int MOST_UNSAVED = 1 << 16;
 
   /** A batch that the store has saved, and that the cursor does not include yet. */
-  record Stored(Lasting.Keep batch, List<byte[]> keys, long mark) {}
+  record Stored(Lasting.Keep batch, List<byte[]> keys, IntPredicate isAboutAState, long mark) {}
 
   /** An answer, with the rows that need no more matches once the owner has saved it. */
   private record Unsaved(long through, int weight, List<byte[]> satisfied) {}
@@ -94,7 +95,7 @@ final class Feed {
   boolean include(Answerer settler) {
     while (!stored.isEmpty() && hasCredit()) {
       if (search == null) {
-        search = new PastSearch(stored.getFirst().batch().obligations(), through, settler);
+        search = new PastSearch(stored.getFirst(), through, settler);
         return true;
       } else if (!search.isOver()) {
         return false;
@@ -106,6 +107,16 @@ final class Feed {
   }
 
   private void include(Stored next, PastSearch past) {
+    // The settler takes a state to be off unless it says otherwise, but the owner may know better.
+    for (int row = 0; row < next.keys().size() && through >= 0; row++) {
+      if (next.isAboutAState().test(row)) {
+        addMatch(
+            next.batch().tags().get(row),
+            PastSearch.from(next, row, through),
+            Matches.OFF,
+            Values.NONE);
+      }
+    }
     for (Answers answers : past.answers()) {
       Matches found = answers.matches();
       for (int i = 0; i < found.size(); i++) {

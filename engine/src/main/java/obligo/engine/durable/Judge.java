@@ -2,6 +2,8 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.Arrays;
 import java.util.List;
 import obligo.engine.owner.AskedBatch;
@@ -37,6 +39,9 @@ final class Judge {
 
   /** The nodes that the instance in hand waits for, each with the last epoch that it needs. */
   private final Int2LongMap awaited = new Int2LongArrayMap();
+
+  /** By slot and node, the last value of its states, which are off at first. */
+  private final Long2IntMap states = new Long2IntArrayMap();
 
   Judge(DurableContext context, AskedNodes nodes, Deadlines deadlines) {
     owner = context.node();
@@ -96,7 +101,7 @@ final class Judge {
       if (through < furthest) {
         facts.late(lookup.slot(), node, through);
       }
-      if (from <= through) {
+      if (from <= through && lookup.query() instanceof Query.Events) {
         nodes
             .heard(node)
             .gapsIn(from, through)
@@ -111,13 +116,23 @@ final class Judge {
 
   private void addMatches(StoredInstance instance, long lastChance) {
     Matches matches = instance.matches;
+    states.clear();
     for (int row = 0; row < matches.size(); row++) {
       int slot = matches.obligation(row);
-      var query = (Query.Events) instance.rule.lookups().get(slot).query();
-      if (matches.epoch(row) <= lastChance) {
+      if (matches.epoch(row) > lastChance) {
+        continue;
+      } else if (instance.rule.lookups().get(slot).query() instanceof Query.Events query) {
         AskedBatch.copyMatch(facts, slot, query, matches, row);
+      } else {
+        int value = (int) matches.value(row);
+        int was = states.put(slotAndNode(matches, row), value);
+        AskedBatch.copyChange(facts, slot, matches.node(row), matches.epoch(row), was, value);
       }
     }
+  }
+
+  private static long slotAndNode(Matches matches, int row) {
+    return (long) matches.obligation(row) << Integer.SIZE | matches.node(row);
   }
 
   private void setDeadlines(StoredInstance instance, long due) {
@@ -142,9 +157,18 @@ final class Judge {
     long[] keepFrom = instance.residual.keepFrom(facts);
     Matches all = instance.matches;
     instance.matches = new Matches();
+    Long2IntMap inForce = new Long2IntArrayMap();
+    for (int row = 0; row < all.size(); row++) {
+      int slot = all.obligation(row);
+      if (all.epoch(row) < keepFrom[slot]
+          && instance.rule.lookups().get(slot).query() instanceof Query.States) {
+        inForce.put(slotAndNode(all, row), row);
+      }
+    }
     for (int row = 0; row < all.size(); row++) {
       int slot = all.obligation(row);
       if (all.epoch(row) >= keepFrom[slot]
+          || inForce.getOrDefault(slotAndNode(all, row), -1) == row
           || instance.rule.lookups().get(slot).need() == Need.ANY) {
         instance.matches.add(slot, all.node(row), all.epoch(row), all.value(row), all.report(row));
       }

@@ -11,7 +11,7 @@ import obligo.planner.RulePlan;
 
 /**
  * Says which rules' instances go to the store: those that can stay open for twice the age at which
- * they are copied, and that read only events, at places of few nodes that the trigger names.
+ * they are copied, and that read events and states at places of few nodes that the trigger names.
  */
 final class LastingRules {
   /** Each member of a place keeps a row for each obligation. */
@@ -29,7 +29,7 @@ final class LastingRules {
   boolean isLasting(RulePlan rule) {
     boolean isLong = false;
     for (Lookup lookup : rule.lookups()) {
-      if (!(lookup.query() instanceof Query.Events)
+      if (lookup.query() instanceof Query.Part
           || (lookup.place() instanceof Place.Named named
               && named.members().size() > MOST_NODES_OF_A_PLACE)) {
         return false;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,6 +14,8 @@ import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.model.Event;
 import obligo.planner.Index;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Obligations;
@@ -29,10 +32,16 @@ final class ObligationTable {
     void accept(byte[] key, StoredObligation obligation, IntList positions);
   }
 
+  /** Takes a row about a state, with the digest of its key. */
+  interface StateVisitor {
+    void accept(StoredObligation obligation, long keyHigh, int keyLow);
+  }
+
   private final Tables tables;
   private final StoredQuestions questions;
   private final KeyDigest digest;
   private final Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
+  private Table swept = Table.OBLIGATIONS;
   private byte[] sweepFrom = Keys.first();
   private long owedToTheSweep;
 
@@ -53,12 +62,13 @@ final class ObligationTable {
   }
 
   /** The key of each row of a batch. */
-  byte[][] keys(int owner, Obligations batch, List<Tag> tags) {
+  private byte[][] keys(int owner, Obligations batch, List<Tag> tags) {
     int[] numbers = numbersOf(batch);
     byte[][] keys = new byte[batch.size()][];
     for (int row = 0; row < keys.length; row++) {
-      Index index = questions.query(numbers[batch.question(row)]).index();
-      byte[] prefix = StoredObligation.prefix(index, batch.keyHigh(row), batch.keyLow(row));
+      Query query = questions.query(numbers[batch.question(row)]);
+      QueryName asked = query instanceof Query.Events events ? events.index().name() : query.name();
+      byte[] prefix = StoredObligation.prefix(asked, batch.keyHigh(row), batch.keyLow(row));
       keys[row] = StoredObligation.key(prefix, owner, tags.get(row));
     }
     return keys;
@@ -80,12 +90,21 @@ final class ObligationTable {
               batch.from(row),
               batch.to(row),
               batch.arguments(row));
-      tables.put(Table.OBLIGATIONS, keys[row], obligation.value());
+      tables.put(tableOf(obligation.question()), keys[row], obligation.value());
     }
     owedToTheSweep += (long) SWEPT_FOR_A_ROW * keys.length;
     return keys;
   }
 
+  void release(int owner, Obligations batch, List<Tag> tags) {
+    int[] numbers = numbersOf(batch);
+    byte[][] keys = keys(owner, batch, tags);
+    for (int row = 0; row < keys.length; row++) {
+      tables.delete(tableOf(numbers[batch.question(row)]), keys[row]);
+    }
+  }
+
+  /** For a row about events. */
   void delete(byte[] key) {
     tables.delete(Table.OBLIGATIONS, key);
   }
@@ -100,8 +119,9 @@ final class ObligationTable {
       for (Index index : questions.indexesOf(event.type())) {
         if (index.key(event, digest)) {
           digest.finish();
-          if (tables.mayHave(Table.OBLIGATIONS, StoredObligation.digest(index, digest.high()))) {
-            byte[] prefix = StoredObligation.prefix(index, digest.high(), digest.low());
+          if (tables.mayHave(
+              Table.OBLIGATIONS, StoredObligation.digest(index.name(), digest.high()))) {
+            byte[] prefix = StoredObligation.prefix(index.name(), digest.high(), digest.low());
             candidates.computeIfAbsent(prefix, _ -> new IntArrayList(1)).add(position);
           }
         }
@@ -124,19 +144,79 @@ final class ObligationTable {
     return read;
   }
 
+  /** Visits the living rows about one key of a state, and returns how many it read. */
+  int visit(Query.States state, long keyHigh, int keyLow, StateVisitor visitor) {
+    if (!tables.mayHave(Table.STATE_OBLIGATIONS, StoredObligation.digest(state.name(), keyHigh))) {
+      return 0;
+    }
+    byte[] prefix = StoredObligation.prefix(state.name(), keyHigh, keyLow);
+    List<Row> rows =
+        tables.scan(Table.STATE_OBLIGATIONS, prefix, Keys.endOf(prefix), Integer.MAX_VALUE);
+    rows.forEach(row -> visit(state, row, visitor));
+    return Math.max(1, rows.size());
+  }
+
+  /** The same for all its keys. A feed includes only rows that have been saved. */
+  int visitAll(Query.States state, StateVisitor visitor) {
+    int read = 0;
+    for (byte[] from = Keys.first(); ; ) {
+      List<Row> rows = tables.scanSaved(Table.STATE_OBLIGATIONS, from, Keys.end(), ROWS_A_SWEEP);
+      for (Row row : rows) {
+        byte[] value =
+            tables.isChanged(Table.STATE_OBLIGATIONS, row.key())
+                ? tables.get(Table.STATE_OBLIGATIONS, row.key())
+                : row.value();
+        if (value != null) {
+          visit(state, new Row(row.key(), value), visitor);
+        }
+      }
+      read += rows.size();
+      if (rows.size() < ROWS_A_SWEEP) {
+        return read;
+      }
+      from = Keys.after(rows.getLast().key());
+    }
+  }
+
+  private void visit(Query.States state, Row row, StateVisitor visitor) {
+    StoredObligation obligation = StoredObligation.of(row);
+    if (!isDead(obligation) && questions.query(obligation.question()).name().equals(state.name())) {
+      // A digest is mixed with a name in a way that undoes itself.
+      var stored = ByteBuffer.wrap(row.key());
+      var key =
+          ByteBuffer.wrap(StoredObligation.prefix(state.name(), stored.getLong(), stored.getInt()));
+      visitor.accept(obligation, key.getLong(), key.getInt());
+    }
+  }
+
   /** Deletes some rows whose windows have passed, if that is due. Returns how many it read. */
   int sweep() {
     if (owedToTheSweep < ROWS_A_SWEEP) {
       return 0;
     }
     owedToTheSweep -= ROWS_A_SWEEP;
-    List<Row> rows = tables.scanSaved(Table.OBLIGATIONS, sweepFrom, Keys.end(), ROWS_A_SWEEP);
-    rows.stream()
-        .filter(row -> isDead(StoredObligation.of(row)))
-        .filter(row -> !tables.isChanged(Table.OBLIGATIONS, row.key()))
-        .forEach(row -> delete(row.key()));
-    sweepFrom = rows.size() < ROWS_A_SWEEP ? Keys.first() : Keys.after(rows.getLast().key());
+    List<Row> rows = tables.scanSaved(swept, sweepFrom, Keys.end(), ROWS_A_SWEEP);
+    for (Row row : rows) {
+      if (isDead(StoredObligation.of(row)) && !tables.isChanged(swept, row.key())) {
+        tables.delete(swept, row.key());
+      }
+    }
+    if (rows.size() == ROWS_A_SWEEP) {
+      sweepFrom = Keys.after(rows.getLast().key());
+    } else {
+      sweepFrom = Keys.first();
+      swept =
+          swept == Table.OBLIGATIONS && !questions.states().isEmpty()
+              ? Table.STATE_OBLIGATIONS
+              : Table.OBLIGATIONS;
+    }
     return rows.size();
+  }
+
+  private Table tableOf(int question) {
+    return questions.query(question) instanceof Query.States
+        ? Table.STATE_OBLIGATIONS
+        : Table.OBLIGATIONS;
   }
 
   private int[] numbersOf(Obligations batch) {

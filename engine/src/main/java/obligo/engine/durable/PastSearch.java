@@ -14,24 +14,32 @@ final class PastSearch implements Answerer.Reply {
   private Runnable whenCancelled = () -> {};
   private boolean isCancelled;
 
-  PastSearch(Obligations batch, long through, Answerer settler) {
+  PastSearch(Feed.Stored stored, long through, Answerer settler) {
+    Obligations batch = stored.batch().obligations();
     var past = new Obligations(batch.nodes());
     batch.questions().forEach(past::number);
     for (int row = 0; row < batch.size(); row++) {
-      if (batch.from(row) <= through) {
+      long from = from(stored, row, through);
+      if (from <= through) {
         rows.add(row);
         past.add(
             batch.question(row),
             batch.keyHigh(row),
             batch.keyLow(row),
             batch.arguments(row),
-            batch.from(row),
+            from,
             Math.min(batch.to(row), through));
       }
     }
     if (!rows.isEmpty()) {
       settler.accept(past, -1, this);
     }
+  }
+
+  /** A row about a state needs the value as of now, since it will hear only of changes. */
+  static long from(Feed.Stored stored, int row, long through) {
+    long from = stored.batch().obligations().from(row);
+    return stored.isAboutAState().test(row) ? Math.clamp(through, 0, from) : from;
   }
 
   boolean isOver() {

@@ -5,12 +5,12 @@ import obligo.engine.store.Row;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
-import obligo.planner.Index;
+import obligo.planner.QueryName;
 import obligo.planner.Values;
 import obligo.protocol.Lasting.Tag;
 
 /**
- * A row of {@link obligo.engine.store.Table#OBLIGATIONS}.
+ * A row of {@link obligo.engine.store.Table#OBLIGATIONS}, or of its twin for states.
  *
  * <pre>
  * key   = digest (12 bytes) owner instance slot
@@ -20,14 +20,14 @@ import obligo.protocol.Lasting.Tag;
 record StoredObligation(
     int owner, Tag tag, int generation, int question, long from, long to, Values arguments) {
 
-  /** What the keys begin with of all obligations that ask an index about one key. */
-  static byte[] prefix(Index index, long keyHigh, long keyLow) {
-    return Keys.ofDigest(digest(index, keyHigh), (int) (keyLow ^ index.name().low()));
+  /** What the keys begin with of all obligations that ask an index, or a state, about one key. */
+  static byte[] prefix(QueryName asked, long keyHigh, long keyLow) {
+    return Keys.ofDigest(digest(asked, keyHigh), (int) (keyLow ^ asked.low()));
   }
 
   /** The first 64 bits of that. */
-  static long digest(Index index, long keyHigh) {
-    return keyHigh ^ index.name().high();
+  static long digest(QueryName asked, long keyHigh) {
+    return keyHigh ^ asked.high();
   }
 
   static byte[] key(byte[] prefix, int owner, Tag tag) {

@@ -3,7 +3,10 @@ package obligo.engine.durable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Tables;
 import obligo.planner.Index;
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class StoredQuestions {
   private final Plans plans;
   private final Names<Question> names;
-  private final List<Query.Events> queries = new ArrayList<>();
+  private final List<Query> queries = new ArrayList<>();
+  private final Map<QueryName, Query.States> states = new LinkedHashMap<>();
   private final Int2ObjectMap<List<Index>> indexesByType = new Int2ObjectOpenHashMap<>();
 
   StoredQuestions(Tables tables, Plans plans) {
@@ -41,18 +45,25 @@ final class StoredQuestions {
   /** The same for all that are stored. It is an error to ask for a query or an index before. */
   boolean areAllKnown() {
     while (queries.size() < names.size()) {
-      Query.Events query = find(names.get(queries.size()));
+      Query query = find(names.get(queries.size()));
       if (query == null) {
         return false;
       }
       queries.add(query);
-      List<Index> indexes =
-          indexesByType.computeIfAbsent(query.index().type().id(), _ -> new ArrayList<>());
-      if (indexes.stream().noneMatch(each -> each.name().equals(query.index().name()))) {
-        indexes.add(query.index());
+      switch (query) {
+        case Query.Events events -> add(events.index());
+        case Query.States state -> states.put(state.name(), state);
+        case Query.Part _ -> throw new IllegalArgumentException("No part of a rule is stored");
       }
     }
     return true;
+  }
+
+  private void add(Index index) {
+    List<Index> indexes = indexesByType.computeIfAbsent(index.type().id(), _ -> new ArrayList<>());
+    if (indexes.stream().noneMatch(each -> each.name().equals(index.name()))) {
+      indexes.add(index);
+    }
   }
 
   /** For a question that {@link #isKnown}. */
@@ -64,7 +75,7 @@ final class StoredQuestions {
     return number;
   }
 
-  Query.Events query(int number) {
+  Query query(int number) {
     return queries.get(number);
   }
 
@@ -72,13 +83,18 @@ final class StoredQuestions {
     return names.get(number).need();
   }
 
+  Collection<Query.States> states() {
+    return states.values();
+  }
+
   List<Index> indexesOf(int type) {
     return indexesByType.getOrDefault(type, List.of());
   }
 
-  private Query.@Nullable Events find(Question question) {
+  private @Nullable Query find(Question question) {
     for (int version = plans.rulebook().version(); version > 0; version--) {
-      if (plans.version(version).query(question.query()) instanceof Query.Events query) {
+      Query query = plans.version(version).query(question.query());
+      if (query != null) {
         return query;
       }
     }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.engine.join.Run;
+import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
@@ -150,6 +151,11 @@ public final class Settler implements Answerer {
         || scan != null
         || states.next() <= live.through()
         || journal.has(live.through() + 1);
+  }
+
+  /** For a state that a known version declares. */
+  public StateChanges changesOf(State state) {
+    return new StateChanges(states.historyOf(state));
   }
 
   /** A running count: about one unit for each event read, key looked up and obligation met. */

@@ -13,6 +13,8 @@ public enum Table {
   /** What owners have asked of this node, by the digest of the key. */
   OBLIGATIONS(true),
 
+  /** The same, for obligations about states. */
+  STATE_OBLIGATIONS(true),
   /** This node's events that long look-backs read, by the digest of the key. */
   EVENTS(true),
   /** The few rows that a monitor reads whole when it starts: names, gaps and cursors. */

@@ -68,6 +68,10 @@ class DurablePathTest {
         and (always[0,30] not refund(id == h.id) at a) and (eventually[10,60] capture(id == h.id) at b)
       rule slow on h: hold at a expect always[0,80] count[0,20](capture(amount == h.amount) at all) <= 17
       rule each on h: hold at b expect always[0,90] (capture() at c implies eventually[0,12] refund() at a)
+      state paid(id) from capture to refund
+      rule unpaid on h: hold at a expect always[15,50] not paid(id == h.id) at b
+      rule later on h: hold at c expect paid(id == h.id) at a implies eventually[0,60] nodes(paid(id == h.id) at all) >= 2
+      rule steady on h: hold at b expect always[0,90] eventually[0,20] not paid(id == h.id) at c
       """;
 
   private static final String LOOK_BACKS =
