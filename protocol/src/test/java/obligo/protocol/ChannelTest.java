@@ -1,0 +1,206 @@
+package obligo.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import obligo.golden.Mutations;
+import obligo.model.BadInput;
+import obligo.model.Epochs;
+import obligo.model.Layout;
+import obligo.planner.Need;
+import obligo.planner.QueryName;
+import obligo.planner.Values;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChannelTest {
+  private static final Layout LAYOUT = new Layout(List.of(0, 0, 0), 1);
+  private static final int HUB = 3;
+  private static final int KEYS = 1_000;
+
+  private final KeyDigest digest = new KeyDigest(1);
+  private long nowMs;
+
+  @ParameterizedTest
+  @ValueSource(ints = {Fingerprints.ADAPTIVE, Fingerprints.WHOLE_KEYS, 1, 4, 9})
+  void aHubReadsEveryKeyWholeAndInOrderHoweverOftenItGuessesWrong(int setting) {
+    var hub = new Fingerprints(setting);
+    List<Link> links = List.of(new Link(0, HUB, hub), new Link(1, HUB, hub), new Link(2, HUB, hub));
+    var random = new SplittableRandom(setting);
+    for (int turn = 0; turn < 3_000; turn++, nowMs += random.nextInt(20)) {
+      Link link = links.get(random.nextInt(links.size()));
+      switch (random.nextInt(3)) {
+        case 0 -> link.ask(batchOf(30, random.longs(5, turn, turn + 40).map(this::scattered)));
+        case 1 -> link.ask(batchOf(30, random.longs(5, 0, 1L << 23)));
+        default -> link.carryBack();
+      }
+      link.carry();
+    }
+    nowMs += KnownKeys.WAIT_MS;
+    links.forEach(Link::settle);
+
+    for (Link link : links) {
+      assertThat(link.arrived)
+          .map(FrameCodecTest::contents)
+          .isEqualTo(link.sent.stream().map(FrameCodecTest::contents).toList());
+    }
+  }
+
+  @Test
+  void aKeyIsSpeltToAHubOnceThoughTwoNodesTellOfItTogether() {
+    var hub = new Fingerprints(Fingerprints.ADAPTIVE);
+    List<Link> links = List.of(new Link(0, HUB, hub), new Link(1, HUB, hub));
+    links.forEach(link -> link.ask(batchOf(30, LongStream.range(0, KEYS).map(this::scattered))));
+    links.forEach(Link::carry);
+    links.forEach(Link::settle);
+
+    assertThat(links).allMatch(link -> link.arrived.size() == 1);
+    assertThat(links.getFirst().bytes).isBetween(12 * KEYS, 13 * KEYS);
+    assertThat(links.getLast().bytes).isBetween(4 * KEYS, 5 * KEYS);
+  }
+
+  @Test
+  void aNodeThatNeverSpellsAKeyHoldsUpAnotherOnlyBriefly() {
+    var hub = new Fingerprints(Fingerprints.ADAPTIVE);
+    var silent = new Link(0, HUB, hub);
+    var other = new Link(1, HUB, hub);
+    for (Link link : List.of(silent, other)) {
+      link.ask(batchOf(30, LongStream.of(scattered(1))));
+      link.carry();
+    }
+    other.settle();
+    assertThat(other.arrived).isEmpty();
+
+    nowMs = other.far.dueMs();
+    other.settle();
+    assertThat(nowMs).isEqualTo(KnownKeys.WAIT_MS);
+    assertThat(other.arrived).hasSize(1);
+  }
+
+  @Test
+  void serialKeysArriveWholeForAByteOrSo() {
+    var link = new Link(0, 1, new Fingerprints(Fingerprints.ADAPTIVE));
+    link.ask(batchOf(30, LongStream.range(0, KEYS).map(key -> 7_000_000 + 9 * key)));
+    link.settle();
+
+    assertThat(FrameCodecTest.contents(link.arrived.getFirst()))
+        .isEqualTo(FrameCodecTest.contents(link.sent.getFirst()));
+    assertThat(link.bytes).isLessThan(KEYS);
+  }
+
+  @Test
+  void aNodeGetsPrefixesOnlyOnceItHasToldItsCrowdAndOnlyForShortWindows() {
+    var settler = new Fingerprints(Fingerprints.ADAPTIVE);
+    settler.setCrowd(Crowd.of(1_000, 0));
+    var link = new Link(0, 1, settler);
+    link.ask(batchOf(30, LongStream.of(scattered(1))));
+    link.far.write(new Notice.LowWatermark(0));
+    link.settle();
+    Obligations brief = batchOf(30, LongStream.of(scattered(2)));
+    brief.add(0, brief.keyHigh(0), brief.keyLow(0), Values.NONE, 0, Epochs.FOREVER);
+    link.ask(brief);
+    link.settle();
+
+    Obligations read = ((Frame.Ask) link.arrived.getLast()).obligations();
+    assertThat(((Frame.Ask) link.arrived.getFirst()).obligations().prefixBits(0)).isZero();
+    assertThat(List.of(read.prefixBits(0), read.prefixBits(1))).containsExactly(23, 0);
+    assertThat(read.keyHigh(0)).isEqualTo(brief.keyHigh(0) & -1L << (Long.SIZE - 23));
+    assertThat(read.keyHigh(1)).isEqualTo(brief.keyHigh(0));
+  }
+
+  @Test
+  void damagedMessagesToAHubAreHeldOrReadOrRefusedAsBadInput() {
+    var link = new Link(0, HUB, new Fingerprints(Fingerprints.ADAPTIVE));
+    link.ask(batchOf(30, LongStream.of(scattered(1), 5, 6, 7, scattered(1))));
+    byte[] frames = link.near.takeMessage();
+    link.far.receive(frames);
+    var _ = link.far.next(0);
+    link.near.receive(link.far.takeMessage());
+    byte[] spelling = link.near.takeMessage();
+    var mutations = new Mutations();
+    mutations.check(
+        5_000,
+        () -> mutations.damage(frames),
+        bytes -> {
+          var hub = new Channel(LAYOUT, HUB, 0, new Fingerprints(Fingerprints.ADAPTIVE));
+          for (byte[] message : List.of(bytes, spelling)) {
+            Throwable thrown = catchThrowable(() -> take(hub, message));
+            if (thrown != null) {
+              assertThat(thrown).isInstanceOf(BadInput.class);
+              return;
+            }
+          }
+        });
+  }
+
+  private static void take(Channel channel, byte[] message) {
+    channel.receive(message);
+    var _ = channel.next(0);
+  }
+
+  /** A number that has no neighbours. */
+  private long scattered(long key) {
+    return new SplittableRandom(key).nextLong();
+  }
+
+  private Obligations batchOf(long lastEpoch, LongStream keys) {
+    var batch = new Obligations(new int[] {1});
+    int question = batch.number(new Question(new QueryName(1, 2), Need.ANY));
+    keys.forEach(
+        key -> {
+          digest.word(key);
+          digest.finish();
+          batch.add(question, digest.high(), digest.low(), Values.NONE, 0, lastEpoch);
+        });
+    return batch;
+  }
+
+  /** One session, in which the near end asks. */
+  private final class Link {
+    final Channel near;
+    final Channel far;
+    final List<Frame> sent = new ArrayList<>();
+    final List<Frame> arrived = new ArrayList<>();
+    int bytes;
+
+    Link(int asker, int peer, Fingerprints ofPeer) {
+      near = new Channel(LAYOUT, asker, peer, new Fingerprints(Fingerprints.ADAPTIVE));
+      far = new Channel(LAYOUT, peer, asker, ofPeer);
+    }
+
+    void ask(Obligations batch) {
+      var ask = new Frame.Ask(sent.size(), -1, batch);
+      sent.add(ask);
+      near.writeShort(ask);
+    }
+
+    void carry() {
+      if (near.hasMessage()) {
+        byte[] message = near.takeMessage();
+        bytes += message.length;
+        far.receive(message);
+      }
+      for (var message = far.next(nowMs); message != null; message = far.next(nowMs)) {
+        arrived.addAll(message.frames());
+      }
+    }
+
+    void carryBack() {
+      if (far.hasMessage()) {
+        take(near, far.takeMessage());
+      }
+    }
+
+    void settle() {
+      do {
+        carryBack();
+        carry();
+      } while (far.hasMessage());
+    }
+  }
+}
