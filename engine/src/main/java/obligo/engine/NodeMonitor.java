@@ -74,7 +74,8 @@ public final class NodeMonitor implements Monitor {
             journal,
             cache.digestSecret(),
             cache.pastEpochs(),
-            journal.checkpoint().orElse(null));
+            journal.checkpoint().orElse(null),
+            context.limits().ofSettler());
     plans =
         new Plans(
             context.rulebook(),
@@ -248,6 +249,11 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
       (durable == null ? settler : durable.answerer()).accept(batch, answeredThrough, reply);
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return settler.hasRoom();
     }
 
     @Override

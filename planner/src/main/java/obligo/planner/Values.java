@@ -36,7 +36,7 @@ public record Values(long[] words, String[] texts) {
   }
 
   public boolean isEmpty() {
-    return this == NONE || words.length + texts.length == 0;
+    return words.length + texts.length == 0;
   }
 
   Event asEvent() {

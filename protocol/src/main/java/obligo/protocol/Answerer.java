@@ -1,10 +1,20 @@
 package obligo.protocol;
 
+import java.util.function.Supplier;
+
 /** What turns obligations into answers: a node's settler, or a hub's router. */
 public interface Answerer {
   /** The way back to whoever asked one batch. */
   interface Reply {
     void send(Answers answers);
+
+    /**
+     * Sends one more answer and gives the batch up, for want of room. The asker soon asks for the
+     * rest. False if this asker cannot, in which case nothing is sent.
+     */
+    default boolean handBack(Supplier<Answers> answers) {
+      return false;
+    }
 
     /** False while too many bytes wait to leave for the asker. Put off what can wait. */
     boolean hasCredit();

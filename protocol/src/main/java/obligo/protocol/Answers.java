@@ -14,11 +14,22 @@ import obligo.model.Epochs;
  *
  * <p>A node's answers also hold nothing beyond their coverage. So if the node restarts they stand,
  * and its successor is asked for the rest. A hub's answers may run ahead of their coverage, and are
- * void if the hub is lost.
+ * void if the hub is lost. A settler that finds too many matches at once sends some {@linkplain
+ * #isAhead ahead}, but the asker's session keeps those until an answer covers them.
  *
  * @param gaps those that no earlier answer to this batch has told
  */
 public record Answers(Matches matches, List<Gap> gaps, Coverage coverage) {
+  /** Whether it has a match beyond its coverage. */
+  public boolean isAhead() {
+    for (int row = 0; row < matches.size(); row++) {
+      if (matches.epoch(row) > coverage.through()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether this ends the batch, which both sides then forget. */
   public boolean isLast() {
     return coverage.least() == Epochs.FOREVER;

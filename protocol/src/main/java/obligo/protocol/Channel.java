@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Channel {
   /**
+   * What a peer has sent in one piece.
+   *
    * @param witnesses the {@link Check} of all its matches' witnesses, in their order
    */
   public record Message(List<Frame> frames, long witnesses) {}

@@ -4,11 +4,14 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /** One item in a session between two monitors. The asker numbers its batches. */
 public sealed interface Frame
-    permits Frame.Ask, Frame.Cancel, Frame.Answer, Frame.Silence, Notice, Lasting {
+    permits Frame.Ask, Frame.Cancel, Frame.HandBack, Frame.Answer, Frame.Silence, Notice, Lasting {
   /** See {@link Answerer#accept}. */
   record Ask(long batch, long answeredThrough, Obligations obligations) implements Frame {}
 
   record Cancel(long batch) implements Frame {}
+
+  /** A settler has forgotten this batch for want of room. See {@link Answerer.Reply#handBack}. */
+  record HandBack(long batch) implements Frame {}
 
   record Answer(long batch, Answers answers) implements Frame {}
 

@@ -36,6 +36,7 @@ public final class FrameCodec {
   private static final int LOW_WATERMARK = 6;
   private static final int LEASE = 7;
   private static final int SILENCE = 8;
+  private static final int HAND_BACK = 9;
 
   private final Layout layout;
   private final ObligationsCodec obligations;
@@ -43,7 +44,7 @@ public final class FrameCodec {
   private final LastingCodec lasting;
 
   /** By the kind of the frame before. */
-  private final Odds[] kinds = Stream.generate(Odds::new).limit(SILENCE + 1).toArray(Odds[]::new);
+  private final Odds[] kinds = Stream.generate(Odds::new).limit(HAND_BACK + 1).toArray(Odds[]::new);
 
   private final Odds askedSteps = new Odds();
   private final Odds resumptions = new Odds();
@@ -105,6 +106,10 @@ public final class FrameCodec {
         out.signed(answeredSteps, answer.batch() - answered);
         answered = answer.batch();
         answers.write(out, answer.answers());
+      }
+      case Frame.HandBack handBack -> {
+        writeKind(HAND_BACK);
+        out.signed(handBack.batch() - answered);
       }
       case Frame.Silence silence -> write(silence);
       case Lasting about -> {
@@ -212,6 +217,7 @@ public final class FrameCodec {
         answered += in.signed(answeredSteps);
         yield new Frame.Answer(answered, answers.read(in));
       }
+      case HAND_BACK -> new Frame.HandBack(answered + in.signed());
       case SILENCE -> readSilence(in);
       case LASTING -> lasting.read(in);
       case LEASE ->

@@ -44,9 +44,7 @@ final class KeyCodec {
   private long high;
   private int low;
 
-  /**
-   * @param isExchanged whether keys go to a hub, through a {@link KeyExchange}
-   */
+  /** {@code isExchanged} tells whether keys go to a hub, through a {@link KeyExchange}. */
   KeyCodec(int nodes, boolean isExchanged) {
     this.isExchanged = isExchanged;
     serials = new SeriesCodec(isExchanged ? 512 : 32);

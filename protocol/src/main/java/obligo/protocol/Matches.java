@@ -73,6 +73,18 @@ public final class Matches {
     words[size * WIDTH - 1] = keyHigh;
   }
 
+  /** Adds the rows of another answer to the same batch. */
+  public void addAll(Matches others) {
+    for (int row = 0; row < others.size; row++) {
+      add(
+          others.obligation(row),
+          others.node(row),
+          others.epoch(row),
+          others.value(row),
+          others.report(row));
+    }
+  }
+
   /** Makes room for so many rows in all. */
   public void reserve(int rows) {
     if (rows * WIDTH > words.length) {

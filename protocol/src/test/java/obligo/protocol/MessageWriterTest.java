@@ -14,7 +14,7 @@ class MessageWriterTest {
       var out = new MessageWriter();
       long[] values = new SplittableRandom(seed).longs(seed % 200).toArray();
       for (long value : values) {
-        out.signed(writers[0], value >> value);
+        out.signed(writers[0], value >> (value & 63));
         out.symbol(writers[1], Long.numberOfTrailingZeros(value));
         // Runs of ones make carries travel far.
         out.bits(value < 0 ? -1 : value, Long.SIZE);
@@ -22,7 +22,7 @@ class MessageWriterTest {
       }
       var in = new MessageReader(out.finish());
       for (long value : values) {
-        assertThat(in.signed(readers[0])).as("seed %d", seed).isEqualTo(value >> value);
+        assertThat(in.signed(readers[0])).as("seed %d", seed).isEqualTo(value >> (value & 63));
         assertThat(in.symbol(readers[1])).isEqualTo(Long.numberOfTrailingZeros(value));
         assertThat(in.bits(Long.SIZE)).isEqualTo(value < 0 ? -1 : value);
         assertThat(in.choice(5)).isEqualTo((int) value & 3);

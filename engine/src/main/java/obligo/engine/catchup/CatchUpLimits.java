@@ -1,5 +1,7 @@
 package obligo.engine.catchup;
 
+import obligo.engine.settler.SettlerLimits;
+
 /**
  * When catch-up pauses, parks and regroups. No verdict depends on these.
  *
@@ -27,6 +29,11 @@ public record CatchUpLimits(
 
   /** Makes the rare paths common, for the simulator. */
   public static final CatchUpLimits TINY = new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true);
+
+  /** A settler's are tiny when these are. */
+  public SettlerLimits ofSettler() {
+    return workAStep == TINY.workAStep ? SettlerLimits.TINY : SettlerLimits.USUAL;
+  }
 
   public CatchUpLimits withoutLivePath() {
     return new CatchUpLimits(

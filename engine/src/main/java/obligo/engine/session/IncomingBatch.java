@@ -1,5 +1,6 @@
 package obligo.engine.session;
 
+import java.util.function.Supplier;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -40,6 +41,15 @@ final class IncomingBatch implements Answerer.Reply {
     if (answers.isLast()) {
       session.incoming.remove(id);
     }
+  }
+
+  @Override
+  public boolean handBack(Supplier<Answers> answers) {
+    if (!isCancelled) {
+      session.incoming.remove(id);
+      sessions.handBack(session, this, answers.get());
+    }
+    return true;
   }
 
   @Override

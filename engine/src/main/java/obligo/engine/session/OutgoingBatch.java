@@ -2,10 +2,12 @@ package obligo.engine.session;
 
 import obligo.model.BadInput;
 import obligo.protocol.Answers;
+import obligo.protocol.AnswersAhead;
 import obligo.protocol.Channel;
 import obligo.protocol.Frame;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import org.jspecify.annotations.Nullable;
 
 /** A batch that this monitor has asked of a peer. It outlives their sessions. */
 final class OutgoingBatch {
@@ -22,6 +24,7 @@ final class OutgoingBatch {
   private long id;
   private boolean wantsWholeKeys;
   private long answeredThrough = -1;
+  private @Nullable AnswersAhead ahead;
 
   OutgoingBatch(
       long id, int peer, boolean isOfAHub, Obligations obligations, Peers.Listener listener) {
@@ -58,6 +61,7 @@ final class OutgoingBatch {
 
   /** What asks for all that is unanswered, at the start of a session. */
   Frame.Ask ask() {
+    ahead = null;
     return new Frame.Ask(id, isOfAHub ? -1 : answeredThrough, obligations);
   }
 
@@ -78,7 +82,14 @@ final class OutgoingBatch {
         throw new BadInput("An answer has a match for no obligation");
       }
     }
-    answeredThrough = through;
-    listener.answered(answers);
+    if (ahead == null && !isOfAHub && answers.isAhead()) {
+      ahead = new AnswersAhead();
+    }
+    Answers covered = ahead == null ? answers : ahead.add(answers);
+    if (covered != null) {
+      ahead = null;
+      answeredThrough = through;
+      listener.answered(covered);
+    }
   }
 }

@@ -70,6 +70,11 @@ public final class Sessions implements Peers {
   /** More than this is a backlog, which gains nothing by waiting for company. */
   private static final int MOST_DEFERRED_ROWS = 50_000;
 
+  /** A batch that a settler had no room for is asked again after so long. */
+  private static final int HANDED_BACK_MS = 300;
+
+  private record HandedBack(OutgoingBatch batch, long dueMs) {}
+
   private final Layout layout;
   private final int self;
   private final Host host;
@@ -78,6 +83,7 @@ public final class Sessions implements Peers {
   private final @Nullable Session[] sessions;
   private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
   private final Queue<Frame> toSelf = new ArrayDeque<>();
+  private final Queue<HandedBack> handedBack = new ArrayDeque<>();
 
   /** Batches are numbered for each peer, so that an answer names its batch in a few bits. */
   private final long[] nextBatch;
@@ -118,7 +124,21 @@ public final class Sessions implements Peers {
         transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
       }
     }
+    while (!handedBack.isEmpty() && handedBack.element().dueMs <= nowMs) {
+      askForTheRest(handedBack.remove().batch);
+    }
     deliverToSelf();
+  }
+
+  private void askForTheRest(OutgoingBatch asked) {
+    if (asked.isCancelled || asked.hasLeft) {
+      return;
+    } else if (asked.peer == self) {
+      asked.hasLeft = true;
+      toSelf.add(asked.ask());
+    } else {
+      sendWithin(asked.peer, 0, 0, session -> session.ask(asked));
+    }
   }
 
   /** Acts on what this monitor has sent itself, and on whatever that makes it send. */
@@ -135,6 +155,7 @@ public final class Sessions implements Peers {
     for (int peer = holding.nextSetBit(0); peer >= 0; peer = holding.nextSetBit(peer + 1)) {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
     }
+    dueMs = handedBack.isEmpty() ? dueMs : Math.min(dueMs, handedBack.element().dueMs);
     return toSelf.isEmpty() ? dueMs : nowMs;
   }
 
@@ -251,6 +272,22 @@ public final class Sessions implements Peers {
     }
   }
 
+  void handBack(Session session, IncomingBatch batch, Answers last) {
+    List<Frame> frames = List.of(new Frame.Answer(batch.id, last), new Frame.HandBack(batch.id));
+    if (session.peer == self) {
+      toSelf.addAll(frames);
+      return;
+    }
+    sendWithin(
+        session.peer,
+        batch.waitMs,
+        last.matches().size(),
+        own -> {
+          batch.silence = null;
+          frames.forEach(own.channel::write);
+        });
+  }
+
   /** Has a frame with so many rows leave within this time. */
   private void sendWithin(int peer, int waitMs, int rows, Consumer<Session> writing) {
     if (waitMs > 0 && layout.isHub(peer) && !layout.isHub(self) && !turns.areOver()) {
@@ -304,6 +341,13 @@ public final class Sessions implements Peers {
         }
       }
       case Frame.Answer answer -> take(peer, answer.batch(), answer.answers());
+      case Frame.HandBack handBack -> {
+        OutgoingBatch asked = outgoing.get(keyOf(peer, handBack.batch()));
+        if (asked != null) {
+          asked.hasLeft = false;
+          handedBack.add(new HandedBack(asked, nowMs + HANDED_BACK_MS));
+        }
+      }
       case Frame.Silence silence -> {
         var answers = new Answers(new Matches(), List.of(), silence.coverage());
         silence.batches().forEach(batch -> take(peer, batch, answers));

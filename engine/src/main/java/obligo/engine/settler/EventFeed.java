@@ -17,7 +17,7 @@ final class EventFeed extends OpenBatch {
   }
 
   @Override
-  int findEvents(Run run) {
+  int findEvents(Run run, int mostMatches) {
     int before = findings().size();
     int end = run.endOfPartition(feed.partition(), feed.partitions());
     int row = run.startOfPartition(feed.partition(), feed.partitions());

@@ -39,11 +39,25 @@ final class Join {
   /** The members that are due in the very next epoch, as most are. They need no sorting. */
   private final List<Member> dueNext = new ArrayList<>();
 
+  /** The batches that have put rows off, and so have left or are about to. */
+  private final List<OpenBatch> overflowed = new ArrayList<>();
+
+  private final int mostMatches;
+
+  /** How many matches it has found since it last answered. */
+  private int found;
+
   private long through;
   private long serials;
 
-  Join(long through) {
+  Join(long through, int mostMatches) {
+    this.mostMatches = mostMatches;
     this.through = through;
+  }
+
+  /** Whether it should answer before it takes more. */
+  boolean isFull() {
+    return found >= mostMatches;
   }
 
   /** The last epoch that it has taken. */
@@ -85,9 +99,14 @@ final class Join {
 
   /** Takes the next epochs, and returns how many obligations met an event. */
   int take(Run run) {
+    int leaving = overflowed.size();
     int met = watches.probe(run);
+    for (OpenBatch batch : overflowed.subList(leaving, overflowed.size())) {
+      batch.advance(through);
+      remove(batch);
+    }
     for (OpenBatch feed : feeds) {
-      met += feed.findEvents(run);
+      met += feed.findEvents(run, mostMatches);
     }
     if (!run.span().gaps().isEmpty()) {
       members.forEach(
@@ -122,8 +141,11 @@ final class Join {
     through = Math.max(through, needless);
   }
 
-  /** Sends the answers that are due. Batches that cannot go on for want of credit leave. */
+  /** Sends the answers that are due. Batches with too many matches unsent leave. */
   void answer(Consumer<OpenBatch> stalled) {
+    found = 0;
+    overflowed.forEach(stalled);
+    overflowed.clear();
     if (awake.isEmpty()) {
       return;
     }
@@ -185,14 +207,22 @@ final class Join {
 
     @Override
     public void meet(int row, Run run) {
-      ((KeyedBatch) requireNonNull(batch)).match(row, run);
-      wake();
+      meet(row, run, KeyedBatch.ANY_KEY);
     }
 
     @Override
     public void meet(int row, Run run, int start) {
-      ((KeyedBatch) requireNonNull(batch)).match(row, run, start);
-      wake();
+      var keyed = (KeyedBatch) requireNonNull(batch);
+      if (found < mostMatches) {
+        found -= keyed.findings().size();
+        keyed.match(row, run, start);
+        found += keyed.findings().size();
+        wake();
+        return;
+      } else if (keyed.unfinished() == null) {
+        overflowed.add(keyed);
+      }
+      keyed.putOff(row, run, start);
     }
 
     void wake() {

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import obligo.engine.join.Run;
-import obligo.engine.settler.StateHistory.Key;
 import obligo.model.Prefetch;
 import obligo.planner.Query;
 import obligo.protocol.Matches;
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers obligations, each of which is about one key. */
 final class KeyedBatch extends OpenBatch {
   private static final byte NOT_TOLD = -1;
+
+  /** In place of where a key begins in a run: wherever any that fits does. */
+  static final int ANY_KEY = -1;
 
   private final int node;
   private final Obligations rows;
@@ -31,9 +34,15 @@ final class KeyedBatch extends OpenBatch {
   private final byte[] told;
 
   /** For a state's row that has only a prefix, the first key that fitted. */
-  private final Int2ObjectMap<Key> boundKeys = new Int2ObjectOpenHashMap<>(0);
+  private final Int2ObjectMap<StateKey> boundKeys = new Int2ObjectOpenHashMap<>(0);
 
+  /** The rows about states whose windows are not over. */
   private final IntArrayList stateRows = new IntArrayList(0);
+
+  /** Each is a row, and where its key begins in the unfinished run. */
+  private final LongArrayList putOff = new LongArrayList(0);
+
+  private @Nullable Run unfinished;
 
   /** {@code asked} has the query of each of the batch's questions. */
   KeyedBatch(int node, Request request, List<Query> asked, NodeStates states) {
@@ -56,7 +65,7 @@ final class KeyedBatch extends OpenBatch {
         stateRows.add(row);
       }
     }
-    told = new byte[rows.size()];
+    told = new byte[stateRows.isEmpty() ? 0 : rows.size()];
     Arrays.fill(told, request.answeredThrough() < 0 ? (byte) Matches.OFF : NOT_TOLD);
   }
 
@@ -89,33 +98,64 @@ final class KeyedBatch extends OpenBatch {
   }
 
   @Override
-  int findEvents(Run run) {
+  int findEvents(Run run, int mostMatches) {
+    if (unfinished != null) {
+      return resume(run, mostMatches);
+    }
     long[] highs = new long[Math.min(rows.size(), Prefetch.BUNCH)];
     int[] bunch = new int[highs.length];
     for (int row = 0; row < rows.size(); ) {
       int count = 0;
       for (; row < rows.size() && count < bunch.length; row++) {
-        if (wantsEvents(row, through() + 1)) {
+        if (rows.from(row) <= run.span().to() && wantsEvents(row, firstOf(run))) {
           highs[count] = filedHigh(row);
           bunch[count++] = row;
         }
       }
       run.prefetch(highs, count);
       for (int i = 0; i < count; i++) {
-        match(bunch[i], run);
+        if (findings().size() < mostMatches) {
+          match(bunch[i], run, ANY_KEY);
+        } else {
+          putOff(bunch[i], run, ANY_KEY);
+        }
       }
     }
     return rows.size();
   }
 
-  /** Finds what a run has for one row that {@link #wantsEvents}. */
-  void match(int row, Run run) {
-    findings().search(row, queryOf(row), run, through() + 1);
+  private long firstOf(Run run) {
+    return Math.max(through() + 1, run.span().from());
   }
 
-  /** The same, for the one key that begins at a row of the run. */
+  private int resume(Run run, int mostMatches) {
+    int work = 0;
+    for (; !putOff.isEmpty() && findings().size() < mostMatches; work++) {
+      long next = putOff.popLong();
+      match((int) (next >>> Integer.SIZE), run, (int) next);
+    }
+    unfinished = putOff.isEmpty() ? null : run;
+    return work;
+  }
+
+  /** Finds what a run has for one row, under the key that begins at {@code start}. */
   void match(int row, Run run, int start) {
-    findings().searchKey(row, queryOf(row), run, start, through() + 1);
+    if (start == ANY_KEY) {
+      findings().search(row, queryOf(row), run, through() + 1);
+    } else {
+      findings().searchKey(row, queryOf(row), run, start, through() + 1);
+    }
+  }
+
+  /** Leaves that to a later {@link #lookUp} of the run. */
+  void putOff(int row, Run run, int start) {
+    unfinished = run;
+    putOff.add((long) row << Integer.SIZE | Integer.toUnsignedLong(start));
+  }
+
+  @Override
+  @Nullable Run unfinished() {
+    return unfinished;
   }
 
   int prefixBits(int row) {
@@ -124,9 +164,15 @@ final class KeyedBatch extends OpenBatch {
 
   @Override
   void findStates(long epoch) {
+    int kept = 0;
     for (int i = 0; i < stateRows.size(); i++) {
-      readState(stateRows.getInt(i), epoch);
+      int row = stateRows.getInt(i);
+      readState(row, epoch);
+      if (rows.to(row) > epoch) {
+        stateRows.set(kept++, row);
+      }
     }
+    stateRows.size(kept);
   }
 
   private void readState(int row, long epoch) {
@@ -138,7 +184,8 @@ final class KeyedBatch extends OpenBatch {
       return;
     }
     int bits = rows.prefixBits(row);
-    Key key = bits == 0 ? new Key(rows.keyHigh(row), (int) rows.keyLow(row)) : boundKeys.get(row);
+    StateKey key =
+        bits == 0 ? new StateKey(rows.keyHigh(row), (int) rows.keyLow(row)) : boundKeys.get(row);
     boolean binds = key == null && (key = history.keyWithPrefix(rows.keyHigh(row), bits)) != null;
     int first = binds ? findings().matches().size() : 0;
     if (binds) {
@@ -157,7 +204,7 @@ final class KeyedBatch extends OpenBatch {
             findings().matches().add(row, node, since, value);
           }
         });
-    if (binds) {
+    if (binds && key != null) {
       findings().matches().setWitness(first, Matches.witnessOf(key.high(), key.low()));
     }
   }

@@ -6,6 +6,7 @@ import obligo.engine.join.Run;
 import obligo.protocol.Answerer.Reply;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that a node is answering. Every epoch through {@link #through} has been searched for all
@@ -15,20 +16,31 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   private final Reply reply;
   private final Findings findings;
   private final DueEpochs dueEpochs;
+  private final long bytes;
+  private @Nullable Room room;
   private long through;
   private long due;
   private boolean ended;
 
   OpenBatch(Request request) {
     reply = request.reply();
+    bytes = Room.bytesOf(request.batch());
     findings = new Findings(request.batch());
     dueEpochs = new DueEpochs(request.batch());
     through = Math.max(request.answeredThrough(), findings.firstEpoch() - 1);
     due = dueEpochs.after(through);
   }
 
-  /** Finds the events that a run has for it after {@link #through}, and returns the work done. */
-  abstract int findEvents(Run run);
+  /**
+   * Finds the events that a run has for it after {@link #through}, and returns the work done. It
+   * may put rows off once it holds so many matches.
+   */
+  abstract int findEvents(Run run, int mostMatches);
+
+  /** The run in which it has put rows off. No other may be searched until that one has been. */
+  @Nullable Run unfinished() {
+    return null;
+  }
 
   /** Finds the values of its states in the epochs after {@link #through}, up to this one. */
   abstract void findStates(long epoch);
@@ -64,11 +76,34 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   }
 
   /** Searches the run that holds its next epoch, and returns the work done. */
-  final int lookUp(Run run) {
-    int work = findEvents(run);
-    noteGaps(run);
-    advance(run.span().to());
+  final int lookUp(Run run, int mostMatches) {
+    int work = findEvents(run, mostMatches);
+    if (unfinished() == null) {
+      noteGaps(run);
+      advance(run.span().to());
+    }
     return work;
+  }
+
+  /** Has it counted in this room from now on, or in none. */
+  final void moveTo(@Nullable Room next) {
+    if (room != null) {
+      room.add(-bytes);
+    }
+    room = next;
+    if (next != null) {
+      next.add(bytes);
+    }
+  }
+
+  /** Moves it to a room, or hands it back if that is full. False if it has thus ended. */
+  final boolean waitIn(Room next) {
+    // A feed costs little, and what is put off would be searched again and again in vain.
+    boolean stays = next == room || !next.isFull() || !(this instanceof KeyedBatch);
+    ended =
+        !stays && unfinished() == null && reply.handBack(() -> findings.take(Coverage.of(through)));
+    moveTo(ended ? null : next);
+    return !ended;
   }
 
   final void noteGaps(Run run) {
@@ -85,12 +120,14 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     }
   }
 
-  /** Sends an answer if one is due. It is an error to have searched beyond {@link #through}. */
+  /** Sends an answer if one is due. Only an unfinished run may have been searched beyond it. */
   final void answer() {
     if (!ended && (isComplete() || findings.size() > 0 || due <= through)) {
       ended = isComplete();
-      due = dueEpochs.after(through);
+      // What is sent ahead is of no use until an answer covers it.
+      due = unfinished() == null ? dueEpochs.after(through) : through + 1;
       reply.send(findings.take(ended ? Coverage.EVERYTHING : Coverage.of(through)));
+      moveTo(ended ? null : room);
     }
   }
 }

@@ -18,12 +18,17 @@ final class Scan {
   private final Join join;
   private final @Nullable KeyIndex filed;
 
-  Scan(JournalReader journal, Filer filer, KeyIndex index, List<OpenBatch> batches) {
+  Scan(
+      JournalReader journal,
+      Filer filer,
+      KeyIndex index,
+      List<OpenBatch> batches,
+      int mostMatches) {
     this.journal = journal;
     this.filer = filer;
     this.index = index;
     long through = batches.stream().mapToLong(OpenBatch::through).min().orElseThrow();
-    join = new Join(through);
+    join = new Join(through, mostMatches);
     batches.forEach(join::add);
     filed = index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
   }
@@ -52,7 +57,7 @@ final class Scan {
     }
     long work = 0;
     long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
-    while (work < budget && !isOver() && join.through() < last) {
+    while (work < budget && !join.isFull() && !isOver() && join.through() < last) {
       Batch epochs = journal.read(join.through() + 1, index.first() - 1);
       Run run = filer.file(epochs);
       work += 1L + epochs.events().size() + join.take(run);

@@ -17,9 +17,12 @@ import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
 import obligo.protocol.Crowd;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So a late batch costs a lookup for each row and run, and reads no journal unless it is older
  * than the index. It leaves from any place with its last answer, or when it is cancelled.
+ *
+ * <p>One that finds its {@link Room} full is answered as far as it has come, and handed back. So
+ * its asker polls while there is a shortage.
  */
 public final class Settler implements Answerer {
   /** Moving so many rows in a merge counts as one unit of work. */
   static final int MOVES_A_UNIT = 16;
 
-  private static final long DEFAULT_INDEX_BYTES = 64L << 20;
+  /** A batch that ends within so many epochs is brief. */
+  private static final int BRIEF_EPOCHS = 128;
 
   /** If it has the room, the index serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
@@ -57,7 +64,14 @@ public final class Settler implements Answerer {
   private final JournalReader journal;
   private final Filer filer;
   private final NodeStates states;
-  private final long indexBytes;
+  private final SettlerLimits limits;
+
+  /** For batches that have yet to be looked at, for live ones that end soon, and for scans. */
+  private final Room arrivals;
+
+  private final Room brief;
+  private final Room past;
+  private final Room others;
   private final Map<QueryName, Query> queries = new HashMap<>();
   private final List<Request> unplanned = new ArrayList<>();
   private final Deque<OpenBatch> behind = new ArrayDeque<>();
@@ -79,29 +93,33 @@ public final class Settler implements Answerer {
    */
   public Settler(
       int node, SavedEpochs journal, long secret, long pastEpochs, byte @Nullable [] checkpoint) {
-    this(node, journal, secret, pastEpochs, checkpoint, DEFAULT_INDEX_BYTES);
+    this(node, journal, secret, pastEpochs, checkpoint, SettlerLimits.USUAL);
   }
 
-  /** The same, with a bound on the heap that the index of recent epochs takes. */
+  /** The same, with other bounds on its heap. */
   public Settler(
       int node,
       SavedEpochs journal,
       long secret,
       long pastEpochs,
       byte @Nullable [] checkpoint,
-      long indexBytes) {
+      SettlerLimits limits) {
     this.node = node;
     this.saved = journal;
     this.journal = new JournalReader(journal);
-    this.indexBytes = indexBytes;
+    this.limits = limits;
+    arrivals = new Room(limits.roomBytes());
+    brief = new Room(limits.roomBytes());
+    past = new Room(limits.roomBytes());
+    others = new Room(limits.roomBytes());
     var digest = new KeyDigest(secret);
     filer = new Filer(node, digest);
     states = new NodeStates(journal, digest, pastEpochs > 0);
     if (checkpoint != null) {
       states.restore(checkpoint);
     }
-    live = new Join(journal.next() - 1);
-    index = new KeyIndex(live.through() + 1, indexBytes, LATE_EPOCHS);
+    live = new Join(journal.next() - 1, limits.matches());
+    index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS);
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -123,17 +141,38 @@ public final class Settler implements Answerer {
     }
     if (outdatesIndex) {
       endScan();
-      index = new KeyIndex(live.through() + 1, indexBytes, LATE_EPOCHS + longestPast);
+      index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS + longestPast);
     }
-    unplanned.removeIf(this::open);
+    unplanned.removeIf(request -> open(request) && forget(request));
   }
 
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
     var request = new Request(batch, answeredThrough, reply);
-    if (!open(request)) {
+    if (!open(request)
+        && !(others.isFull() && reply.handBack(() -> nothingAfter(answeredThrough)))) {
       unplanned.add(request);
+      others.add(Room.bytesOf(batch));
     }
+  }
+
+  private static Answers nothingAfter(long epoch) {
+    return new Answers(new Matches(), List.of(), Coverage.of(epoch));
+  }
+
+  private boolean forget(Request unplannedOne) {
+    others.add(-Room.bytesOf(unplannedOne.batch()));
+    return true;
+  }
+
+  /** False while it has too many batches that it has yet to look at. Steps alone mend that. */
+  public boolean hasRoom() {
+    return !arrivals.isFull();
+  }
+
+  /** The heap that its batches take, by estimate. */
+  public long batchBytes() {
+    return arrivals.bytes() + brief.bytes() + past.bytes() + others.bytes();
   }
 
   /**
@@ -143,10 +182,11 @@ public final class Settler implements Answerer {
   public boolean step(int budget) {
     dropCancelled();
     replayStates(live.through() + 1, budget);
-    stalled.removeIf(batch -> batch.hasEnded() || (canGoOn(batch) && behind.add(batch)));
+    resumeStalled();
     lookUp(budget);
     followJournal(budget);
     scan(budget);
+    resumeStalled();
     return !behind.isEmpty()
         || scan != null
         || states.next() <= live.through()
@@ -212,6 +252,7 @@ public final class Settler implements Answerer {
     OpenBatch batch = open(request, asked);
     workDone += request.batch().size();
     request.reply().onCancel(() -> cancelled.add(batch));
+    batch.moveTo(arrivals);
     behind.add(batch);
     return true;
   }
@@ -230,9 +271,10 @@ public final class Settler implements Answerer {
   }
 
   private void dropCancelled() {
-    unplanned.removeIf(request -> request.reply().isCancelled());
+    unplanned.removeIf(request -> request.reply().isCancelled() && forget(request));
     while (!cancelled.isEmpty()) {
       OpenBatch batch = cancelled.remove();
+      batch.moveTo(null);
       live.remove(batch);
       if (scan != null) {
         scan.remove(batch);
@@ -250,6 +292,10 @@ public final class Settler implements Answerer {
     }
   }
 
+  private void resumeStalled() {
+    stalled.removeIf(batch -> batch.hasEnded() || (canGoOn(batch) && behind.add(batch)));
+  }
+
   private boolean canGoOn(OpenBatch batch) {
     return batch.hasCredit() && batch.hasStatesThrough(live.through());
   }
@@ -261,11 +307,15 @@ public final class Settler implements Answerer {
       if (batch.hasEnded()) {
         continue;
       } else if (!canGoOn(batch)) {
-        stalled.add(batch);
+        if (batch.waitIn(others)) {
+          stalled.add(batch);
+        }
         continue;
       }
-      while (workDone < limit && !batch.isComplete() && isIndexed(batch.through() + 1)) {
-        workDone += batch.lookUp(index.runOf(batch.through() + 1));
+      for (Run run = nextRun(batch);
+          run != null && workDone < limit && batch.findings().size() < limits.matches();
+          run = nextRun(batch)) {
+        workDone += batch.lookUp(run, limits.matches());
       }
       workDone += 1L + batch.findings().size();
       batch.answer();
@@ -275,23 +325,33 @@ public final class Settler implements Answerer {
     }
   }
 
-  private boolean isIndexed(long epoch) {
-    return epoch >= index.first() && epoch <= live.through();
+  /** The run that a batch is to look up next, if it needs one that is in the heap. */
+  private @Nullable Run nextRun(OpenBatch batch) {
+    long epoch = batch.through() + 1;
+    if (batch.isComplete()) {
+      return null;
+    } else if (batch.unfinished() != null) {
+      return batch.unfinished();
+    }
+    return epoch >= index.first() && epoch <= live.through() ? index.runOf(epoch) : null;
   }
 
   private void place(OpenBatch batch) {
-    if (batch.through() >= live.through()) {
-      live.add(batch);
-    } else if (isIndexed(batch.through() + 1)) {
+    if (nextRun(batch) != null) {
       behind.add(batch);
-    } else if (scan == null || !scan.admit(batch)) {
+    } else if (batch.through() >= live.through()) {
+      boolean isBrief = batch.findings().lastEpoch() - live.through() <= BRIEF_EPOCHS;
+      if (batch.waitIn(isBrief ? brief : others)) {
+        live.add(batch);
+      }
+    } else if (batch.waitIn(past) && (scan == null || !scan.admit(batch))) {
       unscanned.add(batch);
     }
   }
 
   private void followJournal(int budget) {
     long limit = workDone + budget;
-    while (workDone < limit && journal.has(live.through() + 1)) {
+    while (workDone < limit && !live.isFull() && journal.has(live.through() + 1)) {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
       states.follow(epochs);
       Run run = filer.file(epochs);
@@ -308,7 +368,7 @@ public final class Settler implements Answerer {
       if (unscanned.isEmpty()) {
         return;
       }
-      scan = new Scan(journal, filer, index, unscanned);
+      scan = new Scan(journal, filer, index, unscanned, limits.matches());
       unscanned.clear();
     }
     // It has twice the present's share, or it might never reach an index that moves on.

@@ -19,7 +19,7 @@ final class StateFeed extends OpenBatch {
   }
 
   @Override
-  int findEvents(Run run) {
+  int findEvents(Run run, int mostMatches) {
     return 1;
   }
 

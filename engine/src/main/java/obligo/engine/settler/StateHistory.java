@@ -33,13 +33,10 @@ final class StateHistory {
   /** A row of a {@link Feed}. */
   record Change(long epoch, long keyHigh, int keyLow, int value) {}
 
-  /** 96 bits of a digest, which is what the checkpoints of format level 1 hold. */
-  record Key(long high, int low) {}
-
   private static final Timeline NO_EVENTS = new Timeline();
 
   /** In the order of their last events, so that recent changes are found at the end. */
-  private final SequencedMap<Key, Timeline> keys = new LinkedHashMap<>();
+  private final SequencedMap<StateKey, Timeline> keys = new LinkedHashMap<>();
 
   private final PrefixTable prefixes = new PrefixTable();
 
@@ -115,7 +112,7 @@ final class StateHistory {
     }
     digest.finish();
     int known = keys.size();
-    var digested = new Key(digest.high(), (int) digest.low());
+    var digested = new StateKey(digest.high(), (int) digest.low());
     Timeline own = keys.computeIfAbsent(digested, _ -> new Timeline());
     if (keys.size() > known) {
       prefixes.add(digested, keys.keySet());
@@ -130,7 +127,7 @@ final class StateHistory {
   }
 
   /** Any key that begins so. If there is none, all that do have only the values of the resets. */
-  @Nullable Key keyWithPrefix(long prefix, int bits) {
+  @Nullable StateKey keyWithPrefix(long prefix, int bits) {
     return prefixes.find(prefix, bits);
   }
 
@@ -142,7 +139,7 @@ final class StateHistory {
     if (from < first) {
       sink.value(from, Matches.UNKNOWN);
     }
-    Timeline own = keys.getOrDefault(new Key(keyHigh, (int) keyLow), NO_EVENTS);
+    Timeline own = keys.getOrDefault(new StateKey(keyHigh, (int) keyLow), NO_EVENTS);
     for (long epoch = Math.max(from, first); epoch <= to; ) {
       int event = own.lastThrough(epoch);
       int reset = resets.lastThrough(epoch);
@@ -173,16 +170,17 @@ final class StateHistory {
           new Change(Math.max(from, resets.epoch(at)), 0, 0, Feed.RESET + resets.value(at)));
     }
     for (var entry : keys.reversed().entrySet()) {
-      Key key = entry.getKey();
+      StateKey key = entry.getKey();
       Timeline own = entry.getValue();
       if (!isStart && own.lastEpoch() < from) {
         break;
       }
-      if (chosen.test(key.high)) {
+      if (chosen.test(key.high())) {
         int inForce = own.lastThrough(from);
         int at = isStart && outlasts(own, inForce, reset) ? inForce : own.lastThrough(from - 1) + 1;
         for (; own.epoch(at) <= to; at++) {
-          changes.add(new Change(Math.max(from, own.epoch(at)), key.high, key.low, own.value(at)));
+          changes.add(
+              new Change(Math.max(from, own.epoch(at)), key.high(), key.low(), own.value(at)));
         }
       }
     }
@@ -235,8 +233,8 @@ final class StateHistory {
     out.writeVarint(keys.size());
     keys.forEach(
         (key, own) -> {
-          out.writeLong(key.high);
-          out.writeZigzag(key.low);
+          out.writeLong(key.high());
+          out.writeZigzag(key.low());
           own.write(out);
         });
   }
@@ -249,7 +247,7 @@ final class StateHistory {
       throw in.bad("a state has no first value");
     }
     for (int left = in.readCount(); left > 0; left--) {
-      history.keys.put(new Key(in.readLong(), (int) in.readZigzag()), Timeline.read(in));
+      history.keys.put(new StateKey(in.readLong(), (int) in.readZigzag()), Timeline.read(in));
     }
     history.prefixes.fill(history.keys.keySet());
     return history;

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.settler.Settler;
+import obligo.engine.settler.SettlerLimits;
 import obligo.model.Layout;
 import obligo.planner.Plan;
 import obligo.protocol.Answerer;
@@ -30,14 +31,14 @@ final class TestCluster implements Peers {
   long answersSent;
   private final Plan plan;
   private final long pastEpochs;
-  private final long indexBytes;
+  private final SettlerLimits limits;
   private final FrameCodec writer;
   private final FrameCodec reader;
 
   TestCluster(Plan plan, List<TraceJournal> journals, long pastEpochs, long indexBytes) {
     this.plan = plan;
     this.pastEpochs = pastEpochs;
-    this.indexBytes = indexBytes;
+    limits = SettlerLimits.USUAL.withIndexBytes(indexBytes);
     var layout = new Layout(Collections.nCopies(journals.size(), 0), 1);
     writer = new FrameCodec(layout);
     reader = new FrameCodec(layout);
@@ -106,7 +107,7 @@ final class TestCluster implements Peers {
     Node(int number, TraceJournal journal) {
       this.number = number;
       this.journal = journal;
-      settler = new Settler(number, journal, SECRET, pastEpochs, null, indexBytes);
+      settler = new Settler(number, journal, SECRET, pastEpochs, null, limits);
     }
 
     void learnRules() {
@@ -138,7 +139,7 @@ final class TestCluster implements Peers {
     void restart() {
       inFlight.clear();
       hasLearntRules = false;
-      settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, indexBytes);
+      settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, limits);
       open.forEach(asked -> asked.reply = asked.send());
     }
   }

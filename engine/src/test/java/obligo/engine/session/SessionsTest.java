@@ -103,6 +103,58 @@ class SessionsTest {
     assertThat(asker.hasCredit(NODE)).isTrue();
   }
 
+  @Test
+  void aMatchForAnotherKeyIsNeverHeardAndTheRestIsAskedAgain() {
+    ask(NODE, 2);
+    answer(NODE, 3, matchAt(2, Matches.witnessOf(1, 1)));
+    answer(NODE, 7, matchAt(5, Matches.witnessOf(1, 2)));
+
+    assertThat(heard).containsExactly("match at 2", "through 3");
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 3L);
+    assertThat(parties.get(NODE).replies.getFirst().isCancelled()).isTrue();
+  }
+
+  @Test
+  void twoKeysThatAreTakenForEachOtherDoNotCancel() {
+    ask(NODE, 2);
+    Matches swapped = matchAt(2, Matches.witnessOf(0, 0));
+    swapped.add(0, NODE, 2, 1);
+    swapped.setWitness(1, Matches.witnessOf(1, 1));
+    answer(NODE, 3, swapped);
+
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void matchesAheadOfTheirCoverageAreHeardOnlyWithItAndDieWithTheirNode() {
+    ask(NODE, 2);
+    answer(NODE, 3, matchAt(5, Matches.NO_WITNESS));
+    restart(NODE);
+    answer(NODE, 3, matchAt(5, Matches.NO_WITNESS));
+    assertThat(heard).isEmpty();
+
+    answer(NODE, 5);
+    assertThat(heard).containsExactly("match at 5", "through 5");
+  }
+
+  @Test
+  void aBatchThatIsHandedBackIsAskedForTheRest() {
+    ask(NODE, 1);
+    var last = new Answers(new Matches(), List.of(), Coverage.of(7));
+    assertThat(parties.get(NODE).replies.getLast().handBack(() -> last)).isTrue();
+    run();
+
+    assertThat(heard).containsExactly("through 7");
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 7L);
+  }
+
+  private static Matches matchAt(long epoch, long witness) {
+    var matches = new Matches();
+    matches.add(1, NODE, epoch, 1);
+    matches.setWitness(0, witness);
+    return matches;
+  }
+
   private Peers.Inquiry ask(int participant, int rows) {
     Peers.Inquiry inquiry =
         parties.getFirst().sessions.ask(participant, batchOf(rows), new Recorder());
@@ -118,11 +170,15 @@ class SessionsTest {
   }
 
   private void answer(int participant, long through) {
+    answer(participant, through, new Matches());
+  }
+
+  private void answer(int participant, long through, Matches matches) {
     parties
         .get(participant)
         .replies
         .getLast()
-        .send(new Answers(new Matches(), List.of(), Coverage.of(through)));
+        .send(new Answers(matches, List.of(), Coverage.of(through)));
     run();
   }
 
@@ -144,6 +200,9 @@ class SessionsTest {
   private final class Recorder implements Peers.Listener {
     @Override
     public void answered(Answers answers) {
+      for (int row = 0; row < answers.matches().size(); row++) {
+        heard.add("match at " + answers.matches().epoch(row));
+      }
       heard.add("through " + answers.coverage().least());
     }
 

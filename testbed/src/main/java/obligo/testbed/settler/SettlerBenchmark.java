@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import obligo.engine.settler.Settler;
+import obligo.engine.settler.SettlerLimits;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -116,7 +117,8 @@ public final class SettlerBenchmark {
     private long matches;
 
     Node(long indexBytes) {
-      settler = new Settler(0, this, SECRET, 0, null, indexBytes);
+      settler =
+          new Settler(0, this, SECRET, 0, null, SettlerLimits.USUAL.withIndexBytes(indexBytes));
       settler.addPlan(PLAN);
     }
 
