@@ -78,7 +78,14 @@ public final class HubMonitor implements Hub {
             host);
     sessions = new Sessions(layout, self, wire, host, new Fingerprints(context.fingerprintBits()));
     router = new Router(sessions, layout.partitionOf(self), layout.partitions());
-    plans = new Plans(context.rulebook(), context.planCache(), router::addPlan);
+    plans =
+        new Plans(
+            context.rulebook(),
+            context.planCache(),
+            plan -> {
+              router.addPlan(plan);
+              sessions.add(context.planCache().vocabularyOf(plan));
+            });
     membership = new Membership(layout, self, sessions);
     checkpoints =
         new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));

@@ -76,6 +76,8 @@ public final class NodeMonitor implements Monitor {
             cache.pastEpochs(),
             journal.checkpoint().orElse(null),
             context.limits().ofSettler());
+    fingerprints = new Fingerprints(context.fingerprintBits());
+    sessions = new Sessions(context.layout(), self, wire, new Host(), fingerprints);
     plans =
         new Plans(
             context.rulebook(),
@@ -83,9 +85,8 @@ public final class NodeMonitor implements Monitor {
             plan -> {
               settler.addPlan(plan);
               urgent.addPlan(plan);
+              sessions.add(cache.vocabularyOf(plan));
             });
-    fingerprints = new Fingerprints(context.fingerprintBits());
-    sessions = new Sessions(context.layout(), self, wire, new Host(), fingerprints);
     transport = sessions.transport();
     release = new JournalRelease(context, journal, producer, settler);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Obligations#prefixBits prefixes}, and it is for the asker to verify what they match.
  *
  * <pre>
- * message = frames, is the crowd new, [crowd], has witnesses, [their check]
+ * message = frames, is the vocabulary new, [its id], is the crowd new, [crowd], has witnesses, [their check]
  * </pre>
  */
 public final class Channel {
@@ -25,20 +25,28 @@ public final class Channel {
   public record Message(List<Frame> frames, long witnesses) {}
 
   private final Fingerprints own;
+  private final Vocabularies vocabularies;
+  private final Shapes shapesSent;
   private final boolean peerIsHub;
   private final FrameCodec writer;
   private final FrameCodec reader;
   private final @Nullable KeyExchange exchange;
   private final Queue<MessageReader> arrived = new ArrayDeque<>(1);
+  private final Odds news = new Odds();
+  private final Odds newsHeard = new Odds();
+  private long vocabularyTold = Vocabulary.EMPTY.id();
+  private long vocabularyHeard = Vocabulary.EMPTY.id();
   private Crowd told = Crowd.UNKNOWN;
   private Crowd heard = Crowd.UNKNOWN;
 
-  public Channel(Layout layout, int self, int peer, Fingerprints own) {
+  public Channel(Layout layout, int self, int peer, Fingerprints own, Vocabularies vocabularies) {
+    this.vocabularies = vocabularies;
+    shapesSent = new Shapes(vocabularies);
     this.own = own;
     peerIsHub = layout.isHub(peer);
     boolean isHub = layout.isHub(self);
-    writer = new FrameCodec(layout, peerIsHub);
-    reader = new FrameCodec(layout, isHub);
+    writer = new FrameCodec(layout, peerIsHub, shapesSent);
+    reader = new FrameCodec(layout, isHub, new Shapes(vocabularies));
     exchange = peerIsHub || isHub ? new KeyExchange(peerIsHub, isHub ? own.known : null) : null;
   }
 
@@ -77,6 +85,10 @@ public final class Channel {
 
   private MessageWriter endMessage() {
     MessageWriter out = writer.endMessage();
+    if (out.flag(news, vocabularies.newestId() != vocabularyTold)) {
+      vocabularyTold = vocabularies.newestId();
+      out.bits(vocabularyTold, Long.SIZE);
+    }
     if (out.flag(!own.crowd().equals(told))) {
       told = own.crowd();
       out.choice(told.events(), Long.SIZE + 1);
@@ -111,6 +123,11 @@ public final class Channel {
     }
     List<Frame> frames = new ArrayList<>();
     reader.read(in, frames::add);
+    if (in.flag(newsHeard)) {
+      vocabularyHeard = in.bits(Long.SIZE);
+    }
+    // This monitor may only just have learnt what the peer has had for a while.
+    shapesSent.offer(vocabularyHeard);
     if (in.flag()) {
       heard = new Crowd(in.choice(Long.SIZE + 1), in.choice(Long.SIZE + 1));
     }

@@ -65,14 +65,14 @@ public final class FrameCodec {
 
   /** Its messages stand alone, and have every key whole. */
   public FrameCodec(Layout layout) {
-    this(layout, false);
+    this(layout, false, new Shapes(new Vocabularies()));
   }
 
   /** {@code isExchanged} tells whether keys go through a {@link KeyExchange}. */
-  FrameCodec(Layout layout, boolean isExchanged) {
+  FrameCodec(Layout layout, boolean isExchanged, Shapes shapes) {
     this.layout = layout;
     var keys = new KeyCodec(layout.nodes(), isExchanged);
-    obligations = new ObligationsCodec(layout.nodes(), keys);
+    obligations = new ObligationsCodec(layout.nodes(), keys, shapes);
     answers = new AnswersCodec(layout.nodes(), keys);
     lasting = new LastingCodec(obligations, answers);
   }

@@ -6,13 +6,14 @@ import java.util.Arrays;
  * Codes the keys of one direction of a session, each in the cheapest form that it has.
  *
  * <pre>
- * form    is                                           goes to
- * serial  a step from a key of its series              anybody
- * prefix  the first bits, which the settler matches    a node
- * recent  how many keys ago it was sent                a hub
- * spelt   96 bits, or a turn in a {@link KeyExchange}  anybody, or a hub
- * opening spelt, and it gives its series a number      the same
- * none    nothing: the key is 0                        anybody
+ * form     is                                           goes to
+ * serial   a step from a key of its series              anybody
+ * prefix   the first bits, which the settler matches    a node
+ * recent   how many keys ago it was sent                a hub
+ * spelt    a turn in a {@link KeyExchange}, or 96 bits  a hub, or a node
+ * outright 96 bits, which saves the exchange's two legs anybody
+ * opening  96 bits, and it gives its series a number    anybody
+ * none     nothing: the key is 0                        anybody
  * </pre>
  */
 final class KeyCodec {
@@ -22,7 +23,11 @@ final class KeyCodec {
   private static final int RECENT = 3;
   private static final int OPENING = 4;
   private static final int NONE = 5;
-  private static final int FORMS = 6;
+  private static final int OUTRIGHT = 6;
+  private static final int FORMS = 7;
+
+  /** In place of the bits of a prefix: the key is needed whole, and no hub could guess it. */
+  static final int LIKELY_NEW = -1;
 
   /** A hub remembers about so many keys for all its sessions together. */
   private static final int RECENT_AT_A_HUB = 1 << 20;
@@ -81,12 +86,13 @@ final class KeyCodec {
       case PREFIX -> out.bits(high >>> -prefixBits, prefixBits);
       case SERIAL -> serials.write(out, number, low);
       case RECENT -> out.number(distances, distance);
-      case SPELT, OPENING -> spell(out);
+      case SPELT -> spell(out, isExchanged);
+      case OPENING, OUTRIGHT -> spell(out, false);
       default -> {}
     }
     if (form == OPENING) {
       serials.add(series, low, true);
-    } else if (isExchanged && (form == RECENT || form == SPELT)) {
+    } else if (isExchanged && (form == RECENT || form == SPELT || form == OUTRIGHT)) {
       placesInRing[hash()] = (short) nextInRing;
       remember();
     }
@@ -97,16 +103,16 @@ final class KeyCodec {
     if (high == 0 && low == 0) {
       return NONE;
     } else if (number != SeriesCodec.UNKNOWN
-        && (prefixBits == 0 || serials.isNearLast(number, low))) {
+        && (prefixBits <= 0 || serials.isNearLast(number, low))) {
       return SERIAL;
     } else if (serials.followsAnother(series, low)) {
       return number == SeriesCodec.UNKNOWN ? OPENING : SERIAL;
     }
-    return prefixBits > 0 ? PREFIX : SPELT;
+    return prefixBits > 0 ? PREFIX : prefixBits == LIKELY_NEW ? OUTRIGHT : SPELT;
   }
 
-  private void spell(MessageWriter out) {
-    if (isExchanged) {
+  private void spell(MessageWriter out, boolean inExchange) {
+    if (inExchange) {
       out.keys.add(high);
       out.keys.add(low);
     } else {
@@ -128,16 +134,17 @@ final class KeyCodec {
         int at = placeAgo((int) in.within(in.number(distances), 0, recentHighs.length - 1L));
         set(recentHighs[at], recentLows[at]);
       }
-      case SPELT, OPENING -> {
-        high = isExchanged ? in.keyWord() : in.bits(Long.SIZE);
-        low = (int) (isExchanged ? in.keyWord() : in.bits(Integer.SIZE));
+      case SPELT, OPENING, OUTRIGHT -> {
+        boolean inExchange = isExchanged && form == SPELT;
+        high = inExchange ? in.keyWord() : in.bits(Long.SIZE);
+        low = (int) (inExchange ? in.keyWord() : in.bits(Integer.SIZE));
       }
       case NONE -> set(0, 0);
       default -> throw in.bytes.bad("a key has an unknown form");
     }
     if (form == OPENING) {
       serials.add(KeyDigest.series(high, low), low, false);
-    } else if (isExchanged && (form == RECENT || form == SPELT)) {
+    } else if (isExchanged && (form == RECENT || form == SPELT || form == OUTRIGHT)) {
       remember();
     }
     return form;

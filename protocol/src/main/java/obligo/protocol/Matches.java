@@ -94,8 +94,31 @@ public final class Matches {
 
   /** Adds another node's events to a row's count. The row then names no node. */
   public void addToCount(int row, long count) {
-    words[row * WIDTH] |= Integer.toUnsignedLong(Facts.ANY_NODE);
+    setNode(row, Facts.ANY_NODE);
     words[row * WIDTH + 2] += count;
+  }
+
+  /** Names no node where the row's place has only one, which saves the bits of its number. */
+  public void dropImpliedNodes(Obligations asked) {
+    for (int row = 0; row < size && asked.isMixed(); row++) {
+      if (asked.nodesOf(obligation(row)).length == 1) {
+        setNode(row, Facts.ANY_NODE);
+      }
+    }
+  }
+
+  /** Undoes {@link #dropImpliedNodes}. */
+  public void nameImpliedNodes(Obligations asked) {
+    for (int row = 0; row < size && asked.isMixed(); row++) {
+      int[] place = asked.nodesOf(obligation(row));
+      if (place.length == 1) {
+        setNode(row, place[0]);
+      }
+    }
+  }
+
+  private void setNode(int row, int node) {
+    words[row * WIDTH] = (words[row * WIDTH] & -1L << Integer.SIZE) | Integer.toUnsignedLong(node);
   }
 
   public void setWitness(int row, long witness) {

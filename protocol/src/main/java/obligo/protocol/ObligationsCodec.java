@@ -46,7 +46,7 @@ final class ObligationsCodec {
 
   private final PlacesCodec places;
   private final KeyCodec keys;
-  private final Shapes shapes = new Shapes();
+  private final Shapes shapes;
   private final ValuesCodec arguments = new ValuesCodec();
   private final Odds traits = new Odds();
   private final Odds prefixLengths = new Odds();
@@ -67,7 +67,8 @@ final class ObligationsCodec {
 
   private Values argumentsOfKey = Values.NONE;
 
-  ObligationsCodec(int nodes, KeyCodec keys) {
+  ObligationsCodec(int nodes, KeyCodec keys, Shapes shapes) {
+    this.shapes = shapes;
     places = new PlacesCodec(nodes);
     this.keys = keys;
   }
@@ -88,14 +89,15 @@ final class ObligationsCodec {
     for (int row = 0; row < batch.size(); row++) {
       int bits = Crowd.mayShorten(batch, row) ? prefixBits : 0;
       boolean isSameKey = row > 0 && hasLastKey(batch, row) && (bits > 0 || !hasPrefix);
-      Shape shape = Shapes.of(asked[batch.question(row)], batch, row);
+      Shape shape = shapes.of(asked[batch.question(row)], batch, row);
       writeWindow(out, shape, batch.from(row), isSameKey);
       if (batch.isMixed()) {
         places.write(out, batch.nodesOf(row), shape.number, isSameKey);
       }
       if (!isSameKey) {
         int low = (int) batch.keyLow(row);
-        shape.keyForm = keys.write(out, batch.keyHigh(row), low, shape.keyForm, bits);
+        int least = bits == 0 && batch.nodesOf(row).length == 1 ? KeyCodec.LIKELY_NEW : bits;
+        shape.keyForm = keys.write(out, batch.keyHigh(row), low, shape.keyForm, least);
         hasPrefix = shape.keyForm == KeyCodec.PREFIX;
         argumentsOfKey = Values.NONE;
       }
@@ -245,7 +247,7 @@ final class ObligationsCodec {
     long best = anchor;
     long mostUses = -1;
     for (int row = 0; row < Math.min(batch.size(), ANCHOR_ROWS); row++) {
-      Shape shape = Shapes.of(asked[batch.question(row)], batch, row);
+      Shape shape = shapes.of(asked[batch.question(row)], batch, row);
       if (shape.uses > mostUses) {
         mostUses = shape.uses;
         best = batch.from(row) - shape.offset;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * begin afresh between two batches, once there are too many.
  *
  * <pre>
- * shape    = 1 + its number | 0, question, length of the window, is due at its end, layout
+ * shape    = 1 + its number | 0, how it is spelt, [a vocabulary], its entry there or a question,
+ *            [length of the window, is due at its end, layout]
  * question = its number | the next number, name (16 bytes), need, is feed
  * </pre>
  */
@@ -25,6 +26,11 @@ final class Shapes {
 
   /** A shape that lies further down its question's chain is spelt again. */
   private static final int MOST_CHAINED = 256;
+
+  // How a new shape is spelt.
+  private static final int LISTED = 1;
+  private static final int AS_LISTED = 1 << 1;
+  private static final int SWITCHES = 1 << 2;
 
   private static final Need[] NEEDS = Need.values();
 
@@ -68,6 +74,7 @@ final class Shapes {
     @Nullable Odds successors;
 
     private @Nullable Shape next;
+    private int entry = Vocabulary.ABSENT;
 
     private Shape(Asked asked, long epochs, boolean isDueAtEnd, long layout) {
       this.asked = asked;
@@ -75,12 +82,31 @@ final class Shapes {
       this.isDueAtEnd = isDueAtEnd;
       this.layout = layout;
     }
+
+    private boolean isLike(Vocabulary.Entry listed) {
+      return epochs == listed.epochs()
+          && isDueAtEnd == listed.isDueAtEnd()
+          && layout == listed.layout();
+    }
   }
 
   private final Map<Question, Asked> byQuestion = new HashMap<>();
   private final List<Asked> questions = new ArrayList<>();
   private final List<Shape> shapes = new ArrayList<>();
   private final Odds numbers = new Odds();
+  private final Odds spellings = new Odds();
+  private final Vocabularies vocabularies;
+  private Vocabulary vocabulary = Vocabulary.EMPTY;
+  private long toldId = Vocabulary.EMPTY.id();
+
+  Shapes(Vocabularies vocabularies) {
+    this.vocabularies = vocabularies;
+  }
+
+  /** Has the writer use this vocabulary, which the reader has, if it has it too. */
+  void offer(long id) {
+    vocabulary = vocabularies.get(id);
+  }
 
   /** Returns whether it did forget all. */
   boolean forgetIfFull() {
@@ -103,7 +129,7 @@ final class Shapes {
   }
 
   /** The shape of a row, whose question this is. It may have yet to be spelt. */
-  static Shape of(Asked asked, Obligations batch, int row) {
+  Shape of(Asked asked, Obligations batch, int row) {
     long epochs = batch.to(row) == FOREVER ? 0 : batch.to(row) - batch.from(row) + 1;
     boolean isDueAtEnd = batch.isDueAtEnd(row);
     long layout = ValuesCodec.layoutOf(batch.arguments(row));
@@ -122,6 +148,8 @@ final class Shapes {
       shape = shape.next;
     }
     var added = new Shape(asked, epochs, isDueAtEnd, layout);
+    added.entry = vocabulary.find(asked.question, epochs, isDueAtEnd);
+    added.offset = added.entry == Vocabulary.ABSENT ? 0 : vocabulary.get(added.entry).offset();
     added.next = asked.firstShape;
     asked.firstShape = added;
     return added;
@@ -133,13 +161,30 @@ final class Shapes {
 
   void write(MessageWriter out, Shape shape) {
     out.number(numbers, shape.number + 1L);
-    if (shape.number < 0) {
+    if (shape.number >= 0) {
+      return;
+    }
+    boolean isListed = shape.entry != Vocabulary.ABSENT;
+    boolean isAsListed = isListed && shape.isLike(vocabulary.get(shape.entry));
+    boolean switches = isListed && vocabulary.id() != toldId;
+    out.symbol(
+        spellings,
+        (isListed ? LISTED : 0) | (isAsListed ? AS_LISTED : 0) | (switches ? SWITCHES : 0));
+    if (switches) {
+      toldId = vocabulary.id();
+      out.bits(toldId, Long.SIZE);
+    }
+    if (isListed) {
+      out.choice(shape.entry, vocabulary.size());
+    } else {
       write(out, shape.asked);
+    }
+    if (!isAsListed) {
       out.number(shape.epochs);
       var _ = out.flag(shape.isDueAtEnd);
       ValuesCodec.writeLayout(out, shape.layout);
-      add(shape);
     }
+    add(shape);
   }
 
   Shape read(MessageReader in) {
@@ -147,7 +192,20 @@ final class Shapes {
     if (number >= 0) {
       return shapes.get(number);
     }
-    add(new Shape(readQuestion(in), in.number(), in.flag(), ValuesCodec.readLayout(in)));
+    int spelling = in.symbol(spellings);
+    if ((spelling & SWITCHES) != 0) {
+      vocabulary = vocabularies.get(in.bits(Long.SIZE));
+    }
+    Vocabulary.Entry entry =
+        (spelling & LISTED) == 0
+            ? null
+            : vocabulary.get(in.choice((int) in.within(vocabulary.size(), 1, Integer.MAX_VALUE)));
+    Asked asked = entry == null ? readQuestion(in) : of(entry.question());
+    add(
+        entry != null && (spelling & AS_LISTED) != 0
+            ? new Shape(asked, entry.epochs(), entry.isDueAtEnd(), entry.layout())
+            : new Shape(asked, in.number(), in.flag(), ValuesCodec.readLayout(in)));
+    shapes.getLast().offset = entry == null ? 0 : entry.offset();
     return shapes.getLast();
   }
 
@@ -168,7 +226,7 @@ final class Shapes {
       return questions.get(in.choice((int) in.within(questions.size(), 1, Integer.MAX_VALUE)));
     }
     QueryName name = QueryName.read(in.bytes);
-    questions.add(new Asked(new Question(name, NEEDS[in.choice(NEEDS.length)], in.flag())));
+    questions.add(of(new Question(name, NEEDS[in.choice(NEEDS.length)], in.flag())));
     return questions.getLast();
   }
 

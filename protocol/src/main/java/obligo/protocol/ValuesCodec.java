@@ -38,7 +38,11 @@ final class ValuesCodec {
   private final Odds textRepeats = new Odds();
 
   static long layoutOf(Values values) {
-    return values.words().length | (long) values.texts().length << Integer.SIZE;
+    return layoutOf(values.words().length, values.texts().length);
+  }
+
+  static long layoutOf(int words, int texts) {
+    return words | (long) texts << Integer.SIZE;
   }
 
   static void writeLayout(MessageWriter out, long layout) {

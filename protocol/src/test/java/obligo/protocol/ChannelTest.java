@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import obligo.golden.Mutations;
+import obligo.language.Rules;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.planner.Lookup;
 import obligo.planner.Need;
+import obligo.planner.Plan;
 import obligo.planner.QueryName;
+import obligo.planner.RulePlan;
 import obligo.planner.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +120,45 @@ class ChannelTest {
   }
 
   @Test
+  void aShapeIsNamedByItsNumberOnlyWhileBothEndsHaveItsVocabulary() {
+    var link = new Link(0, 1, new Fingerprints(Fingerprints.ADAPTIVE));
+    List<Integer> sizes = new ArrayList<>();
+    for (int version = 0; version < 4; version++) {
+      Plan plan = planOf(version);
+      link.nearHas.add(Vocabulary.of(plan));
+      // The far end is a version behind in the third turn.
+      link.farHas.add(Vocabulary.of(planOf(version == 2 ? 1 : version)));
+      link.far.write(new Notice.LowWatermark(0));
+      link.settle();
+      var batch = new Obligations(new int[] {1});
+      for (RulePlan rule : plan.rules()) {
+        Lookup lookup = rule.lookups().getFirst();
+        int question = batch.number(new Question(lookup.query().name(), lookup.need()));
+        batch.add(question, 1, 1, Values.NONE, 100, 100 + lookup.last() + rule.number() % 2);
+      }
+      link.bytes = 0;
+      link.ask(batch);
+      link.settle();
+      sizes.add(link.bytes);
+    }
+
+    assertThat(link.arrived)
+        .map(FrameCodecTest::contents)
+        .isEqualTo(link.sent.stream().map(FrameCodecTest::contents).toList());
+    assertThat(sizes).map(bytes -> bytes < 50 * 5).containsExactly(true, true, false, true);
+  }
+
+  private static Plan planOf(int version) {
+    var rules = new StringBuilder("event seen(id: int, v: int)\n");
+    for (int rule = 0; rule < 50; rule++) {
+      rules.append(
+          "rule r%d on s: seen at a expect eventually[0,9] seen(id == s.id, v > %d) at b\n"
+              .formatted(rule, 50 * version + rule));
+    }
+    return Plan.of(Rules.compile(rules.toString(), new Topology(List.of("a", "b"), Map.of())));
+  }
+
+  @Test
   void damagedMessagesToAHubAreHeldOrReadOrRefusedAsBadInput() {
     var link = new Link(0, HUB, new Fingerprints(Fingerprints.ADAPTIVE));
     link.ask(batchOf(30, LongStream.of(scattered(1), 5, 6, 7, scattered(1))));
@@ -127,7 +172,9 @@ class ChannelTest {
         5_000,
         () -> mutations.damage(frames),
         bytes -> {
-          var hub = new Channel(LAYOUT, HUB, 0, new Fingerprints(Fingerprints.ADAPTIVE));
+          var hub =
+              new Channel(
+                  LAYOUT, HUB, 0, new Fingerprints(Fingerprints.ADAPTIVE), new Vocabularies());
           for (byte[] message : List.of(bytes, spelling)) {
             Throwable thrown = catchThrowable(() -> take(hub, message));
             if (thrown != null) {
@@ -149,7 +196,7 @@ class ChannelTest {
   }
 
   private Obligations batchOf(long lastEpoch, LongStream keys) {
-    var batch = new Obligations(new int[] {1});
+    var batch = new Obligations(new int[] {1, 2});
     int question = batch.number(new Question(new QueryName(1, 2), Need.ANY));
     keys.forEach(
         key -> {
@@ -162,6 +209,8 @@ class ChannelTest {
 
   /** One session, in which the near end asks. */
   private final class Link {
+    final Vocabularies nearHas = new Vocabularies();
+    final Vocabularies farHas = new Vocabularies();
     final Channel near;
     final Channel far;
     final List<Frame> sent = new ArrayList<>();
@@ -169,8 +218,8 @@ class ChannelTest {
     int bytes;
 
     Link(int asker, int peer, Fingerprints ofPeer) {
-      near = new Channel(LAYOUT, asker, peer, new Fingerprints(Fingerprints.ADAPTIVE));
-      far = new Channel(LAYOUT, peer, asker, ofPeer);
+      near = new Channel(LAYOUT, asker, peer, new Fingerprints(Fingerprints.ADAPTIVE), nearHas);
+      far = new Channel(LAYOUT, peer, asker, ofPeer, farHas);
     }
 
     void ask(Obligations batch) {

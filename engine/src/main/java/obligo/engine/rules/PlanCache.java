@@ -2,15 +2,18 @@ package obligo.engine.rules;
 
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.planner.Ability;
 import obligo.planner.Plan;
+import obligo.protocol.Vocabulary;
 
 /** Compiles each version of a cluster's rules once, for all the monitors of a process. */
 public final class PlanCache {
   private final Map<Long, Plan> byVersionId = new HashMap<>();
+  private final IdentityHashMap<Plan, Vocabulary> vocabularies = new IdentityHashMap<>();
   private final long digestSecret;
   private final long pastEpochs;
 
@@ -39,7 +42,11 @@ public final class PlanCache {
 
   /** Compiles a version before a monitor needs it. */
   public void prepare(Rulebook.Version version) {
-    var _ = of(version);
+    var _ = vocabularyOf(of(version));
+  }
+
+  public synchronized Vocabulary vocabularyOf(Plan plan) {
+    return vocabularies.computeIfAbsent(plan, Vocabulary::of);
   }
 
   synchronized Plan of(Rulebook.Version version) {

@@ -4,6 +4,8 @@ import java.util.function.Supplier;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.Frame;
+import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that a peer has asked of this monitor. */
@@ -19,15 +21,17 @@ final class IncomingBatch implements Answerer.Reply {
 
   private final Sessions sessions;
   private final Session session;
+  private final Obligations obligations;
   private Runnable whenCancelled = () -> {};
 
   private @Nullable Coverage told;
   private boolean isCancelled;
 
-  IncomingBatch(Sessions sessions, Session session, long id, int waitMs) {
+  IncomingBatch(Sessions sessions, Session session, Frame.Ask ask, int waitMs) {
     this.sessions = sessions;
     this.session = session;
-    this.id = id;
+    id = ask.batch();
+    obligations = ask.obligations();
     this.waitMs = waitMs;
   }
 
@@ -36,6 +40,7 @@ final class IncomingBatch implements Answerer.Reply {
     if (isCancelled) {
       return;
     }
+    answers.matches().dropImpliedNodes(obligations);
     sessions.answer(session, this, answers, told);
     told = answers.coverage();
     if (answers.isLast()) {

@@ -82,6 +82,7 @@ final class OutgoingBatch {
         throw new BadInput("An answer has a match for no obligation");
       }
     }
+    answers.matches().nameImpliedNodes(obligations);
     if (ahead == null && !isOfAHub && answers.isAhead()) {
       ahead = new AnswersAhead();
     }

@@ -21,6 +21,8 @@ import obligo.protocol.Matches;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.protocol.Vocabularies;
+import obligo.protocol.Vocabulary;
 import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
@@ -79,6 +81,7 @@ public final class Sessions implements Peers {
   private final int self;
   private final Host host;
   private final Fingerprints fingerprints;
+  private final Vocabularies vocabularies = new Vocabularies();
   private final Transport transport;
   private final @Nullable Session[] sessions;
   private final Long2ObjectMap<OutgoingBatch> outgoing = new Long2ObjectLinkedOpenHashMap<>();
@@ -106,6 +109,11 @@ public final class Sessions implements Peers {
     turns = new Turns(layout);
     flows = new ThinFlows(layout.nodes());
     transport = new Transport(layout, self, wire, new Streams());
+  }
+
+  /** Learns that of a version of the rules, which makes obligations cheaper to send. */
+  public void add(Vocabulary vocabulary) {
+    vocabularies.add(vocabulary);
   }
 
   public Transport transport() {
@@ -232,7 +240,7 @@ public final class Sessions implements Peers {
   private Session with(int peer) {
     Session session = sessions[peer];
     if (session == null) {
-      session = new Session(peer, new Channel(layout, self, peer, fingerprints));
+      session = new Session(peer, new Channel(layout, self, peer, fingerprints, vocabularies));
       sessions[peer] = session;
     }
     return session;
@@ -371,7 +379,7 @@ public final class Sessions implements Peers {
     int[] nodes = ask.obligations().nodes();
     boolean isForThis =
         layout.isHub(self) ? nodes.length > 0 : nodes.length == 1 && nodes[0] == self;
-    var reply = new IncomingBatch(this, with(peer), ask.batch(), waitMs(peer, ask.obligations()));
+    var reply = new IncomingBatch(this, with(peer), ask, waitMs(peer, ask.obligations()));
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }

@@ -33,7 +33,7 @@ public final class StateChanges {
       return false;
     }
     changes.stream()
-        .map(change -> new StateHistory.Key(change.keyHigh(), change.keyLow()))
+        .map(change -> new StateKey(change.keyHigh(), change.keyLow()))
         .distinct()
         .forEach(key -> keys.accept(key.high(), key.low()));
     return true;
