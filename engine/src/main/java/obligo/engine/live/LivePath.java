@@ -14,6 +14,7 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.model.Epochs;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.verdicts.pending.EpochInstances;
 import org.jspecify.annotations.Nullable;
 
@@ -63,33 +64,45 @@ public final class LivePath {
       long nowMs) {
     long epoch = declared.epoch();
     Shapes shapes = shapesAt(epoch);
-    int instances = 0;
-    int lookups = 0;
+    Slab slab = newSlab(declared, first, end, shapes, nowMs);
     for (int entry = first; entry < end; entry++) {
-      for (int slot = declared.isOpen(entry) ? declared.slots(entry) : 0; --slot >= 0; ) {
-        Shape shape = shapes.of(declared.rule(entry, slot));
-        instances++;
-        lookups += shape == null ? 0 : shape.lookups.length;
+      if (!declared.isOpen(entry)) {
+        continue;
       }
-    }
-    var slab = new Slab(epoch, nowMs, shapes, instances, lookups, withNews::add);
-    for (int entry = first; entry < end; entry++) {
-      int slots = declared.isOpen(entry) ? declared.slots(entry) : 0;
+      int index = declared.index(entry);
+      int slots = declared.slots(entry);
       for (int slot = 0; slot < slots; slot++) {
         int rule = declared.rule(entry, slot);
-        int index = declared.index(entry);
         Shape shape = shapes.of(rule);
         if (!declared.isOpen(entry, slot) || !isWanted.test(rule)) {
           continue;
         } else if (shape == null) {
           catchUp.take(new OpenInstance(epoch, entry, index, rule, events.get(index)));
         } else {
-          opener.open(slab, entry, index, rule, shape, events.get(index));
+          opener.expect(slot, rule, shape);
         }
       }
+      opener.open(slab, entry, index, events.get(index));
     }
     opener.send();
     slabs.add(slab);
+  }
+
+  /** One that has room for the entries. Counting them also brings their shapes into the cache. */
+  private Slab newSlab(EpochInstances declared, int first, int end, Shapes shapes, long nowMs) {
+    int instances = 0;
+    int lookups = 0;
+    long sum = 0;
+    for (int entry = first; entry < end; entry++) {
+      for (int slot = declared.isOpen(entry) ? declared.slots(entry) : 0; --slot >= 0; ) {
+        Shape shape = shapes.of(declared.rule(entry, slot));
+        instances++;
+        lookups += shape == null ? 0 : shape.lookups.length;
+        sum += shape == null ? 0 : shape.prefetch();
+      }
+    }
+    Prefetch.keep(sum);
+    return new Slab(declared.epoch(), nowMs, shapes, instances, lookups, withNews::add);
   }
 
   private Shapes shapesAt(long epoch) {

@@ -28,15 +28,25 @@ final class Outlook {
   final long due;
 
   /**
-   * By slot, the epoch through which all of its nodes must answer to prove the verdict. Null unless
-   * the evaluator has found both that this is enough, and that nothing less would be.
+   * By slot, an epoch. The verdict is proved once all nodes of each slot have answered through its
+   * own. Null if there is no such list.
    */
   final long @Nullable [] needs;
+
+  /** Whether no other silence could prove it. If some could, a late node need not be awaited. */
+  final boolean hasOneProof;
 
   private long[] matches = NO_MATCHES;
   private Outlook[] next = NO_OUTLOOKS;
 
-  Outlook(OutlookTree tree, long[] path, Forecast forecast, long due, long @Nullable [] needs) {
+  Outlook(
+      OutlookTree tree,
+      long[] path,
+      Forecast forecast,
+      long due,
+      long @Nullable [] needs,
+      boolean hasOneProof) {
+    this.hasOneProof = hasOneProof;
     this.tree = tree;
     this.path = path;
     this.due = due;

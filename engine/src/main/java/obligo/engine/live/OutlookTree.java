@@ -138,30 +138,56 @@ final class OutlookTree {
     }
     Forecast forecast = forecast();
     if (forecast.isProved() || forecast.due() == Epochs.FOREVER) {
-      return new Outlook(this, path, forecast, forecast.due(), null);
+      return new Outlook(this, path, forecast, forecast.due(), null, false);
     }
     long due = forecast.due() - EPOCH;
-    return new Outlook(this, path, forecast, due, needs(due));
+    long[] needs = needs(due);
+    return new Outlook(this, path, forecast, due, needs, needs != null && areNecessary(needs));
   }
 
-  /** Finds each slot whose silence is necessary, and then whether those are enough together. */
+  /** What is enough to prove a verdict that is due then, without the slots that can be spared. */
   private long @Nullable [] needs(long due) {
     long[] needs = new long[slots()];
+    Arrays.setAll(needs, slot -> Math.min(due, last(slot)));
+    if (needs.length > MOST_SLOTS || !isProvedWith(needs)) {
+      return null;
+    }
+    // A slot whose window ends later goes first, since it may not be told of that epoch at all.
+    for (boolean endsLater : new boolean[] {true, false}) {
+      for (int slot = 0; slot < needs.length; slot++) {
+        long need = needs[slot];
+        if (endsLater == last(slot) > due) {
+          needs[slot] = Outlook.NOTHING;
+          needs[slot] = isProvedWith(needs) ? Outlook.NOTHING : need;
+        }
+      }
+    }
+    return needs;
+  }
+
+  /** Whether the verdict stays open while any one need is not met, whatever the others hear. */
+  private boolean areNecessary(long[] needs) {
     for (int slot = 0; slot < needs.length; slot++) {
       // The nodes of such a slot count one by one, so it may matter which of them are late.
-      if (tabling(slot) == Tabling.NONE || needs.length > MOST_SLOTS) {
-        return null;
+      if (tabling(slot) == Tabling.NONE) {
+        return false;
+      } else if (needs[slot] != Outlook.NOTHING) {
+        for (int each = 0; each < needs.length; each++) {
+          workshop.facts.heard(each, each == slot ? EPOCH + needs[slot] - 1 : Epochs.FOREVER);
+        }
+        if (forecast().isProved()) {
+          return false;
+        }
       }
-      long need = Math.min(due, last(slot));
-      for (int other = 0; other < needs.length; other++) {
-        workshop.facts.heard(other, other == slot ? EPOCH + need - 1 : Epochs.FOREVER);
-      }
-      needs[slot] = forecast().isProved() ? Outlook.NOTHING : need;
     }
+    return true;
+  }
+
+  private boolean isProvedWith(long[] needs) {
     for (int slot = 0; slot < needs.length; slot++) {
       workshop.facts.heard(slot, needs[slot] == Outlook.NOTHING ? -1 : EPOCH + needs[slot]);
     }
-    return forecast().isProved() ? needs : null;
+    return forecast().isProved();
   }
 
   private Forecast forecast() {

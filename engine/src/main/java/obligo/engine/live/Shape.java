@@ -34,7 +34,7 @@ final class Shape {
   long prefetch() {
     long sum = start == null || start.needs == null ? 0 : start.needs.length;
     for (LiveLookup lookup : lookups) {
-      sum += lookup.first() + lookup.nodeSlot();
+      sum += lookup.first() + lookup.ask().nodeSlot;
     }
     return sum;
   }

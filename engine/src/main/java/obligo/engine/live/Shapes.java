@@ -14,8 +14,10 @@ import obligo.model.Epochs;
 import obligo.planner.KeyPart;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
+import obligo.planner.Parameters;
 import obligo.planner.Plan;
 import obligo.planner.Query;
+import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,13 @@ final class Shapes {
 
   /** Rules with the same formula share their outlooks, whatever its slots stand for. */
   private record Form(Formula formula, List<Tabling> slots) {}
+
+  /** Lookups that one obligation may serve. The window is 0 to 0 for all that are near. */
+  private record Alike(
+      QueryName query, Key key, Place place, Parameters parameters, long first, long last) {}
+
+  /** A window that reaches further from its instance is merged only with its equals. */
+  private static final int NEAR_EPOCHS = 128;
 
   final Plan plan;
   final int version;
@@ -40,7 +49,8 @@ final class Shapes {
   private final Map<List<Lookup>, Shape> byLookups = new IdentityHashMap<>();
   private final Map<Form, OutlookTree> trees = new HashMap<>();
   private final OutlookTree.Workshop workshop = new OutlookTree.Workshop();
-  private final Map<Question, Question> questions = new HashMap<>();
+  private final Map<QueryName, Question[]> questions = new HashMap<>();
+  private final Map<Alike, Ask> asks = new HashMap<>();
   private final Map<Key, Lookup> byKey = new HashMap<>();
 
   Shapes(LiveContext context, Places places, int version) {
@@ -97,18 +107,37 @@ final class Shapes {
           case Place.Addressed _ -> null;
           case Place.OfBound _ -> throw new IllegalArgumentException("No later step is live");
         };
+    var key = new Key(lookup.keyParts(), lookup.query() instanceof Query.States);
+    boolean isNear = lookup.first() >= -NEAR_EPOCHS && lookup.last() <= NEAR_EPOCHS;
+    var alike =
+        new Alike(
+            lookup.query().name(),
+            key,
+            lookup.place(),
+            lookup.parameters(),
+            isNear ? 0 : lookup.first(),
+            isNear ? 0 : lookup.last());
+    Ask ask =
+        asks.computeIfAbsent(
+            alike,
+            _ ->
+                new Ask(
+                    lookup,
+                    byKey.computeIfAbsent(key, _ -> lookup),
+                    place,
+                    questions.computeIfAbsent(lookup.query().name(), Shapes::questionsOf)));
     return new LiveLookup(
         lookup,
-        questions.computeIfAbsent(new Question(lookup.query().name(), lookup.need()), same -> same),
-        byKey.computeIfAbsent(
-            new Key(lookup.keyParts(), lookup.query() instanceof Query.States), _ -> lookup),
-        place,
-        lookup.place() instanceof Place.Addressed(var field) ? field.slot() : -1,
+        ask,
         lookup.first(),
         lookup.last(),
+        lookup.need(),
         lookup.isDueAtEnd(),
-        lookup.isAlwaysWorthAsking() && lookup.parameters().isEmpty(),
         tablingOf(lookup, place == null || place.length == 1));
+  }
+
+  private static Question[] questionsOf(QueryName query) {
+    return Stream.of(Need.values()).map(need -> new Question(query, need)).toArray(Question[]::new);
   }
 
   private static Tabling tablingOf(Lookup lookup, boolean isAtOneNode) {

@@ -30,7 +30,8 @@ final class Slab {
   private static final int FIRST_LINK = 3;
   private static final int EVALUATIONS = 4;
   private static final int STAMP = 5;
-  private static final int ROW_WIDTH = 6;
+  private static final int SLOT = 6;
+  private static final int ROW_WIDTH = 7;
 
   private static final int INSTANCE = 0;
   private static final int BATCH = 1;
@@ -46,8 +47,8 @@ final class Slab {
   final Shape[] shape;
   final @Nullable Outlook[] outlook;
 
-  /** No instance can be parked until this epoch is overdue. */
-  long firstWindowEnd = -1;
+  /** No instance is parked until this epoch is overdue. */
+  long firstWindowEnd;
 
   /** Whether the durable path has been offered its instances. */
   boolean isOffered;
@@ -79,6 +80,7 @@ final class Slab {
     this.shapes = shapes;
     this.whenWoken = whenWoken;
     startedMs = nowMs;
+    firstWindowEnd = epoch;
     shape = new Shape[Objects.checkIndex(instances, MOST_INSTANCES + 1)];
     outlook = new Outlook[instances];
     bits = new long[2 * Math.ceilDiv(instances, Long.SIZE)];
@@ -98,9 +100,10 @@ final class Slab {
   }
 
   /** Adds an instance, whose links must be added next, and returns its number. */
-  int add(int entry, int index, int rule, Shape ofRule, Event trigger) {
+  int add(int entry, int slot, int index, int rule, Shape ofRule, Event trigger) {
     int at = size * ROW_WIDTH;
     rows[at + ENTRY] = entry;
+    rows[at + SLOT] = slot;
     rows[at + INDEX] = index;
     rows[at + RULE] = rule;
     rows[at + FIRST_LINK] = linkCount;
@@ -133,8 +136,8 @@ final class Slab {
     return batchCount++;
   }
 
-  int readersOf(int batch) {
-    return readers[batch];
+  SlabBatch batch(int number) {
+    return Objects.requireNonNull(batches[number]);
   }
 
   /** Reads what waking any instance will: see {@link obligo.model.Prefetch}. */
@@ -155,6 +158,11 @@ final class Slab {
 
   int entry(int instance) {
     return rows[instance * ROW_WIDTH + ENTRY];
+  }
+
+  /** Its place among its entry's rules in the pending set, when it was opened. */
+  int slot(int instance) {
+    return rows[instance * ROW_WIDTH + SLOT];
   }
 
   int index(int instance) {
@@ -289,7 +297,9 @@ final class Slab {
     for (LiveLookup lookup : shape[instance].lookups) {
       SlabBatch batch = batchOf(link);
       int row = obligationOf(link++);
-      if (batch != null && !batch.isComplete(row)) {
+      if (batch != null
+          && !batch.isComplete(row)
+          && batch.answeredThrough(row) < lastRead(lookup)) {
         all.add(new Awaited(batch.participant, batch, row, firstRead(lookup), lastRead(lookup)));
       }
     }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.SharedRows;
+import obligo.model.Epochs;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Gap;
@@ -42,34 +43,41 @@ final class SlabBatch extends AskedBatch {
   /** No alarm rings before some node answers through this epoch. */
   private long firstAlarm = Long.MAX_VALUE;
 
-  SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedLinks) {
+  SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedRows) {
     super(empty);
     this.slab = slab;
     this.inbox = inbox;
     this.participant = participant;
-    unsent = new SharedRows(empty, expectedLinks);
-    newestReader = new int[expectedLinks];
-    alarms = new long[expectedLinks];
+    unsent = new SharedRows(empty, expectedRows);
+    newestReader = new int[expectedRows];
+    alarms = new long[expectedRows];
     number = slab.addBatch(this);
   }
 
-  /** Gives the slab's newest instance its next link. It is an error once the batch is sent. */
-  void link(LiveLookup lookup, int[] place, KeyDigest key, Values arguments) {
+  /** Returns the row that has the obligation. It is an error once the batch is sent. */
+  int add(Ask ask, int[] place, KeyDigest key, Values arguments) {
     int known = obligations().size();
     int row =
         Objects.requireNonNull(unsent)
             .add(
                 place,
-                obligations().number(lookup.question()),
+                obligations().number(ask.question()),
                 key,
                 arguments,
-                slab.firstRead(lookup),
-                slab.lastRead(lookup),
-                lookup.isDueAtEnd());
-    if (row >= newestReader.length) {
-      newestReader = IntArrays.grow(newestReader, row + 1);
+                Math.max(0, slab.epoch + ask.first),
+                Epochs.plus(slab.epoch, ask.last),
+                ask.isDueAtEnd);
+    if (row == known) {
+      newestReader =
+          row < newestReader.length ? newestReader : IntArrays.grow(newestReader, row + 1);
+      newestReader[row] = Slab.NONE;
     }
-    newestReader[row] = slab.addLink(number, row, row < known ? newestReader[row] : Slab.NONE);
+    return row;
+  }
+
+  /** Gives the slab's newest instance its next link, which reads this row. */
+  void link(int row) {
+    newestReader[row] = slab.addLink(number, row, newestReader[row]);
   }
 
   void send(Peers peers) {

@@ -1,9 +1,7 @@
 package obligo.engine.live;
 
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
-import java.util.Objects;
 import obligo.engine.owner.InstanceState;
-import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
@@ -55,15 +53,17 @@ final class SlabJudge {
   }
 
   private void judge(Slab slab, int instance, @Nullable EpochInstances pending) {
-    Outlook outlook = slab.outlook[instance];
-    if (!slab.isOpen(instance) || (outlook != null && putToSleep(slab, instance, outlook))) {
+    if (!slab.isOpen(instance)) {
       return;
     }
+    Outlook outlook = slab.outlook[instance];
+    Glance glance = outlook == null ? Glance.UNSURE : Glance.at(slab, instance, outlook);
     int version = slab.shapes.version;
-    if (outlook != null && outlook.isMet && (outlook.isProved || outlook.needs != null)) {
+    if (glance == Glance.ASLEEP) {
+      return;
+    } else if (glance == Glance.PROVED && outlook != null && outlook.isMet) {
+      meet(slab, instance, pending);
       slab.leave(instance, InstanceState.DECIDED);
-      OpenInstance.decide(
-          context.pending(), pending, slab.entry(instance), slab.rule(instance), Verdict.MET, null);
     } else if (context
         .lanes()
         .defers(version, slab.rule(instance), new Deferred(this, slab), instance)) {
@@ -96,58 +96,18 @@ final class SlabJudge {
     }
   }
 
-  /**
-   * Sets an instance's alarms and returns true, unless its verdict may be proved. If its outlook
-   * knows its needs, that means that it is proved.
-   */
-  static boolean putToSleep(Slab slab, int instance, Outlook outlook) {
-    if (outlook.isProved) {
-      return false;
-    } else if (outlook.needs != null) {
-      return awaitLastNeed(slab, instance, outlook.needs);
-    }
-    long due = Epochs.plus(slab.epoch, outlook.due);
-    for (int slot = 0; slot < slab.shape[instance].lookups.length; slot++) {
-      if (Objects.requireNonNull(slab.batchOf(slab.firstLink(instance) + slot)).through() >= due) {
-        return false;
-      }
-    }
-    awaitAnySlot(slab, instance, due);
-    return true;
-  }
-
-  /** All needs must be met, so one alarm will do. False if there is none left to wait for. */
-  private static boolean awaitLastNeed(Slab slab, int instance, long[] needs) {
-    SlabBatch awaited = null;
-    long latest = Outlook.NOTHING;
-    for (int slot = 0, link = slab.firstLink(instance); slot < needs.length; slot++, link++) {
-      if (needs[slot] > latest) {
-        SlabBatch batch = Objects.requireNonNull(slab.batchOf(link));
-        if (batch.answeredThrough(slab.obligationOf(link)) < slab.epoch + needs[slot]) {
-          awaited = batch;
-          latest = needs[slot];
-        }
-      }
-    }
-    if (awaited != null) {
-      awaited.setAlarm(slab.epoch + latest, instance, slab.newStamp(instance));
-    }
-    return awaited != null;
-  }
-
-  /**
-   * While some nodes are past the due epoch and others are late, each answer wakes the instance.
-   */
-  private static void awaitAnySlot(Slab slab, int instance, long due) {
-    int stamp = slab.newStamp(instance);
-    int link = slab.firstLink(instance);
-    for (LiveLookup lookup : slab.shape[instance].lookups) {
-      SlabBatch batch = slab.batchOf(link);
-      long last = slab.lastRead(lookup);
-      if (batch != null && batch.answeredThrough(slab.obligationOf(link)) < last) {
-        batch.setAlarm(Math.min(due, last), instance, stamp);
-      }
-      link++;
+  private void meet(Slab slab, int instance, @Nullable EpochInstances pending) {
+    int entry = slab.entry(instance);
+    int slot = slab.slot(instance);
+    // Its slot is another only if the pending set has dropped closed ones since.
+    if (pending != null
+        && pending.isOpen(entry)
+        && slot < pending.slots(entry)
+        && pending.rule(entry, slot) == slab.rule(instance)
+        && pending.isOpen(entry, slot)) {
+      context.pending().decide(pending, entry, slot, Verdict.MET, null);
+    } else {
+      slab.instance(instance).decide(context.pending(), Verdict.MET, "");
     }
   }
 
@@ -168,7 +128,7 @@ final class SlabJudge {
       catchUp.take(slab.instance(instance));
       slab.leave(instance, InstanceState.CATCH_UP);
     } else {
-      awaitAnySlot(slab, instance, forecast.due());
+      Glance.awaitAnySlot(slab, instance, forecast.due());
     }
   }
 

@@ -1,5 +1,6 @@
 package obligo.engine.live;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,48 +25,88 @@ final class SlabOpener {
   /** By participant. */
   private final @Nullable SlabBatch[] batches;
 
-  /** By participant, how many links the last slab had. It sizes the next batch. */
-  private final int[] usualLinks;
+  /** By participant, how many rows the last slab had. It sizes the next batch. */
+  private final int[] usualRows;
 
   private final List<SlabBatch> unsent = new ArrayList<>();
+
+  /** The instances of the current event. */
+  private final List<Shape> shapes = new ArrayList<>();
+
+  private final IntArrayList slots = new IntArrayList();
+  private final IntArrayList rules = new IntArrayList();
 
   /** The digests of the current event's keys, and the lookups that they were made for. */
   private final KeyDigest[] keys = new KeyDigest[KEYS];
 
   private final Lookup[] keyed = new Lookup[KEYS];
   private int keysMade;
-  private int keyedIndex = Slab.NONE;
+  private long events;
 
   SlabOpener(LiveContext context, Places places, Inbox inbox) {
     this.inbox = inbox;
     this.context = context;
     this.places = places;
     batches = new SlabBatch[context.layout().participants()];
-    usualLinks = new int[batches.length];
+    usualRows = new int[batches.length];
     Arrays.setAll(keys, _ -> new KeyDigest(context.plans().cache().digestSecret()));
   }
 
-  /** Adds an instance. Those of one event should come together. */
-  void open(Slab slab, int entry, int index, int rule, Shape shape, Event trigger) {
-    int instance = slab.add(entry, index, rule, shape, trigger);
-    if (index != keyedIndex) {
-      keyedIndex = index;
-      keysMade = 0;
+  /** Notes an instance of the next event. */
+  void expect(int slot, int rule, Shape shape) {
+    slots.add(slot);
+    rules.add(rule);
+    shapes.add(shape);
+  }
+
+  /**
+   * Adds the instances that have been {@linkplain #expect noted}, all of which this event starts.
+   */
+  void open(Slab slab, int entry, int index, Event trigger) {
+    events++;
+    keysMade = 0;
+    for (int i = 0; i < shapes.size(); i++) {
+      for (LiveLookup lookup : shapes.get(i).lookups) {
+        if (readsAnything(slab, lookup)) {
+          lookup.ask().include(events, lookup);
+        }
+      }
     }
+    for (int i = 0; i < shapes.size(); i++) {
+      Shape shape = shapes.get(i);
+      link(
+          slab,
+          slab.add(entry, slots.getInt(i), index, rules.getInt(i), shape, trigger),
+          shape,
+          trigger);
+    }
+    slots.clear();
+    rules.clear();
+    shapes.clear();
+  }
+
+  private static boolean readsAnything(Slab slab, LiveLookup lookup) {
+    return slab.firstRead(lookup) <= slab.lastRead(lookup) && lookup.first() < Epochs.FOREVER;
+  }
+
+  private void link(Slab slab, int instance, Shape shape, Event trigger) {
     boolean hasAskedAll = true;
     for (LiveLookup lookup : shape.lookups) {
-      if (slab.lastRead(lookup) < slab.firstRead(lookup)
-          || lookup.first() == Epochs.FOREVER
-          || !(lookup.isPlain() || lookup.source().isWorthAsking(trigger))) {
+      Ask ask = lookup.ask();
+      if (!readsAnything(slab, lookup)
+          || !(ask.isAlwaysWorthAsking || ask.source.isWorthAsking(trigger))) {
         var _ = slab.addLink(Slab.NONE, 0, Slab.NONE);
         hasAskedAll = false;
-      } else {
-        ask(slab, lookup, trigger, index);
+        continue;
       }
+      if (ask.batch == Slab.NONE) {
+        addObligation(slab, ask, trigger, slab.index(instance));
+      }
+      slab.batch(ask.batch).link(ask.row);
     }
     Outlook start = hasAskedAll ? shape.outlookAt(slab.epoch) : null;
     slab.outlook[instance] = start;
-    if (start == null || !SlabJudge.putToSleep(slab, instance, start)) {
+    if (start == null || Glance.at(slab, instance, start) != Glance.ASLEEP) {
       slab.wake(instance);
     }
   }
@@ -74,24 +115,22 @@ final class SlabOpener {
   void send() {
     for (SlabBatch batch : unsent) {
       batches[batch.participant] = null;
-      usualLinks[batch.participant] = batch.slab.readersOf(batch.number);
+      usualRows[batch.participant] = batch.obligations().size();
       batch.send(context.peers());
     }
     unsent.clear();
-    keyedIndex = Slab.NONE;
   }
 
-  private void ask(Slab slab, LiveLookup lookup, Event trigger, int index) {
-    KeyDigest key = keyOf(lookup.keyedLike(), trigger);
-    int[] place = lookup.place();
-    if (place == null) {
-      place = places.of((int) trigger.words()[lookup.nodeSlot()]);
-    }
+  private void addObligation(Slab slab, Ask ask, Event trigger, int index) {
+    KeyDigest key = keyOf(ask.keyedLike, trigger);
+    int[] place = ask.place != null ? ask.place : places.of((int) trigger.words()[ask.nodeSlot]);
     Values arguments =
-        lookup.isPlain()
-            ? Values.NONE
-            : lookup.source().arguments(trigger, context.node(), slab.epoch, index);
-    batchFor(slab, place, key).link(lookup, place, key, arguments);
+        ask.hasArguments
+            ? ask.source.arguments(trigger, context.node(), slab.epoch, index)
+            : Values.NONE;
+    SlabBatch batch = batchFor(slab, place, key);
+    ask.batch = batch.number;
+    ask.row = batch.add(ask, place, key, arguments);
   }
 
   @SuppressWarnings("ReferenceEquality") // Lookups with equal keys were given the same object.
@@ -117,7 +156,7 @@ final class SlabOpener {
             : layout.hub(KeyDigest.partition(key.high(), layout.partitions()));
     SlabBatch batch = batches[participant];
     if (batch == null) {
-      int usual = usualLinks[participant];
+      int usual = usualRows[participant];
       int expected = Math.min(usual + usual / 4, 4 * slab.shape.length) + 2;
       var empty = layout.isHub(participant) ? new Obligations() : new Obligations(place);
       empty.reserve(expected);

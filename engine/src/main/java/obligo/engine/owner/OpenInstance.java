@@ -5,7 +5,6 @@ import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An instance on its way into a path.
@@ -17,21 +16,11 @@ import org.jspecify.annotations.Nullable;
 public record OpenInstance(long epoch, int entry, int index, int rule, Event trigger) {
   /** Gives it its verdict, unless it has one. The reason of a met one is dropped. */
   public void decide(PendingInstances pending, Verdict verdict, String reason) {
-    Evidence evidence = verdict == Verdict.MET ? null : new Evidence(trigger, reason);
-    decide(pending, pending.epochInstances(epoch), entry, rule, verdict, evidence);
-  }
-
-  /** The same, for a caller that has the pending epoch at hand. That is null if nothing is open. */
-  public static void decide(
-      PendingInstances pending,
-      @Nullable EpochInstances instances,
-      int entry,
-      int rule,
-      Verdict verdict,
-      @Nullable Evidence evidence) {
+    EpochInstances instances = pending.epochInstances(epoch);
     // While an instance moves to the store two paths hold it, and either may decide it first.
     int slot = instances != null && instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
     if (instances != null && slot >= 0 && instances.isOpen(entry, slot)) {
+      Evidence evidence = verdict == Verdict.MET ? null : new Evidence(trigger, reason);
       pending.decide(instances, entry, slot, verdict, evidence);
     }
   }

@@ -124,7 +124,10 @@ public final class EpochInstances {
       return 0;
     }
     int word = entries.firstInstance()[entry] >>> 6;
-    return entries.open()[word] + (unreported == null ? 0 : unreported.decided[word]);
+    int rule = entries.firstRule()[entry];
+    return entries.open()[word]
+        + (rule < entries.rules().length ? entries.rules()[rule] : 0)
+        + (unreported == null ? 0 : unreported.decided[word]);
   }
 
   public boolean isOpen(int entry) {
