@@ -50,6 +50,9 @@ final class Rounds {
   private long number;
   private int awaitedReplies;
 
+  /** Whether a reply has missed its round, so that some owners have waited long enough. */
+  private boolean hasLateReply;
+
   Rounds() {
     lateUntilMs.defaultReturnValue(Long.MIN_VALUE);
   }
@@ -57,7 +60,7 @@ final class Rounds {
   /**
    * Moves on to the phase that is due. Call it again after acting.
    *
-   * @param newsAtMs from when there is something to pass on
+   * @param newsAtMs since when there has been something to pass on, or will be; the least long if that is not known
    * @param isMoreComing whether messages have come that cannot be read yet
    */
   Act advance(long timeMs, long newsAtMs, boolean isMoreComing) {
@@ -67,15 +70,19 @@ final class Rounds {
         return Act.WAIT;
       }
       answerAtMs = NEVER;
+      hasLateReply = false;
       return Act.ANSWER;
     }
     if (askAtMs == NEVER && (newsAtMs <= nowMs || isMoreComing)) {
-      askAtMs = nowMs + GATHER_MS;
-      askByMs = nowMs + SPELLING_MS;
+      // News that came while the last round was asking has had that time to gather.
+      long sinceMs = newsAtMs == Long.MIN_VALUE ? nowMs : Math.min(newsAtMs, nowMs);
+      askAtMs = sinceMs + GATHER_MS;
+      askByMs = sinceMs + SPELLING_MS;
     }
-    if (askAtMs != NEVER && isHurried()) {
+    if (askAtMs != NEVER && (isHurried() || hasLateReply)) {
       askAtMs = Math.min(askAtMs, nowMs + HURRIED_MS);
       askByMs = askAtMs;
+      hasLateReply = false;
     }
     if (askAtMs == NEVER || nowMs < (isMoreComing ? askByMs : askAtMs)) {
       return Act.WAIT;
@@ -103,7 +110,11 @@ final class Rounds {
   Runnable awaitReply() {
     long round = number;
     awaitedReplies++;
-    return () -> awaitedReplies -= round == number ? 1 : 0;
+    return () -> {
+      boolean isInTime = round == number && answerAtMs != NEVER;
+      awaitedReplies -= isInTime ? 1 : 0;
+      hasLateReply |= !isInTime;
+    };
   }
 
   /** Notes that something is being served which has no time for rounds. */

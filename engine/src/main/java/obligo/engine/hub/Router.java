@@ -43,6 +43,9 @@ public final class Router implements Answerer {
 
   private long arrivedRows;
 
+  /** The first step that found the oldest of the arrivals. */
+  private long arrivedAtMs = Long.MAX_VALUE;
+
   /** Whether a round has more arrivals than one step could route. */
   private boolean isRouting;
 
@@ -92,6 +95,7 @@ public final class Router implements Answerer {
    */
   public long step(long nowMs, int budget) {
     Rounds rounds = agenda.rounds();
+    arrivedAtMs = arrivals.isEmpty() ? Long.MAX_VALUE : Math.min(arrivedAtMs, nowMs);
     if (isRouting) {
       isRouting = !askNodes(budget);
     }
@@ -118,7 +122,7 @@ public final class Router implements Answerer {
   }
 
   private long newsAtMs() {
-    return arrivals.isEmpty() ? agenda.dueMs() : Long.MIN_VALUE;
+    return arrivals.isEmpty() ? agenda.dueMs() : arrivedAtMs;
   }
 
   /** If they are too large together, the largest gives way. */
@@ -141,6 +145,7 @@ public final class Router implements Answerer {
       }
     }
     agenda.askNodes(peers);
+    arrivedAtMs = arrivals.isEmpty() ? Long.MAX_VALUE : arrivedAtMs;
     return arrivals.isEmpty();
   }
 

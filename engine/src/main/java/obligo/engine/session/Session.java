@@ -40,6 +40,9 @@ final class Session {
 
   private long deferredRows;
 
+  /** When its last message came. */
+  long heardAtMs;
+
   Session(int peer, Channel channel) {
     this.peer = peer;
     this.channel = channel;

@@ -76,6 +76,8 @@ public final class Sessions implements Peers {
   private static final int HANDED_BACK_MS = 300;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
+  /** A peer that has not spelt its keys by then is late, and is not expected any more. */
+  private static final int SPELLING_MS = 100;
 
   private final Layout layout;
   private final int self;
@@ -229,7 +231,7 @@ public final class Sessions implements Peers {
 
   @Override
   public boolean isMoreComing() {
-    return !holding.isEmpty();
+    return holding.stream().anyMatch(peer -> nowMs - with(peer).heardAtMs < SPELLING_MS);
   }
 
   @Override
@@ -393,6 +395,7 @@ public final class Sessions implements Peers {
       if (!host.hasRoom()) {
         return false;
       }
+      with(peer).heardAtMs = nowMs;
       with(peer).channel.receive(message);
       read(peer);
       return true;
