@@ -1,8 +1,8 @@
 package obligo.protocol;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,8 +25,7 @@ final class PlacesCodec {
 
   private final int nodes;
   private final List<int[]> known = new ArrayList<>();
-  private final Object2IntOpenCustomHashMap<int[]> numbers =
-      new Object2IntOpenCustomHashMap<>(IntArrays.HASH_STRATEGY);
+  private final Object2IntOpenHashMap<IntList> numbers = new Object2IntOpenHashMap<>();
   private final ObjectArrayList<int @Nullable []> byShape = new ObjectArrayList<>();
 
   /** By whether the row has the key of the row before. */
@@ -62,10 +61,10 @@ final class PlacesCodec {
 
   void write(MessageWriter out, int[] place) {
     forgetIfFull();
-    int number = numbers.getOrDefault(place, known.size());
+    int number = numbers.getOrDefault(IntArrayList.wrap(place), known.size());
     out.choice(number, known.size() + 1);
     if (number == known.size()) {
-      numbers.put(place, number);
+      numbers.put(IntArrayList.wrap(place), number);
       add(place);
       out.number(place.length);
       for (int i = 0; i < place.length; i++) {

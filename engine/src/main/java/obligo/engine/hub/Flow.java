@@ -25,6 +25,9 @@ final class Flow {
   /** Starting a rendezvous is taken to cost as much as feeding so many epochs, besides its past. */
   private static final int START_EPOCHS = 16;
 
+  /** Owners are about so many epochs apart. */
+  private static final int SPARE_EPOCHS = 6;
+
   /** A rendezvous is judged after each so many epochs. */
   private static final int TRIAL_EPOCHS = 32;
 
@@ -133,7 +136,7 @@ final class Flow {
     Obligations rows = batch.rows();
     long from = firstEpoch(rows, offered);
     // New feeds begin earlier than need be, since obligations that read further back will follow.
-    long margin = START_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
+    long margin = SPARE_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
     long start = Math.max(earliest, Math.min(from, present) - margin);
     int[] members = rows.nodesOf(offered.getInt(0));
     Group group = current.groupOf(members, Math.max(0, start));

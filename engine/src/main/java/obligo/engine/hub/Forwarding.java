@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import obligo.model.Epochs;
 import obligo.protocol.Answers;
 import obligo.protocol.Matches;
@@ -36,7 +35,7 @@ final class Forwarding {
 
   private final Agenda agenda;
   private final Int2ObjectMap<MergedBatch> byNode = new Int2ObjectLinkedOpenHashMap<>();
-  private final Map<RoutedBatch, Reader> readerOf = new IdentityHashMap<>();
+  private final IdentityHashMap<RoutedBatch, Reader> readerOf = new IdentityHashMap<>();
 
   /** A reader that needs no more leaves an empty place. */
   private final List<@Nullable Reader> readers = new ArrayList<>();

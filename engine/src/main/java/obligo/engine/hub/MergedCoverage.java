@@ -153,8 +153,11 @@ final class MergedCoverage {
       if (reached[member] < common) {
         late.add(new Coverage.Late(members[member], reached[member]));
       }
-      if (reached[member] < Math.min(common, agenda.newestEpoch())) {
-        agenda.rounds().noteLate(members[member]);
+    }
+    // If most are late then a few are early, and the rest are still worth waiting for.
+    for (Coverage.Late each : 2 * late.size() <= members.length ? late : List.<Coverage.Late>of()) {
+      if (each.through() < agenda.newestEpoch()) {
+        agenda.rounds().noteLate(each.node());
       }
     }
     return new Coverage(common, List.copyOf(late));

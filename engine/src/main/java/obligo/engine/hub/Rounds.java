@@ -60,7 +60,8 @@ final class Rounds {
   /**
    * Moves on to the phase that is due. Call it again after acting.
    *
-   * @param newsAtMs since when there has been something to pass on, or will be; the least long if that is not known
+   * @param newsAtMs since when there has been something to pass on, or will be; the least long if
+   *     that is not known
    * @param isMoreComing whether messages have come that cannot be read yet
    */
   Act advance(long timeMs, long newsAtMs, boolean isMoreComing) {

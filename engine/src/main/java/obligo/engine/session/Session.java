@@ -23,6 +23,9 @@ final class Session {
   /** A peer's credit. The stream beneath has its own bound on what is not acknowledged. */
   private static final int CREDIT_BYTES = 1 << 20;
 
+  private static final int TURNS_TO_ASK_AGAIN = 25;
+  private static final int LEAST_VOIDED_ROWS = 64;
+
   final int peer;
   final Channel channel;
   final Witnesses witnesses = new Witnesses();
@@ -39,6 +42,11 @@ final class Session {
   private final List<Consumer<Session>> deferred = new ArrayList<>();
 
   private long deferredRows;
+
+  /** What a hub's predecessor had been asked, oldest first, and how many rows go in a turn. */
+  private final List<OutgoingBatch> voided = new ArrayList<>(0);
+
+  private long voidedRowsATurn;
 
   /** When its last message came. */
   long heardAtMs;
@@ -88,10 +96,27 @@ final class Session {
     return deferredRows;
   }
 
-  void release() {
+  /**
+   * Asks these over the next turns, newest first. All owners ask a new hub at once for seconds of
+   * work, and what is new would else wait behind that.
+   */
+  void askAgain(List<OutgoingBatch> batches) {
+    voided.addAll(batches);
+    long rows = batches.stream().mapToLong(batch -> batch.obligations.size()).sum();
+    voidedRowsATurn = Math.max(LEAST_VOIDED_ROWS, rows / TURNS_TO_ASK_AGAIN);
+  }
+
+  /** Writes what has waited for a turn. True if more waits for the next. */
+  boolean release() {
     deferred.forEach(writing -> writing.accept(this));
     deferred.clear();
     deferredRows = 0;
+    for (long rows = 0; rows < voidedRowsATurn && !voided.isEmpty(); ) {
+      OutgoingBatch batch = voided.removeLast();
+      rows += batch.isCancelled ? 0 : batch.obligations.size();
+      ask(batch);
+    }
+    return !voided.isEmpty();
   }
 
   boolean hasMessage() {

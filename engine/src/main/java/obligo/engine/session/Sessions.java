@@ -76,6 +76,7 @@ public final class Sessions implements Peers {
   private static final int HANDED_BACK_MS = 300;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
+
   /** A peer that has not spelt its keys by then is late, and is not expected any more. */
   private static final int SPELLING_MS = 100;
 
@@ -170,7 +171,9 @@ public final class Sessions implements Peers {
   }
 
   private void release(int hub) {
-    with(hub).release();
+    if (with(hub).release()) {
+      turns.sendBy(hub, nowMs + CANCEL_WAIT_MS);
+    }
     transport.sendBy(hub, nowMs);
   }
 
@@ -298,9 +301,13 @@ public final class Sessions implements Peers {
         });
   }
 
+  private boolean takesTurnsWith(int peer) {
+    return layout.isHub(peer) && !layout.isHub(self) && !turns.areOver();
+  }
+
   /** Has a frame with so many rows leave within this time. */
   private void sendWithin(int peer, int waitMs, int rows, Consumer<Session> writing) {
-    if (waitMs > 0 && layout.isHub(peer) && !layout.isHub(self) && !turns.areOver()) {
+    if (waitMs > 0 && takesTurnsWith(peer)) {
       boolean isBulk = with(peer).defer(writing, rows) > MOST_DEFERRED_ROWS;
       turns.sendBy(peer, isBulk ? nowMs : nowMs + waitMs);
     } else {
@@ -423,9 +430,12 @@ public final class Sessions implements Peers {
       holding.clear(peer);
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
-      for (OutgoingBatch batch : open) {
-        batch.hasLeft = false;
-        sendWithin(peer, 0, 0, session -> session.ask(batch));
+      open.forEach(batch -> batch.hasLeft = false);
+      if (takesTurnsWith(peer)) {
+        with(peer).askAgain(open);
+        turns.sendBy(peer, nowMs);
+      } else {
+        open.forEach(batch -> sendWithin(peer, 0, 0, session -> session.ask(batch)));
       }
       open.forEach(OutgoingBatch::noteRestart);
       lost.incoming.values().forEach(IncomingBatch::cancel);

@@ -3,6 +3,7 @@ package obligo.engine.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -16,6 +17,7 @@ import obligo.planner.Need;
 import obligo.planner.Plan;
 import obligo.planner.Values;
 import obligo.protocol.Coverage;
+import obligo.protocol.Obligations;
 import org.junit.jupiter.api.Test;
 
 /** What answers cost, counted in reads of the journal, rows and units of work. All are checked. */
@@ -124,6 +126,41 @@ class SettlingCostTest {
 
     world.flow(60, 1);
     assertThat(world.cluster.openFeeds()).isZero();
+  }
+
+  @Test
+  void aFlowThatIsThinnerThanItsFeedIsNeverFed() {
+    var world = new World(SettlingCostTest::distinctKeys, ROOMY);
+    world.run(10);
+    world.flow(30, 3);
+    long answered = world.cluster.rowsAnswered;
+    world.flow(30, 3);
+
+    assertThat(world.cluster.openFeeds()).isZero();
+    assertThat(world.cluster.rowsAnswered - answered).isLessThanOrEqualTo(30 * 3);
+  }
+
+  @Test
+  void whatManyOwnersAskOfANodeIsOneBatchAndALateNodeDelaysOnlyItsOwnRows() {
+    var world = new World(SettlingCostTest::distinctKeys, ROOMY);
+    world.run(5);
+    world.silent = 3;
+    List<CheckedBatch> batches = new ArrayList<>();
+    for (int owner = 0; owner < 20; owner++) {
+      var batch = new CheckedBatch(new Obligations(), world.journals, false);
+      for (int node : new int[] {1, 3}) {
+        batch.add(
+            new int[] {node}, PLAN.queries().getFirst(), Need.NODES, -owner, Values.NONE, 4, 50);
+      }
+      world.router.accept(batch.obligations, -1, new TestCluster.TestReply(batch::answered));
+      batches.add(batch);
+    }
+    world.run(4);
+
+    assertThat(world.cluster.nodes.get(1).open).hasSize(1);
+    assertThat(batches)
+        .map(CheckedBatch::coverage)
+        .containsOnly(new Coverage(8, List.of(new Coverage.Late(3, 4))));
   }
 
   @Test

@@ -32,6 +32,7 @@ class SessionsTest {
   private final List<Party> parties = new ArrayList<>();
   private final List<String> heard = new ArrayList<>();
   private long nowMs;
+  private long bytesSent;
 
   SessionsTest() {
     for (int participant = 0; participant < LAYOUT.participants(); participant++) {
@@ -155,6 +156,64 @@ class SessionsTest {
     return matches;
   }
 
+  @Test
+  void aBatchWaitsUncodedForCreditAndNeverLeavesIfItIsCancelled() {
+    Sessions asker = parties.getFirst().sessions;
+    var _ = asker.ask(NODE, batchOf(400_000), new Recorder());
+    asker.ask(NODE, batchOf(1), new Recorder()).cancel();
+    var _ = asker.ask(NODE, batchOf(1), new Recorder());
+    run();
+    assertThat(parties.get(NODE).replies)
+        .map(Answerer.Reply::isCancelled)
+        .containsExactly(false, false);
+  }
+
+  @Test
+  void answersWithNoNewsShareOneCoverageAndOnlyTheLatestIsTold() {
+    IntStream.range(0, 100).forEach(_ -> ask(NODE, 1));
+    bytesSent = 0;
+    for (long through = 1; through <= 2; through++) {
+      var silence = new Answers(new Matches(), List.of(), Coverage.of(through));
+      parties.get(NODE).replies.forEach(reply -> reply.send(silence));
+    }
+    run();
+    assertThat(heard).hasSize(100).containsOnly("through 2");
+    assertThat(bytesSent).isLessThan(60);
+  }
+
+  @Test
+  void aThinFlowGoesThroughTheHubAndAHeavyOneDoesNot() {
+    Sessions asker = parties.getFirst().sessions;
+    ask(HUB, 10);
+    assertThat(asker.routeTo(NODE)).isEqualTo(HUB);
+    ask(HUB, 1_000);
+    assertThat(asker.routeTo(NODE)).isEqualTo(NODE);
+    IntStream.range(0, 6).forEach(_ -> ask(NODE, 1));
+    assertThat(asker.routeTo(NODE)).isEqualTo(HUB);
+  }
+
+  @Test
+  void aNodeWritesToAHubAfterEachOddEpoch() {
+    ask(HUB, 1);
+    Sessions asker = parties.getFirst().sessions;
+    var _ = asker.ask(HUB, batchOf(1), new Recorder());
+    asker.reach(1);
+    run(100);
+    assertThat(parties.get(HUB).replies).hasSize(1);
+    asker.reach(2);
+    run(10);
+    assertThat(parties.get(HUB).replies).hasSize(2);
+  }
+
+  @Test
+  void aNewHubIsAskedAgainOverSeveralTurns() {
+    IntStream.range(0, 10).forEach(_ -> ask(HUB, 100));
+    restart(HUB);
+    assertThat(parties.get(HUB).replies).hasSizeBetween(1, 5);
+    run(3_000);
+    assertThat(parties.get(HUB).replies).hasSize(10);
+  }
+
   private Peers.Inquiry ask(int participant, int rows) {
     Peers.Inquiry inquiry =
         parties.getFirst().sessions.ask(participant, batchOf(rows), new Recorder());
@@ -189,7 +248,11 @@ class SessionsTest {
   }
 
   private void run() {
-    for (long endMs = nowMs + 1_000; nowMs < endMs; nowMs += 10) {
+    run(1_000);
+  }
+
+  private void run(long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; nowMs += 10) {
       for (Party party : parties) {
         party.sessions.deliver(nowMs);
         var _ = party.sessions.flush();
@@ -219,12 +282,14 @@ class SessionsTest {
 
     Party(int self, long fencingToken) {
       Wire wire =
-          (to, packet) ->
-              parties
-                  .get(to.participant())
-                  .sessions
-                  .transport()
-                  .receive(new Address(self, 0), packet);
+          (to, packet) -> {
+            bytesSent += packet.length;
+            parties
+                .get(to.participant())
+                .sessions
+                .transport()
+                .receive(new Address(self, 0), packet);
+          };
       sessions = new Sessions(LAYOUT, self, wire, this, new Fingerprints(Fingerprints.ADAPTIVE));
       sessions.transport().open(fencingToken, nowMs);
     }
