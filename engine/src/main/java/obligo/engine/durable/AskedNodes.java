@@ -142,6 +142,10 @@ final class AskedNodes {
     return first;
   }
 
+  boolean haveAnsweredBefore(InstanceId end) {
+    return all().stream().noneMatch(asked -> asked.heard().cursor().end().isBefore(end));
+  }
+
   boolean areWritten() {
     return all().stream().allMatch(AskedNode::isWritten);
   }

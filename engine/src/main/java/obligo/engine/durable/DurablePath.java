@@ -22,7 +22,7 @@ import obligo.verdicts.shelf.ShelvedSet;
  * <pre>
  * copied        they are old enough, and have rows
  * saved         the store has the rows, so their obligations may be sent
- * handed over   those have had time to be answered, so the other paths let go
+ * handed over   those are answered, or have had time to be, so the other paths let go
  * shelved       with the next record they leave the pending set, here and in the log
  * </pre>
  *
@@ -35,8 +35,8 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
 
-  /** The settler's commit takes one, and the others are slack. */
-  private static final int COMMITS_BEFORE_HANDOVER = 3;
+  /** A node that has not answered by then is away, and the heap must not wait for it. */
+  private static final int MOST_EPOCHS_BEFORE_HANDOVER = 40;
 
   private static final long NO_CUT = -1;
 
@@ -47,6 +47,7 @@ public final class DurablePath implements Handover {
   private final VerdictProducer producer;
   private final PendingInstances pending;
   private final long commitEveryMs;
+  private final long handOverWithinMs;
   private final LastingRules rules;
   private final AskedNodes nodes;
   private final Copier copier;
@@ -72,6 +73,7 @@ public final class DurablePath implements Handover {
     pending = producer.pending();
     commitEveryMs =
         Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS) * epochMs;
+    handOverWithinMs = (long) MOST_EPOCHS_BEFORE_HANDOVER * epochMs;
     rules = new LastingRules(context.plans(), context.durability().ageEpochs());
     var instances = new InstanceTable(tables, context.plans());
     nodes = new AskedNodes(context, instances);
@@ -195,15 +197,20 @@ public final class DurablePath implements Handover {
         () -> {
           saved = copied;
           lowWatermark = firstOwed;
-          overlapping.add(new Saved(copied, nowMs + COMMITS_BEFORE_HANDOVER * commitEveryMs));
+          overlapping.add(new Saved(copied, nowMs + handOverWithinMs));
         });
     tables.cut();
     stampOfTheCut = producer.newsStamp();
     cutAtMs = nowMs + commitEveryMs;
   }
 
+  private boolean isAnswered(Saved rows) {
+    return owner.isConsistent() && nodes.haveAnsweredBefore(InstanceId.firstOf(rows.before()));
+  }
+
   private long handOver() {
-    while (!overlapping.isEmpty() && overlapping.getFirst().handOverAtMs() <= nowMs) {
+    while (!overlapping.isEmpty()
+        && (overlapping.getFirst().handOverAtMs() <= nowMs || isAnswered(overlapping.getFirst()))) {
       handedOver = Math.max(handedOver, overlapping.remove().before());
     }
     return overlapping.isEmpty() ? Long.MAX_VALUE : overlapping.getFirst().handOverAtMs();

@@ -43,6 +43,9 @@ public final class DaysCommand implements Subcommand {
   @Option(names = "--holds-an-epoch", description = "In that history. Default: ${DEFAULT-VALUE}.")
   int holdsAnEpoch = 500;
 
+  @Option(names = "--history-epochs", description = "Its length. Default: 25 days.")
+  long historyEpochs = 25 * DaysRule.EPOCHS_A_DAY;
+
   @Option(
       names = "--rate",
       description = "Its holds a second afterwards. Default: ${DEFAULT-VALUE}.")
@@ -86,6 +89,8 @@ public final class DaysCommand implements Subcommand {
     if (nodes < 3 || holds < 0 || holdsAnEpoch < 3 || rate < 30 || seconds < 1) {
       throw new BadInput(
           "at least 3 --nodes, 0 --holds, 3 --holds-an-epoch, a --rate of 30 and 1 --seconds are needed");
+    } else if (historyEpochs < 1 || historyEpochs > 100 * DaysRule.EPOCHS_A_DAY) {
+      throw new BadInput("--history-epochs must be from 1 epoch to 100 days");
     } else if (data != null && new DataFolder(data).holdsCluster()) {
       throw new BadInput(data + " holds a cluster already; use another --data");
     }
@@ -93,7 +98,13 @@ public final class DaysCommand implements Subcommand {
     var days =
         new MeridianDays(
             new MeridianDays.Size(
-                nodes, holds / holdsAnEpoch, holdsAnEpoch, 10 * liveS, rate / 10, seed),
+                nodes,
+                historyEpochs,
+                holds / holdsAnEpoch,
+                holdsAnEpoch,
+                10 * liveS,
+                rate / 10,
+                seed),
             DaysRule.of(
                 families.isEmpty() ? EnumSet.allOf(DaysRule.Family.class) : Set.copyOf(families)));
     if (written != null) {
@@ -118,7 +129,12 @@ public final class DaysCommand implements Subcommand {
     Settings settings =
         Settings.DEFAULT
             .withCore(Core.NEW)
-            .withLimits(IngestLimits.DEFAULT.with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX));
+            .withLimits(
+                IngestLimits.DEFAULT
+                    .with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX)
+                    .with(
+                        IngestLimits.Limit.MAX_EPOCH_EVENTS,
+                        Math.max(holdsAnEpoch, IngestLimits.DEFAULT.maxEpochEvents())));
     List<String> names = days.topology().nodes();
     Set<String> busy = isPlain ? Set.of() : Set.of(names.getFirst(), names.get(days.regions()));
     return data == null

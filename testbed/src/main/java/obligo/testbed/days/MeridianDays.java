@@ -16,20 +16,26 @@ import obligo.model.Topology;
  * The events of {@code meridian-days} and their right verdicts, both as functions of a hold's
  * place. So a hundred million holds can be checked in a bit each.
  *
- * <p>Events come in <b>steps</b>. Those of the history are spread over 25 days, and have only the
+ * <p>Events come in <b>steps</b>. Those of the history are spread over days, and have only the
  * holds that stay open. The live steps that follow are one epoch each. Nine in ten of their holds
  * are captured at once, and for each of the others a random old one is. The first region and the
  * first settlement node have most of it all.
  */
 final class MeridianDays {
-  private static final long HISTORY_EPOCHS = 25 * EPOCHS_A_DAY;
   private static final int MOST_PROMPT_STEPS = 8;
   private static final int HOT_ACCOUNTS = 20;
   private static final int LEAST_HOLDS = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The holds are those of the first region in one step. */
-  record Size(int nodes, int oldSteps, int oldHolds, int liveSteps, int liveHolds, long seed) {}
+  record Size(
+      int nodes,
+      long oldEpochs,
+      int oldSteps,
+      int oldHolds,
+      int liveSteps,
+      int liveHolds,
+      long seed) {}
 
   /** An instance's verdict, and the epoch whose end proves it. */
   record Outcome(boolean isMet, long decidable) {}
@@ -57,7 +63,7 @@ final class MeridianDays {
     this.size = size;
     this.rules = rules;
     regions = size.nodes() - Math.max(2, size.nodes() / 3);
-    stride = Math.max(1, HISTORY_EPOCHS / Math.max(1, size.oldSteps()));
+    stride = Math.max(1, size.oldEpochs() / Math.max(1, size.oldSteps()));
     old = (long) size.oldSteps() * size.oldHolds();
     // A prime above any count of holds, so multiplying by it permutes them.
     var prime = BigInteger.valueOf(Integer.MAX_VALUE);
