@@ -147,10 +147,12 @@ public final class NodeMonitor implements Monitor {
     isLeft |= settler.step(context.limits().workAStep());
     fingerprints.setCrowd(settler.crowd());
     sessions.deliverToSelf();
-    long dueMs = lasting.step(!leased.isRecovering(), nowMs);
+    long dueMs = lasting.step(nowMs);
     long started = producer.pending().firstIncomplete();
     long end =
-        transport.lacksCredit(nowMs) ? started : context.throttle().allow(started, journal.next());
+        transport.lacksCredit(nowMs) || lasting.holdsUpABacklog()
+            ? started
+            : context.throttle().allow(started, journal.next());
     isLeft |= leased.step(end, nowMs);
     release.step(() -> Math.min(leased.lowWatermark(), lasting.lowWatermark()), nowMs);
     tellTheHub();

@@ -3,7 +3,9 @@ package obligo.engine.durable;
 import java.util.List;
 import obligo.model.BadInput;
 import obligo.model.Event;
+import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
+import obligo.model.Verdict;
 import obligo.protocol.InstanceId;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -15,6 +17,7 @@ final class Copier {
   private final PendingInstances pending;
   private final LastingRules rules;
   private final DurableOwner owner;
+  private final long firstOwnEpoch;
   private long next;
   private int nextEntry;
   private @Nullable List<Event> events;
@@ -24,6 +27,7 @@ final class Copier {
     this.context = context;
     this.pending = pending;
     this.rules = rules;
+    firstOwnEpoch = pending.next();
     Progress.COPIED.forEach(context.tables(), (in, _) -> next = in.readVarint());
   }
 
@@ -41,7 +45,9 @@ final class Copier {
     int work = 0;
     while (work < budget && next < end) {
       EpochInstances open = rules.isAnyLastingAt(next) ? pending.epochInstances(next) : null;
-      if (open != null && nextEntry < open.size()) {
+      if (open != null && next >= context.journal().next() && !context.journal().closed()) {
+        break; // The journal was lost, and its ledger has yet to send this epoch again.
+      } else if (open != null && nextEntry < open.size()) {
         work += open.isOpen(nextEntry) ? copy(open, nextEntry) : 0;
         nextEntry++;
       } else {
@@ -58,8 +64,20 @@ final class Copier {
     int copied = 0;
     for (int slot = 0; slot < open.slots(entry); slot++) {
       if (open.isOpen(entry, slot) && rules.isLasting(next, open.rule(entry, slot))) {
-        var id = new InstanceId(next, entry, open.rule(entry, slot));
-        owner.adopt(id, events().get(open.index(entry)), open.index(entry));
+        int index = open.index(entry);
+        int rule = open.rule(entry, slot);
+        // Only an earlier monitor can have seen another event there.
+        if (next >= firstOwnEpoch
+            || (index < events().size() && pending.triggers(next, rule, events().get(index)))) {
+          owner.adopt(new InstanceId(next, entry, rule), events().get(index), index);
+        } else {
+          pending.decide(
+              open,
+              entry,
+              slot,
+              Verdict.UNDECIDED,
+              new Evidence(null, PendingInstances.TRIGGER_LOST));
+        }
         copied++;
       }
     }
@@ -76,6 +94,6 @@ final class Copier {
       throw new BadInput(
           "neither the state store nor the journal has the open instances of epoch " + epoch);
     }
-    return journal.read(epoch).events();
+    return epoch < journal.next() ? journal.read(epoch).events() : List.of();
   }
 }

@@ -38,6 +38,8 @@ public final class DurablePath implements Handover {
   /** A node that has not answered by then is away, and the heap must not wait for it. */
   private static final int MOST_EPOCHS_BEFORE_HANDOVER = 40;
 
+  private static final int MOST_OPEN_IN_A_BACKLOG = 1 << 16;
+
   private static final long NO_CUT = -1;
 
   private record Saved(long before, long handOverAtMs) {}
@@ -56,6 +58,7 @@ public final class DurablePath implements Handover {
   private final EventHistory history;
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
+  private boolean isCopyingLeft;
   private long saved;
   private long handedOver;
   private long lowWatermark;
@@ -126,18 +129,26 @@ public final class DurablePath implements Handover {
   }
 
   /**
-   * Does a bounded amount of work, and returns when to call again.
-   *
-   * @param mayCopy false while the journal may lack the trigger of an instance that is open
+   * Whether the owner should start no more epochs for now. A backlog's instances are old as soon as
+   * they start, and would pile up in the heaps of the owner and the log if they started faster than
+   * they are copied. A monitor that keeps up with its ledger is never held up.
    */
-  public long step(boolean mayCopy, long timeMs) {
+  public boolean holdsUpABacklog() {
+    long age = context.durability().ageEpochs();
+    return isCopyingLeft
+        && pending.openInstances() > MOST_OPEN_IN_A_BACKLOG
+        && pending.firstIncomplete() < context.journal().next() - age;
+  }
+
+  /** Does a bounded amount of work, and returns when to call again. */
+  public long step(long timeMs) {
     nowMs = timeMs;
     boolean isLeft = settler.step(ROWS_A_STEP);
+    long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
     if (tables.hasRoom() && !producer.congested()) {
-      long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
       int work = owner.step(ROWS_A_STEP);
       work += recopier.step(ROWS_A_STEP);
-      work += mayCopy ? copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP) : 0;
+      work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP);
       work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
       work += nodes.release(ROWS_A_STEP);
       isLeft |= work >= ROWS_A_STEP;
@@ -146,6 +157,7 @@ public final class DurablePath implements Handover {
       workDone += owner.applyArriving(ROWS_A_STEP); // Only a cut can make room.
       isLeft = true;
     }
+    isCopyingLeft = copier.next() < oldEnough && !nodes.all().isEmpty();
     long dueMs = Math.min(commit(), handOver());
     producer.shelved().shelveBefore(handedOver, epoch -> rule -> rules.isLasting(epoch, rule));
     return isLeft ? nowMs : dueMs;

@@ -77,7 +77,7 @@ final class Recopier {
 
   private List<Event> eventsOf(long epoch) {
     if (epoch != epochRead) {
-      events = epoch < journal.next() ? Copier.eventsOf(epoch, journal) : List.of();
+      events = Copier.eventsOf(epoch, journal);
       epochRead = epoch;
     }
     return events;

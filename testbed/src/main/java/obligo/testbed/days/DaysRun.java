@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import obligo.cli.cluster.LocalCluster;
@@ -20,6 +21,7 @@ import obligo.formats.VerdictQuery;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ClusterStatus;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.testbed.bench.drive.Crew;
@@ -32,6 +34,7 @@ final class DaysRun implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   static final long MOST_EPOCHS_A_BATCH = 100_000;
+  private static final int MOST_STEPS_APART = 100;
   private static final int ON_TIME_MS = 500;
 
   /** The history has been taken in once no process uses more of a core than this. */
@@ -99,19 +102,29 @@ final class DaysRun implements AutoCloseable {
     Counters before = counters();
     for (int step = 0; step < days.size().oldSteps(); step++) {
       send(step, 0);
+      if (step % MOST_STEPS_APART == 0) {
+        ledgers.forEach(Ledger::flush);
+      }
     }
     ledgers.forEach(Ledger::flush);
     for (int idle = 0; idle < 2; ) {
       List<ProcessReport> earlier = reports();
       Thread.sleep(Duration.ofSeconds(1));
       List<ProcessReport> now = reports();
-      idle++;
+      idle =
+          check.owed() > 0 && !hasStarted(days.epochOf(days.size().oldSteps()) - 1) ? 0 : idle + 1;
       for (int i = 0; i < now.size(); i++) {
         idle = now.get(i).cpuS() - earlier.get(i).cpuS() > IDLE_CORES ? 0 : idle;
       }
     }
     printCosts("history", before, counters());
     print("open instances: %d", check.owed());
+  }
+
+  private boolean hasStarted(long epoch) {
+    var operator = new Operator(cluster.connection().any().withPatience(PATIENCE));
+    return ReportJson.read(operator.get("/v1/status"), ClusterStatus.class).nodes().stream()
+        .allMatch(node -> Objects.requireNonNullElse(node.progressedThrough(), -1L) >= epoch);
   }
 
   private void sendLive(long startNanos) {

@@ -90,6 +90,7 @@ class DurablePathTest {
       IntStream.range(0, NODES).<List<Batch>>mapToObj(_ -> new ArrayList<>()).toList();
   private final Random random = new Random(0);
   private int slownessMs = 20;
+  private int storeMs;
   private boolean keepsJournals;
   private boolean hasLocalJournals;
   private long bytesBetweenNodes;
@@ -272,6 +273,25 @@ class DurablePathTest {
   }
 
   @Test
+  void aBacklogStartsNoFasterThanItIsStored() {
+    storeMs = 60_000;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    int epochs = 600;
+    List<Event> holds = events(HOLD, 1000);
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int node = 0; node < NODES; node++) {
+        save(cluster, node, Batch.sealed(epoch, node == 0 ? holds : List.of()));
+      }
+    }
+
+    cluster.runFor(30_000);
+
+    assertThat(cluster.leader(0).orElseThrow().monitor().status().openInstances())
+        .isBetween(100_000L, 400_000L);
+  }
+
+  @Test
   void aFailoverSendsNoOldObligationAgain() {
     VirtualCluster cluster =
         start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
@@ -397,7 +417,7 @@ class DurablePathTest {
 
           @Override
           public long storeCommitMs() {
-            return random.nextInt(slownessMs);
+            return storeMs + random.nextInt(slownessMs);
           }
 
           @Override
