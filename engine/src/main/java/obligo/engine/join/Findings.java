@@ -106,7 +106,9 @@ public final class Findings {
       if (isAbout(run.node(start))) {
         int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
         if (count > 0 && !query.reportsEvents()) {
-          count(row, run.node(start), run.epoch(start), count);
+          // A number that nobody needs would cost a hot key a byte in each epoch.
+          boolean isCounted = rows.need(row).compareTo(Need.EPOCHS) > 0;
+          count(row, run.node(start), run.epoch(start), isCounted ? count : 1);
         }
       }
       start = end;
