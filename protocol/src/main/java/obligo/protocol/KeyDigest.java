@@ -21,7 +21,7 @@ import obligo.planner.ValueSink;
  * </pre>
  *
  * <p>Two keys of one series never have the same digest, and any others are as unlikely to as if
- * they were hashed whole. docs/internals.md derives that chance. The key of a state is hashed
+ * they were hashed whole. docs/keys.md derives that chance. The key of a state is hashed
  * whole. Checkpoints and stores know keys only by these digests, so they must never change.
  */
 public final class KeyDigest implements ValueSink {

@@ -114,8 +114,8 @@ class ChannelTest {
 
     Obligations read = ((Frame.Ask) link.arrived.getLast()).obligations();
     assertThat(((Frame.Ask) link.arrived.getFirst()).obligations().prefixBits(0)).isZero();
-    assertThat(List.of(read.prefixBits(0), read.prefixBits(1))).containsExactly(23, 0);
-    assertThat(read.keyHigh(0)).isEqualTo(brief.keyHigh(0) & -1L << (Long.SIZE - 23));
+    assertThat(List.of(read.prefixBits(0), read.prefixBits(1))).containsExactly(25, 0);
+    assertThat(read.keyHigh(0)).isEqualTo(brief.keyHigh(0) & -1L << (Long.SIZE - 25));
     assertThat(read.keyHigh(1)).isEqualTo(brief.keyHigh(0));
   }
 
