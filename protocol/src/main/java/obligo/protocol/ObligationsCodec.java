@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Codes the batches of one direction of a session. Rules ask the same questions about the same
  * windows again and again, so a row has one of few {@link Shapes}, which the row before predicts.
- * Its window is expected to lie as far from the batch's anchor as that shape's last did.
+ * Its window is expected to lie at that shape's offset from the <b>anchor</b>, which is the epoch
+ * of the last row's instance.
  *
  * <pre>
- * batch = traits, [place], [questions], [bits of a prefix], step of the anchor, count, rows
+ * batch = traits, [place], [questions], [bits of a prefix], count, rows
  * row   = shape and marks, [error of the expected first epoch], [place], [key], arguments
  * </pre>
  */
@@ -38,8 +39,8 @@ final class ObligationsCodec {
 
   private static final int MOST_SUCCESSORS = 24;
 
-  /** The anchor is chosen to suit the commonest shape in so many first rows. */
-  private static final int ANCHOR_ROWS = 8;
+  /** In place of a shape's number plus one: the {@link Shape#follower} of the row before. */
+  private static final int FOLLOWER = 0;
 
   /** A reader makes room for no more rows than this before it has read them. */
   private static final int MOST_RESERVED = 1 << 12;
@@ -50,7 +51,6 @@ final class ObligationsCodec {
   private final ValuesCodec arguments = new ValuesCodec();
   private final Odds traits = new Odds();
   private final Odds prefixLengths = new Odds();
-  private final Odds anchorSteps = new Odds();
   private final Odds counts = new Odds();
   private final Odds marks = new Odds();
   private final Odds errors = new Odds();
@@ -81,9 +81,6 @@ final class ObligationsCodec {
       asked[question] = shapes.of(batch.questions().get(question));
     }
     writeHead(out, batch, asked, prefixBits);
-    long newAnchor = anchorFor(batch, asked);
-    out.signed(anchorSteps, newAnchor - anchor);
-    anchor = newAnchor;
     out.number(counts, batch.size());
     boolean hasPrefix = false;
     for (int row = 0; row < batch.size(); row++) {
@@ -138,15 +135,15 @@ final class ObligationsCodec {
     long error = from - anchor - shape.offset;
     int marked = (isSameKey ? SAME_KEY : 0) | (error != 0 ? MOVED : 0);
     Odds successors = successors();
-    if (!out.guess(successors, shape.number < 0 ? -1 : shape.number << MARK_BITS | marked)) {
-      shapes.write(out, shape);
+    if (!out.guess(successors, shape.number < 0 ? -1 : symbolOf(shape, marked))) {
+      shapes.write(out, shape, previous);
       out.symbol(marks, marked);
       learn(successors, shape, marked);
     }
     if (error != 0) {
       out.signed(errors, error);
     }
-    follow(shape, from);
+    follow(shape, from, marked);
   }
 
   Obligations read(MessageReader in) {
@@ -167,7 +164,6 @@ final class ObligationsCodec {
     }
     int prefixBits = (of & PREFIXES) != 0 ? in.symbol(prefixLengths) : 0;
     prefixBits = (int) in.within(prefixBits, 0, Long.SIZE - 1);
-    anchor = in.within(anchor + in.signed(anchorSteps), 0, FOREVER - 1);
     long count = in.within(in.number(counts), 0, Integer.MAX_VALUE);
     batch.reserve((int) Math.min(count, MOST_RESERVED));
     while (batch.size() < count) {
@@ -179,7 +175,7 @@ final class ObligationsCodec {
   private void readRow(MessageReader in, Obligations batch, int prefixBits) {
     Odds successors = successors();
     int symbol = in.guess(successors);
-    Shape shape = symbol == Odds.ESCAPE ? shapes.read(in) : shapes.get(symbol >>> MARK_BITS);
+    Shape shape = symbol == Odds.ESCAPE ? shapes.read(in, previous) : shapeOf(in, symbol);
     int marked = (symbol == Odds.ESCAPE ? in.symbol(marks) : symbol) & MARKS;
     if (symbol == Odds.ESCAPE) {
       learn(successors, shape, marked);
@@ -187,7 +183,7 @@ final class ObligationsCodec {
     long error = (marked & MOVED) != 0 ? in.signed(errors) : 0;
     long from = in.within(anchor + shape.offset + error, 0, FOREVER - 1);
     long to = shape.epochs == 0 ? FOREVER : in.within(from + shape.epochs - 1, from, FOREVER);
-    follow(shape, from);
+    follow(shape, from, marked);
     int[] place = batch.isMixed() ? places.read(in, shape.number, (marked & SAME_KEY) != 0) : null;
     boolean hasPrefix;
     if ((marked & SAME_KEY) != 0) {
@@ -227,33 +223,43 @@ final class ObligationsCodec {
     return previous == null || previous.successors == null ? anySuccessors : previous.successors;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A session has one object for each shape.
+  private int symbolOf(Shape shape, int marked) {
+    boolean isFollower = previous != null && previous.follower == shape;
+    return (isFollower ? FOLLOWER : shape.number + 1) << MARK_BITS | marked;
+  }
+
+  private Shape shapeOf(MessageReader in, int symbol) {
+    if (symbol >>> MARK_BITS != FOLLOWER) {
+      return shapes.get((symbol >>> MARK_BITS) - 1);
+    } else if (previous == null || previous.follower == null) {
+      throw in.bytes.bad("a row repeats a shape that was never told");
+    }
+    return previous.follower;
+  }
+
   /** A rare shape would only push the likely ones out. */
-  private static void learn(Odds successors, Shape shape, int marked) {
-    if (shape.uses > 0) {
-      successors.learn(shape.number << MARK_BITS | marked);
+  private void learn(Odds successors, Shape shape, int marked) {
+    int symbol = symbolOf(shape, marked);
+    if (shape.uses >= COMMON_USES || symbol >>> MARK_BITS == FOLLOWER) {
+      successors.learn(symbol);
     }
   }
 
-  private void follow(Shape shape, long from) {
-    shape.offset = from - anchor;
+  private void follow(Shape shape, long from, int marked) {
+    if (shape.isAsListed) {
+      anchor = from - shape.offset;
+    } else {
+      shape.offset = from - anchor;
+    }
+    if (previous != null && previous.successors == null && (marked & SAME_KEY) != 0) {
+      previous.follower = shape;
+    }
     if (++shape.uses == COMMON_USES) {
       shape.successors = new Odds(MOST_SUCCESSORS);
+      shape.follower = null;
     }
     previous = shape;
-  }
-
-  /** Most windows lie at a fixed distance from their instance's epoch, which no batch tells. */
-  private long anchorFor(Obligations batch, Asked[] asked) {
-    long best = anchor;
-    long mostUses = -1;
-    for (int row = 0; row < Math.min(batch.size(), ANCHOR_ROWS); row++) {
-      Shape shape = shapes.of(asked[batch.question(row)], batch, row);
-      if (shape.uses > mostUses) {
-        mostUses = shape.uses;
-        best = batch.from(row) - shape.offset;
-      }
-    }
-    return Math.clamp(best, 0, FOREVER - 1);
   }
 
   /** Whether numbering the rows' questions as they come gives the batch's list. */

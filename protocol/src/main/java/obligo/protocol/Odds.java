@@ -48,6 +48,7 @@ final class Odds {
       start += (int) entry;
     }
     out.write(start, escapes, total);
+    countEscape();
     return false;
   }
 
@@ -65,6 +66,7 @@ final class Odds {
       start += (int) entry;
     }
     in.take(start, escapes);
+    countEscape();
     return ESCAPE;
   }
 
@@ -76,8 +78,17 @@ final class Odds {
       entries = Arrays.copyOf(entries, Math.min(capacity, 2 * size + 2));
     }
     entries[size++] = (long) symbol << Integer.SIZE | 1;
-    escapes++;
-    grow(2);
+    // An escape that is learnt from makes the next one less likely than one that is not.
+    if (escapes > 1) {
+      escapes--;
+    } else {
+      grow(1);
+    }
+  }
+
+  private void countEscape() {
+    escapes += HIT;
+    grow(HIT);
   }
 
   private void count(int at) {

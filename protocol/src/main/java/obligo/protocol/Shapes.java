@@ -31,6 +31,7 @@ final class Shapes {
   private static final int LISTED = 1;
   private static final int AS_LISTED = 1 << 1;
   private static final int SWITCHES = 1 << 2;
+  private static final int NEXT_ENTRY = 1 << 3;
 
   private static final Need[] NEEDS = Need.values();
 
@@ -72,6 +73,12 @@ final class Shapes {
 
     /** What has followed it, once it is common. */
     @Nullable Odds successors;
+
+    /** The rare shape that last followed it with the same key. */
+    @Nullable Shape follower;
+
+    /** Whether a vocabulary has it, so that its offset is known and need not be learnt. */
+    boolean isAsListed;
 
     private @Nullable Shape next;
     private int entry = Vocabulary.ABSENT;
@@ -150,6 +157,8 @@ final class Shapes {
     var added = new Shape(asked, epochs, isDueAtEnd, layout);
     added.entry = vocabulary.find(asked.question, epochs, isDueAtEnd);
     added.offset = added.entry == Vocabulary.ABSENT ? 0 : vocabulary.get(added.entry).offset();
+    added.isAsListed =
+        added.entry != Vocabulary.ABSENT && added.isLike(vocabulary.get(added.entry));
     added.next = asked.firstShape;
     asked.firstShape = added;
     return added;
@@ -159,27 +168,31 @@ final class Shapes {
     return shapes.get(number);
   }
 
-  void write(MessageWriter out, Shape shape) {
+  /** A rule's lookups are listed together, so the shape of the row before hints at the entry. */
+  void write(MessageWriter out, Shape shape, @Nullable Shape previous) {
     out.number(numbers, shape.number + 1L);
     if (shape.number >= 0) {
       return;
     }
     boolean isListed = shape.entry != Vocabulary.ABSENT;
-    boolean isAsListed = isListed && shape.isLike(vocabulary.get(shape.entry));
+    boolean isNext = isListed && shape.entry == entryAfter(previous);
     boolean switches = isListed && vocabulary.id() != toldId;
     out.symbol(
         spellings,
-        (isListed ? LISTED : 0) | (isAsListed ? AS_LISTED : 0) | (switches ? SWITCHES : 0));
+        (isListed ? LISTED : 0)
+            | (shape.isAsListed ? AS_LISTED : 0)
+            | (isNext ? NEXT_ENTRY : 0)
+            | (switches ? SWITCHES : 0));
     if (switches) {
       toldId = vocabulary.id();
       out.bits(toldId, Long.SIZE);
     }
-    if (isListed) {
-      out.choice(shape.entry, vocabulary.size());
-    } else {
+    if (!isListed) {
       write(out, shape.asked);
+    } else if (!isNext) {
+      out.choice(shape.entry, vocabulary.size());
     }
-    if (!isAsListed) {
+    if (!shape.isAsListed) {
       out.number(shape.epochs);
       var _ = out.flag(shape.isDueAtEnd);
       ValuesCodec.writeLayout(out, shape.layout);
@@ -187,7 +200,7 @@ final class Shapes {
     add(shape);
   }
 
-  Shape read(MessageReader in) {
+  Shape read(MessageReader in, @Nullable Shape previous) {
     int number = (int) in.within(in.number(numbers), 0, shapes.size()) - 1;
     if (number >= 0) {
       return shapes.get(number);
@@ -196,17 +209,32 @@ final class Shapes {
     if ((spelling & SWITCHES) != 0) {
       vocabulary = vocabularies.get(in.bits(Long.SIZE));
     }
-    Vocabulary.Entry entry =
-        (spelling & LISTED) == 0
-            ? null
-            : vocabulary.get(in.choice((int) in.within(vocabulary.size(), 1, Integer.MAX_VALUE)));
-    Asked asked = entry == null ? readQuestion(in) : of(entry.question());
-    add(
-        entry != null && (spelling & AS_LISTED) != 0
+    if ((spelling & LISTED) == 0) {
+      add(readRest(in, readQuestion(in)));
+      return shapes.getLast();
+    }
+    int choices = (int) in.within(vocabulary.size(), 1, Integer.MAX_VALUE);
+    int listed = (spelling & NEXT_ENTRY) != 0 ? entryAfter(previous) : in.choice(choices);
+    Vocabulary.Entry entry = vocabulary.get((int) in.within(listed, 0, choices - 1L));
+    Asked asked = of(entry.question());
+    boolean isAsListed = (spelling & AS_LISTED) != 0;
+    Shape shape =
+        isAsListed
             ? new Shape(asked, entry.epochs(), entry.isDueAtEnd(), entry.layout())
-            : new Shape(asked, in.number(), in.flag(), ValuesCodec.readLayout(in)));
-    shapes.getLast().offset = entry == null ? 0 : entry.offset();
-    return shapes.getLast();
+            : readRest(in, asked);
+    shape.isAsListed = isAsListed;
+    shape.entry = listed;
+    shape.offset = entry.offset();
+    add(shape);
+    return shape;
+  }
+
+  private static Shape readRest(MessageReader in, Asked asked) {
+    return new Shape(asked, in.number(), in.flag(), ValuesCodec.readLayout(in));
+  }
+
+  private static int entryAfter(@Nullable Shape shape) {
+    return shape == null ? 0 : shape.entry + 1;
   }
 
   void write(MessageWriter out, Asked asked) {

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * mostly about one event, so they repeat values.
  *
  * <pre>
- * word = [which word of the row before it is, or 0], the number
- * text = [the same], 0: long, spelling | 1: short and new, spelling | 2 + its number
+ * word = [which word of the row before it is, or 0], its sign, the number
+ * text = [the same], 0: long, spelling | 1: short and new, how much of the last such
+ *        it begins with, the rest | 2 + its number
  * </pre>
  */
 final class ValuesCodec {
@@ -34,6 +35,8 @@ final class ValuesCodec {
   private final List<String> texts = new ArrayList<>();
   private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
   private final @Nullable Odds[] odds = new Odds[FEW * FEW * 2 * FEW];
+  private final Odds signs = new Odds();
+  private final Odds stems = new Odds();
   private final Odds wordRepeats = new Odds();
   private final Odds textRepeats = new Odds();
 
@@ -68,7 +71,7 @@ final class ValuesCodec {
         out.number(wordRepeats, repeat);
       }
       if (repeat == 0) {
-        out.signed(oddsOf(layout, i, 0), word);
+        out.number(oddsOf(layout, i, 0), out.flag(signs, word < 0) ? ~word : word);
       }
     }
     for (int i = 0; i < values.texts().length; i++) {
@@ -89,10 +92,10 @@ final class ValuesCodec {
   private void write(MessageWriter out, String text, Odds ofPlace) {
     int code = text.length() > SHORT_TEXT ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
     out.number(ofPlace, code);
-    if (code < KNOWN_TEXT) {
+    if (code == LONG_TEXT) {
       out.bytes.writeText(text);
-    }
-    if (code == NEW_TEXT) {
+    } else if (code == NEW_TEXT) {
+      spell(out, text);
       add(text);
       numbers.put(text, KNOWN_TEXT + texts.size() - 1);
     }
@@ -105,7 +108,7 @@ final class ValuesCodec {
     long[] words = new long[wordsOf(layout)];
     for (int i = 0; i < words.length; i++) {
       int repeat = readRepeat(in, wordRepeats, before.words().length);
-      words[i] = repeat > 0 ? before.words()[repeat - 1] : in.signed(oddsOf(layout, i, 0));
+      words[i] = repeat > 0 ? before.words()[repeat - 1] : readWord(in, oddsOf(layout, i, 0));
     }
     int count = textsOf(layout);
     String[] all = count == 0 ? Event.NO_TEXTS : new String[count];
@@ -114,6 +117,10 @@ final class ValuesCodec {
       all[i] = repeat > 0 ? before.texts()[repeat - 1] : readText(in, oddsOf(layout, i, FEW));
     }
     return new Values(words, all);
+  }
+
+  private long readWord(MessageReader in, Odds ofPlace) {
+    return in.flag(signs) ? ~in.number(ofPlace) : in.number(ofPlace);
   }
 
   private static int readRepeat(MessageReader in, Odds repeats, int choices) {
@@ -125,11 +132,29 @@ final class ValuesCodec {
     if (code >= KNOWN_TEXT) {
       return texts.get(code - KNOWN_TEXT);
     }
-    String text = in.bytes.readText();
-    if (code == NEW_TEXT) {
-      add(text);
+    if (code == LONG_TEXT) {
+      return in.bytes.readText();
     }
-    return text;
+    int stem = (int) in.within(in.number(stems), 0, newestText().length());
+    add(newestText().substring(0, stem) + in.bytes.readText());
+    return texts.getLast();
+  }
+
+  /** The values of a field tend to begin alike. */
+  private void spell(MessageWriter out, String text) {
+    String last = newestText();
+    int stem = 0;
+    while (stem < Math.min(text.length(), last.length())
+        && text.charAt(stem) == last.charAt(stem)
+        && !Character.isSurrogate(text.charAt(stem))) {
+      stem++;
+    }
+    out.number(stems, stem);
+    out.bytes.writeText(text.substring(stem));
+  }
+
+  private String newestText() {
+    return texts.isEmpty() ? "" : texts.getLast();
   }
 
   private void add(String text) {
