@@ -9,7 +9,7 @@ import java.util.Arrays;
  * form     is                                           goes to
  * serial   a step from a key of its series              anybody
  * prefix   the first bits, which the settler matches    a node
- * recent   how many keys ago it was sent                a hub
+ * recent   how many keys ago it was sent whole          anybody
  * spelt    a turn in a {@link KeyExchange}, or 96 bits  a hub, or a node
  * outright 96 bits, which saves the exchange's two legs anybody
  * opening  96 bits, and it gives its series a number    anybody
@@ -37,10 +37,11 @@ final class KeyCodec {
   private final Odds[] forms = new Odds[FORMS];
   private final Odds distances = new Odds();
 
-  /** The keys that were last sent to a hub, in a ring. Each is a high and a low. */
-  private final long[] recentHighs;
+  /** The keys that were last sent whole, in a ring. Most sessions with nodes never need it. */
+  private long[] recentHighs = {};
 
-  private final int[] recentLows;
+  private int[] recentLows = {};
+  private final int ringSize;
 
   /** By hash, a place in the ring. Only the writer has it. */
   private short[] placesInRing = {};
@@ -53,9 +54,8 @@ final class KeyCodec {
   KeyCodec(int nodes, boolean isExchanged) {
     this.isExchanged = isExchanged;
     serials = new SeriesCodec(isExchanged ? 512 : 32);
-    int ring = Integer.highestOneBit(Math.clamp(RECENT_AT_A_HUB / nodes, 256, 4096));
-    recentHighs = new long[isExchanged ? ring : 0];
-    recentLows = new int[recentHighs.length];
+    ringSize =
+        Integer.highestOneBit(Math.clamp(isExchanged ? RECENT_AT_A_HUB / nodes : 0, 256, 4096));
     Arrays.setAll(forms, _ -> new Odds(FORMS));
   }
 
@@ -79,7 +79,7 @@ final class KeyCodec {
     low = keyLow;
     long series = KeyDigest.series(high, low);
     int number = serials.numberOf(series);
-    int distance = number == SeriesCodec.UNKNOWN && isExchanged ? findRecent() : -1;
+    int distance = number == SeriesCodec.UNKNOWN && prefixBits <= 0 ? findRecent() : -1;
     int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
     out.symbol(forms[expected], form);
     switch (form) {
@@ -92,7 +92,8 @@ final class KeyCodec {
     }
     if (form == OPENING) {
       serials.add(series, low, true);
-    } else if (isExchanged && (form == RECENT || form == SPELT || form == OUTRIGHT)) {
+    } else if (form == RECENT || form == SPELT || form == OUTRIGHT) {
+      placesInRing = placesInRing.length == 0 ? new short[4 * ringSize] : placesInRing;
       placesInRing[hash()] = (short) nextInRing;
       remember();
     }
@@ -144,7 +145,7 @@ final class KeyCodec {
     }
     if (form == OPENING) {
       serials.add(KeyDigest.series(high, low), low, false);
-    } else if (isExchanged && (form == RECENT || form == SPELT || form == OUTRIGHT)) {
+    } else if (form == RECENT || form == SPELT || form == OUTRIGHT) {
       remember();
     }
     return form;
@@ -157,7 +158,7 @@ final class KeyCodec {
 
   private int findRecent() {
     if (placesInRing.length == 0) {
-      placesInRing = new short[4 * recentHighs.length];
+      return -1;
     }
     int at = placesInRing[hash()];
     return recentHighs[at] == high && recentLows[at] == low ? placeAgo(at) : -1;
@@ -173,6 +174,10 @@ final class KeyCodec {
   }
 
   private void remember() {
+    if (recentHighs.length == 0) {
+      recentHighs = new long[ringSize];
+      recentLows = new int[ringSize];
+    }
     recentHighs[nextInRing] = high;
     recentLows[nextInRing] = low;
     nextInRing = (nextInRing + 1) & (recentHighs.length - 1);
