@@ -2,6 +2,7 @@ package obligo.testbed.bench;
 
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
+import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.testbed.bench.plan.Phases;
@@ -22,6 +23,12 @@ final class RunOptions {
 
   @Option(names = "--journal", paramLabel = "MODE", description = "replicated (default) or local.")
   JournalMode journal = Settings.DEFAULT.journal();
+
+  @Option(
+      names = "--core",
+      paramLabel = "old|new",
+      description = "Whose monitors run. Default: old.")
+  Core core = Settings.DEFAULT.core();
 
   @Option(
       names = "--patience",
@@ -60,6 +67,7 @@ final class RunOptions {
     Tuning usual = Tuning.DEFAULT;
     return Settings.DEFAULT
         .withJournal(journal)
+        .withCore(core)
         .withDatagrams(datagrams)
         .withTuning(
             new Tuning(
