@@ -73,10 +73,11 @@ public final class LivePath {
       int slots = declared.slots(entry);
       for (int slot = 0; slot < slots; slot++) {
         int rule = declared.rule(entry, slot);
-        Shape shape = shapes.of(rule);
         if (!declared.isOpen(entry, slot) || !isWanted.test(rule)) {
           continue;
-        } else if (shape == null) {
+        }
+        Shape shape = shapes.of(rule);
+        if (shape == null) {
           catchUp.take(new OpenInstance(epoch, entry, index, rule, events.get(index)));
         } else {
           opener.expect(slot, rule, shape);
