@@ -10,6 +10,7 @@ from .ledger import TRY_AGAIN
 from .web import Caller
 
 RIVAL_RULE = "\nrule rival on epoch expect alarm at all\n"
+IDLE_RULE = "\nrule {name} on t: promoted(shard > 99) at all expect promoted at all\n"  # Nothing triggers it.
 RACERS = 3
 
 
@@ -52,7 +53,7 @@ class Amender(threading.Thread):
 
     def change_in_vain(self, base):
         """Another operator's change, which a log that has been put back to that version must not take."""
-        process, reply = self._post(base + 1, RIVAL_RULE, base=base)
+        process, reply = self._post(base + 1, IDLE_RULE.format(name="rival"), base=base)
         self._recorder.write("put-back-rivals", base=base, process=process, status=reply.status, reply=reply.text[:300])
 
     def _try_rival(self, version):
@@ -79,7 +80,7 @@ class RacingAmender(Amender):
         return self._caller.call(self._random.choice(list(self._deployment.processes)), f"/v1/rules/{version}", self._deployment.tokens["reader"])
 
     def _race(self, version, racer):
-        rule = f"\nrule racer_{version}_{racer} on t: promoted(shard > 99) at all expect promoted at all\n"
+        rule = IDLE_RULE.format(name=f"racer_{version}_{racer}")
         caller, replies = Caller(self._deployment), []
         time.sleep(self._random.choice((0, 0, self._random.uniform(0, 0.3))))
         while len(replies) < 2:
