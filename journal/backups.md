@@ -20,10 +20,29 @@ The result is a state that slow disks and a crash could have left. [docs/storage
 
 ## Results
 
-RESULTS
+All runs were on four cores of a machine that other work kept busy, and each was made once.
+
+| run | result |
+| --- | --- |
+| `BackupTest`: both cores, and local journals | the ledgers go on between the cuts. After a restore and 30 days of epochs, all 2,400 verdicts are there once |
+| the same with no hold at all | all three fail. The logs show partitions that halt, since the control log has confirmed more than they hold. The journals' hold was not taken out by itself |
+| the fault check's `backup`, seed 679675 | every promise held for 140,890 instances. While two backups ran, the longest wait after a proof was 0.44 s, against 0.33 s in later spells. The command shared the cores |
+| `restore-log-rules`, seed 230786; `restore-partition`, seed 235170 | with the stricter checks, every promise held. The halted logs held exactly as many verdicts as their copies |
+
+The first rival change that those two sent did not compile, so a sound control log refused it with 400, and `restore-partition` failed on that answer. With a rule that compiles, the same seeds held.
+
+The manual's steps on six processes with TLS, on three loopback addresses, and restored on three others. The times include about a second to start Java, and the verdicts were the same after each restore.
+
+| the backup holds | first backup | the next | with no `--rate` limit | `--verify` | `restore` |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 MiB, old core | 2.9 s | 2.8 s | 2.2 s | 1.0 s | 1.6 s |
+| 756 MiB in 1,031 files, new core | 11.9 s | 4.1 s, for 1.0 MiB | 8.5 s | 1.3 s | 4.1 s |
+| 583 MiB with state stores, and 720,000 verdicts in the end | 10.8 s | 3.4 s, for 3.7 MiB | | 1.3 s | 3.0 s |
+
+In the last, one broken verdict of each epoch was timed from the acknowledgement of its proof. The slowest took 42 ms in the 8 s before the backup, and 69 ms during it.
 
 ## Still open
 
 - A restore cannot stop the old cluster, and a change of rules that came after the backup cannot be made again at its first epoch.
 - A backup needs a leader for every group, so there is none while a site's journals are away.
-- A hold of 2 s must cover four rounds to every leader. That was tried with 11 processes on one machine, and not with hundreds.
+- A hold of 2 s must cover four rounds to every leader. That was tried with eight processes on one machine, and not with hundreds.

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import obligo.formats.ByteRope;
@@ -167,6 +168,50 @@ class ShelfTest {
 
       assertAllGoOn(cluster);
     }
+  }
+
+  @Test
+  void aBackupsImageKeepsItsShelfAndItsArchiveThoughThePartitionHasOutlivedThem() throws Exception {
+    try (var cluster = start()) {
+      logMore(cluster, 5_000);
+      long cut = logged;
+      List<PinnedFile> image = pin(cluster);
+      assertThat(image)
+          .anyMatch(file -> file.name().endsWith(".shelf"))
+          .anyMatch(file -> file.name().endsWith(".chunk"));
+      logMore(cluster, 8_000);
+      cluster.killAll();
+
+      for (int seat : cluster.seats()) {
+        cluster.wipe(seat);
+        for (PinnedFile file : image) {
+          file.check().of(file.path());
+          Path copy = cluster.disk(seat).resolve(file.name());
+          Files.createDirectories(copy.resolveSibling(""));
+          Files.copy(file.path(), copy);
+        }
+      }
+      logged = cut;
+      cluster.startAll();
+
+      assertAllGoOn(cluster);
+    }
+  }
+
+  /** Elections are quick here, so it may have to begin again, as a backup does. */
+  private List<PinnedFile> pin(Cluster<LogPartition> cluster) throws InterruptedException {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      Path pins = root.resolve("pins" + attempt);
+      for (GroupPin pin : cluster.store(cluster.leader()).beginBackup(pins)) {
+        try (pin) {
+          pin.cut().get();
+          return pin.pin();
+        } catch (IOException | ExecutionException e) {
+          System.err.println("beginning again: " + e);
+        }
+      }
+    }
+    throw new AssertionError("no leader could pin the partition");
   }
 
   private Cluster<LogPartition> start() {
