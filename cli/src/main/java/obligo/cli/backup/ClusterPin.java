@@ -65,8 +65,7 @@ final class ClusterPin implements AutoCloseable {
   Map<String, BackupReply> pin(Consumer<Step> beforeStep) {
     begin();
     var _ =
-        renewer.scheduleWithFixedDelay(
-            () -> tellAll(Step.RENEW), RENEW_EVERY_S, RENEW_EVERY_S, TimeUnit.SECONDS);
+        renewer.scheduleWithFixedDelay(this::renew, RENEW_EVERY_S, RENEW_EVERY_S, TimeUnit.SECONDS);
     taken = Instant.now();
     for (Step step : List.of(Step.HOLD, Step.CUT_PARTITIONS, Step.CUT_JOURNALS, Step.RELEASE)) {
       beforeStep.accept(step);
@@ -139,6 +138,10 @@ final class ClusterPin implements AutoCloseable {
               }
             });
     return replies;
+  }
+
+  private void renew() {
+    var _ = tellAll(Step.RENEW);
   }
 
   /** A process that does not hear this gives the backup up by itself, and a later request fails. */
