@@ -236,6 +236,20 @@ class CommandsTest {
   }
 
   @Test
+  void aSiteIsLostOnlyIfTheLogCanDoWithoutItAndTheOperatorConfirms() {
+    String east = "--machine=m1,east,10.0.0.1";
+    String west = "--machine=m2,west,10.0.0.2";
+    Path two = folder.resolve("two");
+    Path three = folder.resolve("three");
+    var _ = run("place", RESPONSE, "--data", two, east, west, "--allow-two-sites");
+    var _ = run("place", RESPONSE, "--data", three, east, west, "--witness=m3,north,10.0.0.3");
+
+    assertThat(run("lose-site", "east", "--data", two).err()).contains("most of its replicas");
+    assertThat(run("lose-site", "south", "--data", three).err()).contains("no site named south");
+    assertThat(run("lose-site", "east", "--data", three).err()).contains("repeat this with --yes");
+  }
+
+  @Test
   void twoSitesNeedAWitnessOrTheOperatorsWord() {
     String east = "--machine=m1,east";
     String west = "--machine=m2,west";

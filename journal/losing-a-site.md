@@ -1,0 +1,46 @@
+# Losing a site
+
+**Problem.** Partitions spanned three sites, so no verdict went with one. But the rest could not go on for long. Journals are trimmed below one low watermark, which the lost nodes held still, and so did every instance that waited for them.
+And any replica of the log that restarted waited at the gate for the lost one. [docs/operating.md](../docs/operating.md#a-lost-site) has what was built.
+
+## Trimming
+
+| option | why or why not |
+| --- | --- |
+| leave the lost nodes out of the minimum | not enough. The others' instances that wait for them hold it too, and pile up until their nodes are full |
+| trim by age, and answer for trimmed epochs as for a gap | a node that was merely slow would get `undecided` |
+| have each owner take a lost node for a gap | needs the same change in both cores' owners, routers and global rules, and a way to take it back |
+| close the lost nodes | a close is for ever, and the site is to be replaced |
+| **a stand-in: an ordinary monitor on a journal that is one growing gap** | chosen. Neither core changes. Lost local disks had already taught both what to do with a gap |
+
+Only the last was built. A stand-in runs where the node's partition is led, under the addresses of that partition's seats. Those routes are numbered after all the others, so no other packet changes.
+It follows the furthest of the other ledgers through the usual throttle, so one ledger's leap does not become its gap. Its cost with 50 stand-ins in a process has not been measured.
+
+**The price** is that the lost ledgers cannot send those epochs later: the log has been told that they had no instances. Whoever wants that replaces the machines without `lose-site`.
+
+**A wrong model.** The first `site.pml` had one process that leads the partition, and held. But each seat has its own deployment file, and one with the old file can come to lead after the successor has begun. Its stand-in would declare a gap over acknowledged events.
+With two seats the model shows it. The successor now hears no lease until every seat has said that it stands in no more. The fault check had not found this, since its processes share one file.
+
+## The gate
+
+The record must work when the control log is itself at the gate, so `lose-site` tells every process as well, and each keeps it on its disk. To the links a lost process is one that has been replaced, so it stops if it wakes.
+Calls to it fail at once, since a replica's chores would otherwise wait three seconds for each.
+
+## One commit
+
+A verdict was served once a second entry had committed its checksum, so that no other build could make another verdict of the same entry. Across sites that is a second round trip.
+
+| option | why or why not |
+| --- | --- |
+| serve at once, and let a changed cursor be refused | takes back the earlier fix |
+| a file at the leader with the last checksum | the other two could elect a leader that never hears of it |
+| **serve once the second entry is on the leader's own disk** | chosen. Another build needs a restart, and the gate then backs nobody whose log is behind that disk |
+
+That leaves a follower that already runs another build, agrees on every entry but the very last, and takes over within a round trip of it. The reader's cursor is then refused. The second entry is still written, so this saves delay and no processor time.
+The simulator still counts 20 ms for it.
+
+## Runs
+
+Each had 9 nodes and 9 log processes in three sites 40 ms apart, at 300 payment events a second, all on four cores with the check's own clients. Those were 72 to 100% busy, so the delays say more of the machine than of the design.
+
+RESULTS
