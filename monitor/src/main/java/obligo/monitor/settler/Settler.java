@@ -69,7 +69,6 @@ public final class Settler implements ObligationHandler {
   private final JournalFeeds journalFeeds;
   private final long spareEpochs;
   private final OldStates oldStates;
-  private final Plans plans;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
   private final DeferredWatches deferred;
@@ -108,7 +107,6 @@ public final class Settler implements ObligationHandler {
       Consumer<IncomingObligation> subformulas) {
     this.node = node;
     this.journal = journal;
-    this.plans = plans;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
     heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
