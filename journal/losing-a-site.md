@@ -41,6 +41,9 @@ The simulator still counts 20 ms for it.
 
 ## Runs
 
-Each had 9 nodes and 9 log processes in three sites 40 ms apart, at 300 payment events a second, all on four cores with the check's own clients. Those were 72 to 100% busy, so the delays say more of the machine than of the design.
+[docs/faults.md](../docs/faults.md#what-a-site-costs) has the results. By itself, the single commit took the median delay from 406 ms to 341, and the longest wait of a warm cluster from 0.69 s to 0.48. That is one run of each, with one seed, on a machine that others used.
 
-RESULTS
+**The check was wrong once.** The ten-minute cut (seed 786627) first failed `others-on-time`, for 5 of 85,859 verdicts, by 50 to 140 ms. Each rested on an event in a batch that left its epoch open for 300 ms more, and the check had counted from that batch.
+The contract counts from the seal. The check now does, and the same record holds. The run was not repeated.
+
+**What is not good yet.** From `replace` until `accept-loss` nobody stands in, so what needs the lost nodes waited for up to 40 s in these runs. After the ten-minute cut, the site's own ledgers got 429 for up to 6.4 s while their monitors caught up.
