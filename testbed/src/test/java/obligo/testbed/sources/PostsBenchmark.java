@@ -27,16 +27,18 @@ class PostsBenchmark {
       Thread.sleep(seconds * 500L);
       Duration cpu = cpuOfShop(cluster).minus(cpuBefore);
       long saved = savedAtShop(cluster) - before;
+      long behindMs = 1000 * (orders.count() - before - saved) / rate;
       long longestMs = 0;
       for (Future<Long> each : sending) {
         longestMs = Math.max(longestMs, each.get());
       }
       System.out.printf(
-          "second half: %d events/s of %d bytes, %d ns of the leader's CPU each, acknowledged within %d ms%n",
+          "second half: %d events/s of %d bytes, %d ns of the leader's CPU each, acknowledged within %d ms, and %d ms of events unsaved at the end%n",
           2 * saved / seconds,
           orders.line(0, orders.count() - 1).length(),
           cpu.toNanos() / saved,
-          longestMs);
+          longestMs,
+          behindMs);
       cluster.assertEveryVerdictIsRight(orders);
       System.out.println("all " + 2 * orders.events(1) + " verdicts are right");
     }
