@@ -122,7 +122,10 @@ public final class JavaCommand {
       classPath += File.pathSeparator + Path.of(folder, "kafka", "*");
     }
     List<String> command =
-        java(List.of("-XX:+UseSerialGC", QUIET_KAFKA), classPath, "obligo.kafka.Connector");
+        java(
+            List.of("-XX:+UseSerialGC", "-Xms64m", QUIET_KAFKA),
+            classPath,
+            "obligo.kafka.Connector");
     command.add(deploymentFile.toAbsolutePath().normalize().toString());
     processes.forEach(process -> command.add(process.name()));
     return List.copyOf(command);
