@@ -18,19 +18,26 @@ import obligo.client.Unavailable;
 import obligo.client.WallClockLedger;
 import obligo.node.report.Trouble;
 import obligo.sources.SourceStatus;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The tests share a cluster. Those that leave a clock wrong come last. */
 @Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SealsAreNoGuessesTest {
   private static final int B = 1;
 
   private LocalServers cluster;
 
-  @BeforeEach
+  @BeforeAll
   void start(@TempDir Path folder) throws IOException {
     String sources =
         """
@@ -40,12 +47,13 @@ class SealsAreNoGuessesTest {
     cluster = LocalServers.withSources(folder, sources).startAll();
   }
 
-  @AfterEach
+  @AfterAll
   void stop() {
     cluster.close();
   }
 
   @Test
+  @Order(4)
   void aLeaderWhoseClockIsAnHourAheadSealsByItsPeersAndIsNamed() {
     cluster.stop("b");
     cluster.startWithClockAhead("b", Duration.ofHours(1));
@@ -57,6 +65,7 @@ class SealsAreNoGuessesTest {
   }
 
   @Test
+  @Order(5)
   void aLedgersWrongClockIsNamedAndOneFarAheadEndsNoEpoch() {
     var timetable = new WallClockLedger.Timetable(Instant.EPOCH, Duration.ofMillis(100));
     var url = cluster.deployment().process("c").url(cluster.deployment().settings());
@@ -75,6 +84,7 @@ class SealsAreNoGuessesTest {
   }
 
   @Test
+  @Order(1)
   void anEmptyPostThatMayHaveBeenDelayedSealsNothing() {
     Instant time = Instant.now();
     awaitSealed(B, time.plusSeconds(1));
@@ -85,6 +95,7 @@ class SealsAreNoGuessesTest {
   }
 
   @Test
+  @Order(2)
   void theTimeSinceARestoredCopyIsAGap() throws IOException {
     cluster.whileAllAreStopped(data -> LocalServers.copy(data, LocalServers.spareOf(data)));
     cluster.awaitFirstSeats();
@@ -94,11 +105,13 @@ class SealsAreNoGuessesTest {
     cluster.awaitFirstSeats();
 
     save("a/events?writer=w", record("ask", time) + record("tick", Instant.now()));
-    Await.until("a verdict", () -> !cluster.get("c", "/v1/verdicts").body().isEmpty());
-    assertThat(cluster.get("c", "/v1/verdicts").body()).contains("\"undecided\"");
+    Await.until(
+        "a verdict", () -> !cluster.get("c", "/v1/verdicts?since=" + time).body().isEmpty());
+    assertThat(cluster.get("c", "/v1/verdicts?since=" + time).body()).contains("\"undecided\"");
   }
 
   @Test
+  @Order(3)
   void aRuleIsRefusedWhileItWouldLookBackToWhereItsEventWasPassedOver() {
     save("b/events", record("grant", Instant.now()));
     String declared = LocalServers.RULES + " event grant(id: int)";
