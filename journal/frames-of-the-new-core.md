@@ -29,4 +29,4 @@ An obligation and its answer each wait once, which uses up the slack in the prom
 
 On `orders`, keys take 11.0 bytes, traffic with hubs and the log 4.1, packet headers 3.7, shapes 2.9, the heads of answers 2.5, arguments 2.4 and matches 1.8. On `ads` and `parcels`, about 70% goes from nodes to hubs.
 
-No codec can close that gap while a key takes 12 bytes. It needs short fingerprints that are verified afterwards, and thin flows merged at hubs, since packets between pairs of nodes grow with their square.
+No codec can close that gap while a key takes 12 bytes. It needs short fingerprints that are verified afterwards, and thin flows merged at hubs, since packets between pairs of nodes grow with their square. [Rounds and thin flows](rounds-and-thin-flows.md) has the latter.

@@ -30,10 +30,4 @@ The last was expected to remove most empty answers. Probably a batch has windows
 With 48 nodes and slow processors, hubs that were paused for 60 s were still 83 s behind 150 s later. The router was suspected, but forwarded almost nothing. Owners parked what the busy hubs
 had not answered within the grace, probed, and asked it all again, gaining one epoch each time. With no parking, all was on time within a minute. So an owner now waits 16 graces before it parks, while a peer has lately come back.
 
-## What is left
-
-- Members feed 1.2 rows an event, each with a digest of 12 bytes and the fields that any filter reads. Nodes' traffic to hubs is 44 of the 62.5 bytes.
-- Coverage is told for each batch. One statement for each session would remove 3 million answers here, more than there are events.
-- A hub's restart triples the bytes for one second. To take the present from the newest batch, and not from the first, changed nothing (3.15 times against 3.14).
-- One member that is far ahead makes all the others late, and they are then listed ten times a second.
-- Rules of `on epoch` are forwarded like any thin flow. Members send a count for each epoch, and only their owner adds those up.
+[Rounds and thin flows](rounds-and-thin-flows.md) goes on from here: feeds have since lost their fields, and coverage is stated once for each message.
