@@ -7,7 +7,7 @@ We counted the frames of one second, with `simulate --cores Infinity --folder`, 
 
 | at first | `orders` | `ads` |
 | --- | --- | --- |
-| bytes an event; the old core's | 56.0; 16.1 | 141; 20.1 by an earlier run |
+| bytes an event; the old core's | 56.0; 16.1 | 139; 20.1 by an earlier run |
 | messages, of central forwarding's; the old core's | 31.7%; 4.5% | 24.0%; 4.7% by an earlier run |
 | batches asked by owners, and their rows | 476,000 and 5.2 million | 420,000 and 3.0 million |
 | answers with no match | 3.5 million | 2.6 million |

@@ -61,7 +61,11 @@ final class Legs {
     for (int leg = size - 1; leg >= 0; leg--) {
       Group group = groups[leg];
       long last = words[leg * WIDTH + LAST];
-      group.gaps().forEach(gaps);
+      for (int i = 0; i < group.gaps().size(); i++) {
+        if (legs[leg].isAsked.test(group.gaps().get(i).node())) {
+          gaps.accept(group.gaps().get(i));
+        }
+      }
       lead = Math.max(lead, Math.min(group.lead(), last));
       if (group.through() >= last && group.leastOf(legs[leg].isAsked) >= last) {
         release(leg);

@@ -2,11 +2,10 @@ package obligo.engine.hub;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import obligo.engine.join.DueEpochs;
 import obligo.engine.join.Findings;
@@ -39,7 +38,8 @@ final class RoutedBatch {
   private Coverage told = Coverage.NOTHING;
   private long due;
 
-  private final IntSet closedNodes = new IntOpenHashSet(0);
+  private final BitSet closedNodes = new BitSet(0);
+  private boolean hasNewClose;
 
   /** Whether all the nodes of some row have closed. */
   private boolean hasClosedPlace;
@@ -120,14 +120,22 @@ final class RoutedBatch {
 
   /** Takes a gap, of which another leg may have told all or some. */
   void add(Gap gap) {
-    if (Arrays.binarySearch(rows.nodes(), gap.node()) >= 0) {
-      if (gap.to() >= Epochs.FOREVER && closedNodes.add(gap.node())) {
-        hasClosedPlace |=
-            IntStream.range(0, rows.size())
-                .anyMatch(row -> IntStream.of(rows.nodesOf(row)).allMatch(closedNodes::contains));
-      }
-      gaps.add(gap, fresh -> findings.add(fresh, 0));
+    if (Arrays.binarySearch(rows.nodes(), gap.node()) < 0) {
+      return;
     }
+    if (gap.to() >= Epochs.FOREVER && !closedNodes.get(gap.node())) {
+      closedNodes.set(gap.node());
+      hasNewClose = true;
+    }
+    gaps.add(gap, fresh -> findings.add(fresh, 0));
+  }
+
+  private boolean hasClosedPlace() {
+    for (int row = 0; hasNewClose && !hasClosedPlace && row < rows.size(); row++) {
+      hasClosedPlace = IntStream.of(rows.nodesOf(row)).allMatch(closedNodes::get);
+    }
+    hasNewClose = false;
+    return hasClosedPlace;
   }
 
   /**
@@ -149,7 +157,7 @@ final class RoutedBatch {
       legs.releaseAll();
     }
     Coverage coverage =
-        hasClosedPlace ? legs.coverageByNode(told, rows.nodes()) : legs.coverage(told);
+        hasClosedPlace() ? legs.coverageByNode(told, rows.nodes()) : legs.coverage(told);
     ended = coverage.least() == Epochs.FOREVER;
     if (ended) {
       legs.releaseAll();
