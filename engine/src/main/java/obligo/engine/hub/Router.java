@@ -46,8 +46,8 @@ public final class Router implements Answerer {
   /** The first step that found the oldest of the arrivals. */
   private long arrivedAtMs = Long.MAX_VALUE;
 
-  /** Whether a round has more arrivals than one step could route. */
-  private boolean isRouting;
+  /** How many of the arrivals are of this round, which may take several steps to route them. */
+  private int leftInRound;
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
@@ -95,13 +95,18 @@ public final class Router implements Answerer {
    */
   public long step(long nowMs, int budget) {
     Rounds rounds = agenda.rounds();
-    arrivedAtMs = arrivals.isEmpty() ? Long.MAX_VALUE : Math.min(arrivedAtMs, nowMs);
-    if (isRouting) {
-      isRouting = !askNodes(budget);
+    arrivedAtMs = arrivals.size() == leftInRound ? Long.MAX_VALUE : Math.min(arrivedAtMs, nowMs);
+    if (leftInRound > 0) {
+      routeSome(budget);
     }
-    while (!isRouting) {
+    while (leftInRound == 0) {
       switch (rounds.advance(nowMs, newsAtMs(), peers.isMoreComing())) {
-        case ASK -> isRouting = !askNodes(budget);
+        case ASK -> {
+          tendFlows();
+          leftInRound = arrivals.size();
+          arrivedAtMs = Long.MAX_VALUE;
+          routeSome(budget);
+        }
         case ANSWER -> {
           // Feeds have gone on meanwhile, and must be joined before their coverage is told.
           tendFlows();
@@ -133,10 +138,9 @@ public final class Router implements Answerer {
     flowsByFeed.values().forEach(flow -> flow.tend(mostBytes));
   }
 
-  /** Routes what has arrived, and asks the nodes. False if some is left. */
-  private boolean askNodes(int budget) {
-    tendFlows();
-    for (long routed = 0; routed < budget && !arrivals.isEmpty(); ) {
+  /** The nodes are asked only after the round's last arrival, so that each gets one packet. */
+  private void routeSome(int budget) {
+    for (long routed = 0; routed < budget && leftInRound > 0; leftInRound--) {
       Arrival arrival = arrivals.remove();
       arrivedRows -= arrival.batch.size();
       if (!arrival.reply.isCancelled()) {
@@ -144,9 +148,9 @@ public final class Router implements Answerer {
         route(arrival.batch, arrival.reply);
       }
     }
-    agenda.askNodes(peers);
-    arrivedAtMs = arrivals.isEmpty() ? Long.MAX_VALUE : arrivedAtMs;
-    return arrivals.isEmpty();
+    if (leftInRound == 0) {
+      agenda.askNodes(peers);
+    }
   }
 
   private void route(Obligations rows, Reply reply) {
