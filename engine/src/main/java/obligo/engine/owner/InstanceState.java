@@ -13,7 +13,8 @@ package obligo.engine.owner;
  * any        DECIDED    which is final
  * </pre>
  *
- * <p>The live path is not built, so every instance begins in catch-up.
+ * <p>A new instance begins live, unless its rule has several steps or is about to end. One that an
+ * earlier monitor left open begins in catch-up. Nothing moves one back to the live path yet.
  */
 public enum InstanceState {
   LIVE,

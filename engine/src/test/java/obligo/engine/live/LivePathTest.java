@@ -1,0 +1,181 @@
+package obligo.engine.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import obligo.engine.owner.Awaited;
+import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.rules.Plans;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.logic.Evaluator;
+import obligo.logic.Facts;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.planner.Need;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
+import obligo.protocol.Peers;
+import obligo.verdicts.pending.PendingInstances;
+import org.junit.jupiter.api.Test;
+
+class LivePathTest {
+  private static final Layout LAYOUT = new Layout(List.of(0, 0, 0), 1);
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final int HUB = 3;
+  private static final int UNSEEN_EPOCHS = 50;
+
+  /** Node a's live path, whose peers and catch-up are the test. */
+  private static final class Owner implements Peers, CatchUp {
+    final Map<Integer, Obligations> asked = new HashMap<>();
+    final Map<Integer, Listener> listeners = new HashMap<>();
+    final List<OpenInstance> handedOn = new ArrayList<>();
+    final PendingInstances pending;
+    final LivePath live;
+
+    Owner(String... formulas) {
+      var text = new StringBuilder("event req(k: int)\nevent ack(k: int)\n");
+      for (int i = 0; i < formulas.length; i++) {
+        text.append("rule r%d on r: req at a expect %s\n".formatted(i, formulas[i]));
+      }
+      var topology = new Topology(List.of("a", "b", "c"), Map.of("both", List.of("b", "c")));
+      var book = Rulebook.of(Rules.compile(text.toString(), topology));
+      var plans = new Plans(book, new PlanCache(0, UNSEEN_EPOCHS), _ -> {});
+      pending = new PendingInstances(LAYOUT, 0, book);
+      var lanes = new SlowLanes(1_000);
+      var facts = new Facts(UNSEEN_EPOCHS);
+      var context = new LiveContext(LAYOUT, 0, this, plans, pending, lanes, facts, new Evaluator());
+      live = new LivePath(context, this, 128);
+    }
+
+    void open(long epoch, long... keys) {
+      List<Event> events =
+          LongStream.of(keys).mapToObj(k -> new Event(0, new long[] {k}, Event.NO_TEXTS)).toList();
+      var declared = Objects.requireNonNull(pending.declare(epoch, events));
+      live.open(declared, events, 0, declared.size(), _ -> true, 0);
+    }
+
+    /** Answers for a participant's first row, with a match at b in each of these epochs. */
+    void answer(int participant, long through, long... epochs) {
+      var matches = new Matches();
+      LongStream.of(epochs).forEach(epoch -> matches.add(0, B, epoch, 1));
+      listenerOf(participant).answered(new Answers(matches, List.of(), Coverage.of(through)));
+    }
+
+    Listener listenerOf(int participant) {
+      return Objects.requireNonNull(listeners.get(participant));
+    }
+
+    long openAfterJudging() {
+      var _ = live.judgeSome(1_000);
+      assertThat(live.auditSleepers()).isEmpty();
+      return pending.openInstances();
+    }
+
+    int failures() {
+      return pending.cut().stream()
+          .flatMap(report -> report.decided().stream())
+          .mapToInt(decisions -> decisions.failures.size())
+          .sum();
+    }
+
+    @Override
+    public Inquiry ask(int participant, Obligations batch, Listener listener) {
+      asked.put(participant, batch);
+      listeners.put(participant, listener);
+      return () -> listeners.remove(participant);
+    }
+
+    @Override
+    public boolean hasCredit(int participant) {
+      return true;
+    }
+
+    @Override
+    public void take(OpenInstance instance) {
+      handedOn.add(instance);
+    }
+
+    @Override
+    public boolean park(OpenInstance instance, List<Awaited> awaited) {
+      return handedOn.add(instance);
+    }
+  }
+
+  @Test
+  void theRulesOfAnEventAndTheEventsOfAKeyShareOneObligation() {
+    var owner =
+        new Owner("eventually[0,3] ack(k == r.k) at b", "eventually[0,9] ack(k == r.k) at b");
+    owner.open(100, 7, 7, 7);
+    Obligations batch = Objects.requireNonNull(owner.asked.get(B));
+    assertThat(List.of(batch.size(), batch.need(0), batch.to(0), batch.isDueAtEnd(0)))
+        .containsExactly(1, Need.EPOCHS, 109L, false);
+
+    owner.answer(B, 105, 105);
+
+    assertThat(owner.openAfterJudging()).isZero();
+    assertThat(owner.failures()).isEqualTo(3);
+    assertThat(owner.listeners).isEmpty();
+  }
+
+  @Test
+  void aLateNodeIsNotAwaitedIfAnotherOnesSilenceIsProofToo() {
+    for (int onTime : List.of(B, C)) {
+      var owner =
+          new Owner("always[0,5] not ack(k == r.k) at b or always[0,5] not ack(k == r.k) at c");
+      owner.open(100, 7);
+      owner.answer(onTime, 105);
+
+      assertThat(owner.openAfterJudging()).isZero();
+      assertThat(owner.failures()).isZero();
+    }
+  }
+
+  @Test
+  void theTimeBeforeTheFirstEpochIsNotTakenForSilence() {
+    var owner = new Owner("historically[0,5] not ack(k == r.k) at b");
+    owner.open(2, 7);
+    owner.answer(B, 2);
+
+    assertThat(owner.openAfterJudging()).isZero();
+    assertThat(owner.failures()).isOne();
+  }
+
+  @Test
+  void aMatchThatALostHubHadToldCountsOnceWhetherOrNotItHadBeenRead() {
+    for (boolean wasRead : List.of(true, false)) {
+      var owner = new Owner("count[0,5](ack(k == r.k) at both) >= 2");
+      owner.open(100, 7);
+      owner.answer(HUB, 100, 101);
+      if (wasRead) {
+        assertThat(owner.openAfterJudging()).isOne();
+      }
+      owner.listenerOf(HUB).voided();
+      owner.answer(HUB, 102, 101);
+
+      assertThat(owner.openAfterJudging()).isOne();
+    }
+  }
+
+  @Test
+  void onlyWhatAwaitsAnOverdueWindowIsParked() {
+    var owner =
+        new Owner("eventually[0,3] ack(k == r.k) at b", "eventually[0,90] ack(k == r.k) at b");
+    owner.open(100, 7);
+    owner.live.park(0, 150);
+
+    assertThat(owner.handedOn).extracting(OpenInstance::rule).containsExactly(0);
+    assertThat(owner.live.firstOpenEpoch()).isEqualTo(100);
+  }
+}
