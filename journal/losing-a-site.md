@@ -46,4 +46,4 @@ The simulator still counts 20 ms for it.
 **The check was wrong once.** The ten-minute cut (seed 786627) first failed `others-on-time`, for 5 of 85,859 verdicts, by 50 to 140 ms. Each rested on an event in a batch that left its epoch open for 300 ms more, and the check had counted from that batch.
 The contract counts from the seal. The check now does, and the same record holds. The run was not repeated.
 
-**What is not good yet.** From `replace` until `accept-loss` nobody stands in, so what needs the lost nodes waited for up to 40 s in these runs. After the ten-minute cut, the site's own ledgers got 429 for up to 6.4 s while their monitors caught up.
+**What is not good yet.** From `replace` until `accept-loss` nobody stands in, so what needs the lost nodes waited for up to 42 s in these runs. After the ten-minute cut, the site's own ledgers got 429 for up to 6.4 s while their monitors caught up.
