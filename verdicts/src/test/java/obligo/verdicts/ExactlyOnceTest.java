@@ -21,6 +21,7 @@ import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import obligo.verdicts.shelf.InstanceList;
 import obligo.verdicts.shelf.ShelfKey;
+import obligo.verdicts.shelf.ShelfSizes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -96,8 +97,10 @@ class ExactlyOnceTest {
       var first = Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)));
       int start = 1 + random.nextInt(EPOCHS);
       rulebook = first.extend(start, start, Samples.change(first, Samples.rules(random, 20)));
-      log = new Log(rulebook);
-      twin = new Log(rulebook);
+      // An owner here drains one page for each round trip, so only a small shelf has tiny pages.
+      ShelfSizes sizes = seed % 4 == 0 ? Log.SIZES : ShelfSizes.TINY;
+      log = new Log(rulebook, sizes);
+      twin = new Log(rulebook, sizes);
       logServer = newLogServer();
     }
 

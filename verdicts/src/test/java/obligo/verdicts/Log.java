@@ -43,7 +43,7 @@ final class Log {
       };
 
   /** Small files, but pages that can drain a shelf of thousands. */
-  private static final ShelfSizes SIZES = new ShelfSizes(4, 3, 16, 3, 200);
+  static final ShelfSizes SIZES = new ShelfSizes(4, 3, 16, 3, 200);
 
   final Map<Instance, Outcome> verdicts = new HashMap<>();
   final List<String> rejected = new ArrayList<>();
