@@ -30,6 +30,7 @@ final class AskedNode {
   private @Nullable InstanceId firstUnasked;
 
   private @Nullable Cursor written;
+  private long matchesSinceWritten;
 
   AskedNode(DurableContext context, int node, Heard heard, InstanceTable instances) {
     releases = new Releases(context.tables(), instances, node);
@@ -112,6 +113,7 @@ final class AskedNode {
 
   /** Moves the cursor by this news, and returns the batch that it now includes, if any. */
   List<Tag> follow(Lasting.News news) {
+    matchesSinceWritten += news.answers().matches().size();
     Cursor was = heard.cursor();
     long through = news.answers().coverage().through();
     if (through < was.through() || (news.mark() != Cursor.NO_MARK && unanswered.isEmpty())) {
@@ -126,6 +128,11 @@ final class AskedNode {
     return batch;
   }
 
+  /** Whether its {@link Feed} would soon pause until this owner has saved what it has heard. */
+  boolean isShortOfCredit() {
+    return matchesSinceWritten >= Feed.MOST_UNSAVED / 4;
+  }
+
   boolean isWritten() {
     return heard.cursor().equals(written);
   }
@@ -134,6 +141,7 @@ final class AskedNode {
   void write() {
     long through = heard.cursor().through();
     written = heard.cursor();
+    matchesSinceWritten = 0;
     Progress.HEARD.put(context.tables(), node, heard::write);
     context
         .tables()

@@ -146,6 +146,10 @@ final class AskedNodes {
     return all().stream().noneMatch(asked -> asked.heard().cursor().end().isBefore(end));
   }
 
+  boolean isAnyShortOfCredit() {
+    return all().stream().anyMatch(AskedNode::isShortOfCredit);
+  }
+
   boolean areWritten() {
     return all().stream().allMatch(AskedNode::isWritten);
   }

@@ -35,6 +35,9 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
 
+  /** Peers get their credit back with each commit, so long epochs must not make those rare. */
+  private static final int MOST_MS_BETWEEN_COMMITS = 1_000;
+
   /** A node that has not answered by then is away, and the heap must not wait for it. */
   private static final int MOST_EPOCHS_BEFORE_HANDOVER = 40;
 
@@ -74,8 +77,9 @@ public final class DurablePath implements Handover {
     this.producer = producer;
     tables = context.tables();
     pending = producer.pending();
-    commitEveryMs =
-        Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS) * epochMs;
+    long commitEveryEpochs =
+        Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS);
+    commitEveryMs = Math.min(commitEveryEpochs * epochMs, MOST_MS_BETWEEN_COMMITS);
     handOverWithinMs = (long) MOST_EPOCHS_BEFORE_HANDOVER * epochMs;
     rules = new LastingRules(context.plans(), context.durability().ageEpochs());
     var instances = new InstanceTable(tables, context.plans());
@@ -188,9 +192,13 @@ public final class DurablePath implements Handover {
     }
     boolean wantsCut =
         !tables.hasCut() && (tables.hasUnsaved() || !nodes.areWritten() || saved < copier.next());
-    if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || !tables.hasRoom())) {
+    boolean isPressing = !tables.hasRoom() || nodes.isAnyShortOfCredit();
+    if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
+      if (isPressing) {
+        producer.requestPromptAck();
+      }
     }
     if (stampOfTheCut != NO_CUT && producer.logged(stampOfTheCut)) {
       stampOfTheCut = NO_CUT;

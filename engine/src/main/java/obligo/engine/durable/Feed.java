@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A settler's answers to one owner in one session. It is the settler's side of the cursor. */
 final class Feed {
   /** It pauses while the owner has yet to save so many answers and matches. */
-  private static final int MOST_UNSAVED = 1 << 16;
+  static final int MOST_UNSAVED = 1 << 16;
 
   /** A batch that the store has saved, and that the cursor does not include yet. */
   record Stored(Lasting.Keep batch, List<byte[]> keys, IntPredicate isAboutAState, long mark) {}

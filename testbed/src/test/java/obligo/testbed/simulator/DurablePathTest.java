@@ -42,6 +42,7 @@ import obligo.testbed.oracle.Trace;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,7 @@ class DurablePathTest {
   private static final int EPOCHS = 200;
   private static final int HOLD = 0;
   private static final int CAPTURE = 1;
+  private static final int REFUND = 2;
   private static final String EVENTS =
       """
       event hold(id: int, amount: int)
@@ -90,6 +92,8 @@ class DurablePathTest {
       IntStream.range(0, NODES).<List<Batch>>mapToObj(_ -> new ArrayList<>()).toList();
   private final Random random = new Random(0);
   private int slownessMs = 20;
+  private int ageEpochs = 3;
+  private int epochMs = 100;
   private int storeMs;
   private boolean keepsJournals;
   private boolean hasLocalJournals;
@@ -291,6 +295,29 @@ class DurablePathTest {
         .isBetween(100_000L, 400_000L);
   }
 
+  /** One epoch's matches use up the credit that only the owner's next commit gives back. */
+  @ParameterizedTest(name = "epochs of {0} ms, burst in epoch {1}")
+  @CsvSource({"100, 61", "100, 66", "2000, 61", "2000, 66"})
+  void aBurstOfMatchesMakesNoLaterVerdictLate(int lengthMs, int burstEpoch) {
+    epochMs = lengthMs;
+    ageEpochs = 10;
+    VirtualCluster cluster =
+        start(
+            """
+            rule many on h: hold at a expect distinct[0,9000](id of capture() at b) <= h.id + 999
+            rule none on h: hold at a expect always[0,9000] not refund(id == h.id) at b
+            """,
+            0);
+    seal(cluster, 0, 0, events(HOLD, 260));
+    IntStream.range(1, burstEpoch).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    seal(cluster, burstEpoch, 1, events(CAPTURE, 260));
+    IntStream.rangeClosed(1, 5)
+        .forEach(later -> seal(cluster, burstEpoch + later, 1, events(REFUND, later == 1 ? 1 : 0)));
+
+    assertThat(log).hasSize(1);
+  }
+
   @Test
   void aFailoverSendsNoOldObligationAgain() {
     VirtualCluster cluster =
@@ -422,7 +449,7 @@ class DurablePathTest {
 
           @Override
           public long durableAgeEpochs() {
-            return 3;
+            return ageEpochs;
           }
         };
     RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));
@@ -451,7 +478,7 @@ class DurablePathTest {
   private Tuning tuning() {
     Tuning usual = Tuning.DEFAULT;
     return new Tuning(
-        usual.epochMs(),
+        epochMs,
         usual.patiencePercent(),
         usual.relay(),
         usual.fingerprintBits(),
@@ -513,7 +540,7 @@ class DurablePathTest {
         .forEach(
             node ->
                 save(cluster, node, Batch.sealed(epoch, node == busyNode ? events : List.of())));
-    cluster.runFor(100);
+    cluster.runFor(epochMs);
   }
 
   private void save(VirtualCluster cluster, int node, Batch batch) {
