@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
+import obligo.engine.store.StoreClosed;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.monitor.Budget;
@@ -305,6 +306,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     } catch (Fenced deposed) {
       laterTerm = Math.max(laterTerm, deposed.laterTerm());
       LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
+    } catch (StoreClosed e) {
+      // It may hear of this before the lead goes. A store that is at fault says so itself.
+      LOG.info("The monitor of {} ends: {}", name, e.getMessage());
     } catch (UnreadableData e) {
       unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));
     } catch (BadInput e) {

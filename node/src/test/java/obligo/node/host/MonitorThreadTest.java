@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
+import obligo.engine.store.StoreClosed;
 import obligo.formats.Format;
 import obligo.model.BadInput;
 import obligo.monitor.HeapShare;
@@ -261,6 +262,14 @@ class MonitorThreadTest {
   @Test
   void beingDeposedIsNoFailure() {
     throwAtNextPacket(running(0), new Fenced("planted by a test", 0));
+
+    running(1);
+    assertThat(thread.failures()).isZero();
+  }
+
+  @Test
+  void norIsAStoreThatClosesJustBeforeTheLeadGoes() {
+    throwAtNextPacket(running(0), new StoreClosed());
 
     running(1);
     assertThat(thread.failures()).isZero();
