@@ -123,12 +123,18 @@ final class DurableOwner {
     }
   }
 
+  /**
+   * All of a node's news is taken together, which its credit bounds. So an owner that falls behind
+   * on a hot key judges each instance once for many epochs, and catches up.
+   */
   private int takeNews(int budget) {
     int work = applyArriving(budget);
     for (AskedNode asked : nodes.all()) {
-      while (work < budget && asked.hasNews()) {
-        open(asked, asked.nextNews());
-        work += 1 + applyArriving(budget - work);
+      if (work < budget) {
+        for (; asked.hasNews(); work++) {
+          open(asked, asked.nextNews());
+        }
+        work += applyArriving(budget - work);
       }
     }
     return work;

@@ -319,6 +319,24 @@ class DurablePathTest {
   }
 
   @Test
+  void anOwnerThatIsBehindJudgesAHotKeysInstancesOnceForManyEpochs() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect count[0,9000](capture(amount == 0) at b) < 40", 0);
+    int holds = 1_100;
+    seal(cluster, 0, 0, events(HOLD, holds));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    long workBefore = cluster.leader(0).orElseThrow().monitor().workDone();
+
+    IntStream.range(50, 90)
+        .forEach(epoch -> save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, 1))));
+    cluster.runFor(1_000);
+
+    assertThat(log).hasSize(holds);
+    assertThat(cluster.leader(0).orElseThrow().monitor().workDone() - workBefore)
+        .isLessThan(20 * holds);
+  }
+
+  @Test
   void aFailoverSendsNoOldObligationAgain() {
     VirtualCluster cluster =
         start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
