@@ -57,4 +57,4 @@ Fourteen guards of settlers and hubs were taken out in turn, and tests failed fo
 ## What is not bounded
 
 States and their changes since the last checkpoint are in the heap, and a checkpoint or a state's first feed visits all keys in one step. One epoch is filed in one step,
-however large. Nothing limits how many obligations wait. A state's obligation is looked at in every epoch of its window. Parts of rules are not settled.
+however large. Obligations that wait and their matches [are bounded now](short-keys-in-the-new-core.md#bounds). A state's obligation is looked at in every epoch of its window. Parts of rules are not settled.

@@ -112,6 +112,7 @@ class SessionsTest {
 
     assertThat(heard).containsExactly("match at 2", "through 3");
     assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 3L);
+    assertThat(parties.getFirst().sessions.falseMatches()).isOne();
     assertThat(parties.get(NODE).replies.getFirst().isCancelled()).isTrue();
   }
 
