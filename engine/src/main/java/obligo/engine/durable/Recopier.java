@@ -75,9 +75,10 @@ final class Recopier {
     }
   }
 
+  /** The journal has dropped an epoch only if an operator has accepted the loss of the store. */
   private List<Event> eventsOf(long epoch) {
     if (epoch != epochRead) {
-      events = Copier.eventsOf(epoch, journal);
+      events = epoch < journal.first() ? List.of() : Copier.eventsOf(epoch, journal);
       epochRead = epoch;
     }
     return events;

@@ -397,6 +397,30 @@ class DurablePathTest {
                 .isEqualTo(instance.index() < 20 ? Verdict.MET : Verdict.UNDECIDED));
   }
 
+  /** An operator has accepted the loss of every replica's store. */
+  @Test
+  void soIsOneWhoseRowIsLostAfterTheJournalHasDroppedIt() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    seal(cluster, 0, 0, events(HOLD, 30));
+    IntStream.range(1, 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(cluster.journal(0).first()).isPositive();
+
+    cluster.leader(0).ifPresent(VirtualMonitor::stop);
+    cluster.stores().replace(0, new MemoryStateStore());
+    restart(cluster, 0);
+    seal(cluster, 100, 0, events(HOLD, 5));
+    IntStream.range(101, 150).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    seal(cluster, 150, 1, events(CAPTURE, 30));
+    IntStream.range(151, 160).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log).hasSize(35);
+    log.forEach(
+        (instance, logged) ->
+            assertThat(logged.verdict())
+                .isEqualTo(instance.epoch() == 0 ? Verdict.UNDECIDED : Verdict.MET));
+  }
+
   @Test
   void noRowOutlivesItsWindowOrItsVerdict() {
     VirtualCluster cluster =
