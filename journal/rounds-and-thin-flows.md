@@ -41,8 +41,35 @@ Single runs with 40 nodes, 4 hubs, 2,000 rules and 100,000 events a second. Ever
 | one mixed batch for each hub, with the live path | 62.8 to 56.0 | | |
 | turns, thin flows and shared coverage, together | about 37 to 29.4 | about 16.1 to 18.5 | at 40 nodes a relayed key costs more than the packets that it saves |
 | gathering waits for keys that are being spelt | 29.4 to 26.6 | 18.5 to 17.0 | 9,960 to 6,700 packets a second on `ads` |
-| frames wait uncoded, and legs lie in arrays | 26.6 to 26.0 | no change | the hubs' time fell by a quarter |
+| frames wait uncoded, and legs lie in arrays | 26.6 to 26.0 | no change | the hubs' time fell by a fifth, on a busy machine |
 | a feed is sampled before it is opened | 26.0 to 24.7 | | at 400 nodes `orders` had fed 760,000 rows a second for under 1,000 obligations |
+
+Two more were measured otherwise. A round that took several steps asked the nodes after each; to ask once took `ads` at 400 nodes from 34.9 to 31.7 bytes in its third second, and from 191,000 to 113,000 messages a second between nodes and hubs, though the two counts are of different seconds.
+To ask a new hub again over 25 turns, newest first, took the worst second after its loss from 3.6 to 2.0 times the usual bytes, and the recovery from 1.4 to 3.4 s.
+
+## Where it stands
+
+Single runs, with unlimited processors and four sites 40 ms apart. The figures include the short keys and the merged obligations that arrived meanwhile.
+
+| | nodes | bytes an event: at first, now, old core | messages now; old core | slowest verdict, ms |
+| --- | --- | --- | --- | --- |
+| `orders` | 40 | 29.2, 15.4, 12.5 | 7.0%; 5.1% | 411 |
+| `ads` | 40 | 68.6, 24.0, 16.8 | 6.6%; 5.4% | 471 |
+| `parcels` | 40 | 51, 13.7, 11.2 | 5.3% | 378 |
+| `grid` | 40 | 17, 5.9, 5.8 | 4.7% | 368 |
+| `orders` | 400 | 56.0, 20.1, 16.1 | 5.8%; 4.5% | 471 |
+| `ads` | 400 | 139, 31.7, 20.1 | | |
+
+The first and last figures of `parcels` and `grid` are from [earlier runs](frames-of-the-new-core.md). `orders` at 400 nodes was run before nodes were asked once a round. `ads` at 400 nodes is its third second: that run was stopped, and its verdicts were not checked.
+
+Recovery was measured on `ads` with 40 nodes, 40,000 events a second, 1,000 rules and `--cores 1`, whose prices are the old core's. Every verdict was right.
+
+| `--disturb` | on time again after, s | bytes in the worst second, times the usual |
+| --- | --- | --- |
+| the busiest hub is lost for 3 s | 3.4 | 1.93 |
+| the busiest node is lost for 3 s | 1.3 | 1.98 |
+| the busiest node is paused for 10 s | 1.6 | **2.24** |
+| three times the rate for 10 s | 0.0, but up to 773 ms late while it lasts | 1.27 |
 
 ## What failed
 
@@ -57,4 +84,10 @@ Single runs with 40 nodes, 4 hubs, 2,000 rules and 100,000 events a second. Ever
 
 ## What is left
 
-Both cores send more bytes than the floors allow, and the new one still sends more than the old.
+- **Bytes are still above the old core's**, except on `grid`. Rows are the most: at 400 nodes an obligation takes 3.6 bytes on a direct link, and 8 from a hub to a member on `ads`.
+- **To fetch fields costs about 5 bytes an event on `ads` at 400 nodes**, in 1.4 million forwarded rows a second. To feed the fields that most such obligations read, or to ask one member at a time where any match will do, was not tried.
+- **Messages are over 4%.** A hub that forwards any obligation about a large group trades four packets a round with every member, and six where keys are spelt. To send all thin flows about groups to one hub would save a quarter on `orders`, by estimate. Owners would have to be told which flows are thin.
+- **A hub's time is no lower than the old core's.** On `ads` at 400 nodes, hubs take a third of the monitors' time: about 40% of that codes frames, and a quarter joins feeds.
+- **The margin of delay is small.** A false match, or a feed that opens, costs a further round trip. Before late replies had a short round of their own, single verdicts took 511 ms.
+- **A paused node sends its backlog at once**, so bytes can double for a second. A new hub is asked whole batches again, though most of their rows are settled.
+- One node that is far ahead has the others listed as late. Rules of `on epoch` are still forwarded like any thin flow, with no tallies at hubs.
