@@ -28,6 +28,7 @@ public final class Folders {
     try {
       Files.move(folder, to, StandardCopyOption.ATOMIC_MOVE);
     } catch (AtomicMoveNotSupportedException e) {
+      // It is another disk. Nothing has moved yet, so the folder is copied instead.
       Path draft = parent.resolve(to.getFileName() + ".next");
       for (Path each : walk(folder)) {
         Path copy = draft.resolve(folder.relativize(each));

@@ -20,7 +20,7 @@ class HaltedGroupTest {
       List.of("a", "b", "c").forEach(cluster::start);
       Await.until(
           "a has passed the gate",
-          () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+          () -> cluster.post("a", "{'node':'a','epoch':0}").statusCode() == 200);
 
       cluster.stop("c");
       cluster.stop("b");

@@ -95,6 +95,7 @@ public final class LoseSiteCommand implements Subcommand {
       var _ = new Operator(cluster.only(process).withPatience(FOR_A_SIGN_OF_LIFE)).get("/v1/role");
       return true;
     } catch (Unavailable silent) {
+      // Silence is the answer that the caller expects of a lost process.
       return false;
     }
   }

@@ -2,7 +2,6 @@ package obligo.storage.disk;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -44,8 +43,6 @@ public final class ShelfFolder {
   public static boolean isIntactIn(ShelfFile file, Path copy) {
     try {
       return Files.size(copy) == file.bytes() && file.hasContent(Files.readAllBytes(copy));
-    } catch (NoSuchFileException e) {
-      return false;
     } catch (IOException e) {
       LOG.debug("{} cannot be read", copy, e);
       return false;
