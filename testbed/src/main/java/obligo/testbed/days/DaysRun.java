@@ -35,6 +35,7 @@ final class DaysRun implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   static final long MOST_EPOCHS_A_BATCH = 100_000;
   private static final int MOST_STEPS_APART = 100;
+  private static final int MOST_EVENTS_A_BATCH = 20_000;
   private static final int ON_TIME_MS = 500;
 
   /** The history has been taken in once no process uses more of a core than this. */
@@ -143,7 +144,13 @@ final class DaysRun implements AutoCloseable {
       LockSupport.parkNanos(atNanos - System.nanoTime());
     }
     for (int node = 0; node < names.size(); node++) {
-      var _ = ledgers.get(node).seal(events.get(node));
+      List<Event> rest = events.get(node);
+      for (;
+          rest.size() > MOST_EVENTS_A_BATCH;
+          rest = rest.subList(MOST_EVENTS_A_BATCH, rest.size())) {
+        var _ = ledgers.get(node).more(rest.subList(0, MOST_EVENTS_A_BATCH));
+      }
+      var _ = ledgers.get(node).seal(rest);
       sent = sent + events.get(node).size();
     }
     passTimeTo(days.epochOf(step + 1));
