@@ -121,7 +121,8 @@ final class Judge {
       int slot = matches.obligation(row);
       if (matches.epoch(row) > lastChance) {
         continue;
-      } else if (instance.rule.lookups().get(slot).query() instanceof Query.Events query) {
+      }
+      if (instance.rule.lookups().get(slot).query() instanceof Query.Events query) {
         AskedBatch.copyMatch(facts, slot, query, matches, row);
       } else {
         int value = (int) matches.value(row);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import obligo.cli.cluster.LocalCluster;
 import obligo.client.Ledger;
@@ -51,7 +52,7 @@ final class DaysRun implements AutoCloseable {
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final Crew crew = new Crew();
-  private volatile long sent;
+  private final AtomicLong sent = new AtomicLong();
 
   DaysRun(MeridianDays days, LocalCluster cluster) {
     this.days = days;
@@ -151,7 +152,7 @@ final class DaysRun implements AutoCloseable {
         var _ = ledgers.get(node).more(rest.subList(0, MOST_EVENTS_A_BATCH));
       }
       var _ = ledgers.get(node).seal(rest);
-      sent = sent + events.get(node).size();
+      sent.addAndGet(events.get(node).size());
     }
     passTimeTo(days.epochOf(step + 1));
   }
@@ -232,7 +233,7 @@ final class DaysRun implements AutoCloseable {
   }
 
   private Counters counters() {
-    long events = sent;
+    long events = sent.get();
     List<ProcessReport> all = reports();
     return new Counters(
         System.nanoTime(),
@@ -275,6 +276,7 @@ final class DaysRun implements AutoCloseable {
     TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this alone.
   private static void print(String format, Object... values) {
     System.out.println(String.format(Locale.ROOT, format, values));
   }
