@@ -180,14 +180,14 @@ final class AskedNodes {
     Lasting.Keep batch =
         batches.computeIfAbsent(
             node, _ -> new Lasting.Keep(new Obligations(new int[] {node}), new ArrayList<>()));
-    lookup.key(instance.trigger, key);
+    lookup.key(instance.trigger(), key);
     key.finish();
     Obligations rows = batch.obligations();
     rows.add(
         rows.number(new Question(lookup.query().name(), lookup.need())),
         key.high(),
         key.low(),
-        lookup.arguments(instance.trigger, context.node(), instance.id.epoch(), instance.index),
+        lookup.arguments(instance.trigger(), context.node(), instance.id.epoch(), instance.index),
         from,
         instance.to(lookup));
     batch.tags().add(new Lasting.Tag(instance.id, instances.storedNumberOf(lookup)));

@@ -43,7 +43,7 @@ final class Copier {
   /** Copies some of the epochs before this one, and returns the work done. */
   int copyUpTo(long end, int budget) {
     int work = 0;
-    while (work < budget && next < end) {
+    while (work < budget && next < end && context.tables().hasRoom()) {
       EpochInstances open = rules.isAnyLastingAt(next) ? pending.epochInstances(next) : null;
       if (open != null && next >= context.journal().next() && !context.journal().closed()) {
         break; // The journal was lost, and its ledger has yet to send this epoch again.

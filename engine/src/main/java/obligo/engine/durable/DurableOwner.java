@@ -197,9 +197,9 @@ final class DurableOwner {
     }
     Judge.Decision decision = judge.judge(instance);
     if (decision != null) {
-      instances.delete(instance.id);
       nodes.decided(instance);
       decide(instance, decision);
+      instances.delete(instance);
     }
     return decision == null;
   }
@@ -207,7 +207,7 @@ final class DurableOwner {
   /** Another path, or an earlier monitor, may have been first. */
   private void decide(StoredInstance instance, Judge.Decision decision) {
     InstanceId id = instance.id;
-    var evidence = new Evidence(instance.trigger, decision.reason());
+    var evidence = new Evidence(instance.trigger(), decision.reason());
     EpochInstances open = pending.epochInstances(id.epoch());
     int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
     if (open != null && slot >= 0 && open.isOpen(id.entry(), slot)) {

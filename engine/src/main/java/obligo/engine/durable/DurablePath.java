@@ -86,7 +86,7 @@ public final class DurablePath implements Handover {
     nodes = new AskedNodes(context, instances);
     owner = new DurableOwner(context, producer, instances, nodes);
     copier = new Copier(context, pending, rules, owner);
-    recopier = new Recopier(context.journal(), producer, owner, copier.next());
+    recopier = new Recopier(context, producer, owner, copier.next());
     history = new EventHistory(context, ordinary);
     settler = new DurableSettler(context, history, ordinary::changesOf, nonce);
     saved = copier.next();

@@ -2,7 +2,9 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
@@ -27,19 +29,24 @@ import org.jspecify.annotations.Nullable;
  * value = trigger index [is-folded [matches-then residual] match...]
  * match = slot node epoch value report                 the epoch counts from the instance's
  * </pre>
+ *
+ * <p>One of the {@link LargeTriggers} has empty texts here, and {@code IS_LARGE} in its index.
  */
 final class InstanceTable {
   private static final int USUAL_BYTES = 64;
+  private static final long IS_LARGE = 1L << Integer.SIZE;
 
   private final Tables tables;
   private final Plans plans;
   private final Names<QueryName> slots;
+  private final LargeTriggers largeTriggers;
   private final Int2ObjectMap<BatchBytes> codecs = new Int2ObjectOpenHashMap<>();
 
   InstanceTable(Tables tables, Plans plans) {
     this.tables = tables;
     this.plans = plans;
     slots = new Names<>(tables, Progress.SLOT, QueryName::write, QueryName::read);
+    largeTriggers = new LargeTriggers(tables);
   }
 
   int storedNumberOf(Lookup lookup) {
@@ -57,8 +64,14 @@ final class InstanceTable {
   }
 
   StoredInstance create(InstanceId id, Event trigger, int index) {
+    return create(id, LargeTriggers.isLarge(trigger), () -> trigger, index);
+  }
+
+  private StoredInstance create(
+      InstanceId id, boolean isLarge, Supplier<Event> trigger, int index) {
     int version = versionOf(id);
-    return new StoredInstance(id, version, plans.version(version).rule(id.rule()), trigger, index);
+    RulePlan rule = plans.version(version).rule(id.rule());
+    return new StoredInstance(id, version, rule, isLarge, trigger, index);
   }
 
   @Nullable StoredInstance get(InstanceId id) {
@@ -72,8 +85,17 @@ final class InstanceTable {
         .toList();
   }
 
-  void delete(InstanceId id) {
-    tables.delete(Table.INSTANCES, InstanceKeys.of(id));
+  /** A large trigger may go with it, so that must not be asked for afterwards. */
+  void delete(StoredInstance instance) {
+    delete(Table.INSTANCES, InstanceKeys.of(instance.id), instance.id, instance.isLarge);
+  }
+
+  /** The same for a row of any table that holds an instance. */
+  void delete(Table table, byte[] key, InstanceId id, boolean isLarge) {
+    tables.delete(table, key);
+    if (isLarge) {
+      largeTriggers.removeUser(id, table, key);
+    }
   }
 
   void put(StoredInstance instance) {
@@ -93,23 +115,42 @@ final class InstanceTable {
       out.writeVarint(matches.value(row));
       matches.report(row).write(out);
     }
-    tables.put(Table.INSTANCES, InstanceKeys.of(instance.id), out.toByteArray());
+    put(Table.INSTANCES, InstanceKeys.of(instance.id), instance, out);
   }
 
-  /** The value that it had before any answer. */
-  byte[] triggerOf(StoredInstance instance) {
-    return begin(instance).toByteArray();
+  /** Puts it in another table, as it was before any answer. */
+  void putUnanswered(Table table, byte[] key, StoredInstance instance) {
+    put(table, key, instance, begin(instance));
+  }
+
+  private void put(Table table, byte[] key, StoredInstance instance, ByteWriter value) {
+    tables.put(table, key, value.toByteArray());
+    if (instance.isLarge) {
+      largeTriggers.addUser(instance, codecOf(instance.version), table, key);
+    }
   }
 
   private ByteWriter begin(StoredInstance instance) {
     var out = new ByteWriter(USUAL_BYTES);
-    codecOf(instance.version).writeEvent(instance.trigger, out);
-    out.writeVarint(instance.index);
+    Event trigger = instance.trigger();
+    if (instance.isLarge) {
+      String[] empty = new String[trigger.texts().length];
+      Arrays.fill(empty, "");
+      trigger = new Event(trigger.type(), trigger.words(), empty);
+    }
+    codecOf(instance.version).writeEvent(trigger, out);
+    out.writeVarint(instance.index + (instance.isLarge ? IS_LARGE : 0));
     return out;
   }
 
   StoredInstance read(InstanceId id, ByteReader in) {
-    StoredInstance instance = create(id, codecOf(versionOf(id)).readEvent(in), in.readInt());
+    BatchBytes codec = codecOf(versionOf(id));
+    Event trigger = codec.readEvent(in);
+    long index = in.readVarint();
+    StoredInstance instance =
+        index >= IS_LARGE
+            ? create(id, /* isLarge= */ true, () -> largeTriggers.get(id, codec), (int) index)
+            : create(id, /* isLarge= */ false, () -> trigger, (int) index);
     if (in.hasMore() && in.readBool()) {
       instance.matchesAfterFolding = in.readInt();
       instance.residual = ResidualCodec.read(in, instance.rule);

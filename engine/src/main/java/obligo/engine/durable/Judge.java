@@ -58,7 +58,7 @@ final class Judge {
     }
     long epoch = instance.id.epoch();
     long lastChance = plans.lastChance(instance.version, instance.id.rule());
-    instance.rule.begin(facts, instance.trigger, owner, epoch, instance.index);
+    instance.rule.begin(facts, instance.trigger(), owner, epoch, instance.index);
     awaited.clear();
     instance.rule.lookups().forEach(lookup -> addCursors(instance, lookup, lastChance));
     addMatches(instance, lastChance);

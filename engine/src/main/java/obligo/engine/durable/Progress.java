@@ -31,7 +31,10 @@ enum Progress {
   /** The {@link Names} of the indexes whose events are filed. */
   INDEX('i'),
   /** By those numbers: a {@link FiledIndex}. */
-  FILED('f');
+  FILED('f'),
+
+  /** The {@link LargeTriggers}, whose keys are longer. */
+  TRIGGER('t');
 
   private final byte letter;
 
@@ -39,9 +42,14 @@ enum Progress {
     this.letter = (byte) letter;
   }
 
-  void put(Tables tables, int number, Consumer<ByteWriter> fields) {
+  ByteWriter beginKey() {
     var key = new ByteWriter();
     key.writeByte(letter);
+    return key;
+  }
+
+  void put(Tables tables, int number, Consumer<ByteWriter> fields) {
+    ByteWriter key = beginKey();
     Keys.writeNumber(key, number);
     var value = new ByteWriter();
     fields.accept(value);

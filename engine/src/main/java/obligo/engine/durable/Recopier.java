@@ -1,6 +1,7 @@
 package obligo.engine.durable;
 
 import java.util.List;
+import obligo.engine.store.Tables;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recopier {
   private final SavedEpochs journal;
+  private final Tables tables;
   private final VerdictProducer producer;
   private final DurableOwner owner;
   private ShelfKey next;
@@ -28,8 +30,9 @@ final class Recopier {
   private List<Event> events = List.of();
 
   /** The store has the open instances of the epochs before {@code copied}. */
-  Recopier(SavedEpochs journal, VerdictProducer producer, DurableOwner owner, long copied) {
-    this.journal = journal;
+  Recopier(DurableContext context, VerdictProducer producer, DurableOwner owner, long copied) {
+    journal = context.journal();
+    tables = context.tables();
     this.producer = producer;
     this.owner = owner;
     long first = Math.max(copied, producer.shelved().firstEpoch());
@@ -44,7 +47,7 @@ final class Recopier {
   /** Returns the work done. */
   int step(int budget) {
     int work = 0;
-    for (; work < budget && next() != Epochs.FOREVER; work++) {
+    for (; work < budget && next() != Epochs.FOREVER && tables.hasRoom(); work++) {
       if (page == null || place == page.size()) {
         page = producer.shelvedFrom(next);
         place = 0;

@@ -11,6 +11,7 @@ import obligo.engine.store.Tables;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.protocol.InstanceId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,12 @@ final class Releases {
   private static final int ROWS_A_BATCH = 1024;
   private static final int MOST_UNANSWERED_BATCHES = 128;
 
+  private record Sent(InstanceId id, boolean isLarge) {}
+
   private final Tables tables;
   private final InstanceTable instances;
   private final byte[] prefix;
-  private final Deque<List<byte[]>> unanswered = new ArrayDeque<>();
+  private final Deque<List<Sent>> unanswered = new ArrayDeque<>();
 
   /** Where the pass over the rows goes on, while there is one. */
   private byte @Nullable [] next;
@@ -45,11 +48,15 @@ final class Releases {
   }
 
   void add(StoredInstance decided) {
+    instances.putUnanswered(Table.RELEASES, keyOf(decided.id), decided);
+    awaitsSaving = true;
+  }
+
+  private byte[] keyOf(InstanceId id) {
     var key = new ByteWriter();
     key.writeRaw(prefix, 0, prefix.length);
-    InstanceKeys.write(key, decided.id);
-    tables.put(Table.RELEASES, key.toByteArray(), instances.triggerOf(decided));
-    awaitsSaving = true;
+    InstanceKeys.write(key, id);
+    return key.toByteArray();
   }
 
   /** Comes just before a cut. */
@@ -76,7 +83,6 @@ final class Releases {
       next = prefix;
     }
     List<StoredInstance> batch = new ArrayList<>();
-    List<byte[]> keys = new ArrayList<>();
     while (next != null && batch.isEmpty() && unanswered.size() < MOST_UNANSWERED_BATCHES) {
       List<Row> rows = tables.scanSaved(Table.RELEASES, next, Keys.endOf(prefix), ROWS_A_BATCH);
       next = rows.size() < ROWS_A_BATCH ? null : Keys.after(rows.getLast().key());
@@ -85,12 +91,11 @@ final class Releases {
           var key = new ByteReader(row.key());
           key.skip(prefix.length);
           batch.add(instances.read(InstanceKeys.read(key), new ByteReader(row.value())));
-          keys.add(row.key());
         }
       }
     }
-    if (!keys.isEmpty()) {
-      unanswered.add(keys);
+    if (!batch.isEmpty()) {
+      unanswered.add(batch.stream().map(each -> new Sent(each.id, each.isLarge)).toList());
     }
     return batch;
   }
@@ -100,6 +105,8 @@ final class Releases {
     if (unanswered.isEmpty()) {
       throw new BadInput("A node has saved a release that it was never sent");
     }
-    unanswered.remove().forEach(key -> tables.delete(Table.RELEASES, key));
+    for (Sent sent : unanswered.remove()) {
+      instances.delete(Table.RELEASES, keyOf(sent.id()), sent.id(), sent.isLarge());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package obligo.engine.durable;
 
 import java.util.List;
+import java.util.function.Supplier;
 import obligo.language.Place;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
@@ -18,7 +19,11 @@ final class StoredInstance {
   final InstanceId id;
   final int version;
   final RulePlan rule;
-  final Event trigger;
+
+  /** Whether its trigger is among the {@link LargeTriggers}, and is read only when needed. */
+  final boolean isLarge;
+
+  private final Supplier<Event> trigger;
 
   /** The trigger's position in its epoch. */
   final int index;
@@ -31,12 +36,23 @@ final class StoredInstance {
 
   int matchesAfterFolding;
 
-  StoredInstance(InstanceId id, int version, RulePlan rule, Event trigger, int index) {
+  StoredInstance(
+      InstanceId id,
+      int version,
+      RulePlan rule,
+      boolean isLarge,
+      Supplier<Event> trigger,
+      int index) {
     this.id = id;
     this.version = version;
     this.rule = rule;
+    this.isLarge = isLarge;
     this.trigger = trigger;
     this.index = index;
+  }
+
+  Event trigger() {
+    return trigger.get();
   }
 
   Formula formula() {
@@ -53,12 +69,12 @@ final class StoredInstance {
 
   /** The nodes that it asks for a lookup. There are none if nothing could match. */
   List<Integer> nodesOf(Lookup lookup, int owner) {
-    if (to(lookup) < 0 || !lookup.isWorthAsking(trigger)) {
+    if (to(lookup) < 0 || !lookup.isWorthAsking(trigger())) {
       return List.of();
     }
     return switch (lookup.place()) {
       case Place.Here _ -> List.of(owner);
-      case Place.Addressed(var field) -> List.of((int) trigger.words()[field.slot()]);
+      case Place.Addressed(var field) -> List.of((int) trigger().words()[field.slot()]);
       case Place.Named named -> named.members();
       case Place.OfBound _ -> throw new IllegalArgumentException("No later step is stored");
     };

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.backtest.Completion;
 import obligo.backtest.Conditions;
 import obligo.backtest.Core;
@@ -55,6 +57,7 @@ class DurablePathTest {
   private static final int HOLD = 0;
   private static final int CAPTURE = 1;
   private static final int REFUND = 2;
+  private static final int NOTE = 3;
   private static final String EVENTS =
       """
       event hold(id: int, amount: int)
@@ -422,6 +425,41 @@ class DurablePathTest {
   }
 
   @Test
+  void aLargeTriggerIsStoredOnceAndGoesWithItsLastInstance() {
+    String rule =
+        "rule r%d on n: note at a expect eventually%s note(memo == n.memo, id >= %1$d) at b\n";
+    VirtualCluster cluster =
+        start(
+            IntStream.range(0, 40)
+                .mapToObj(number -> rule.formatted(number, number % 2 == 0 ? "" : "[0,150]"))
+                .collect(Collectors.joining("", "event note(id: int, memo: text)\n", "")),
+            0);
+    String[] memo = {"x".repeat(100_000)};
+    String[] other = {"y".repeat(100_000)};
+    seal(
+        cluster,
+        0,
+        0,
+        List.of(new Event(NOTE, new long[1], memo), new Event(NOTE, new long[1], other)));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(rows(cluster, Table.INSTANCES)).isEqualTo(80);
+    assertThat(storedBytes(cluster, 0)).isBetween(200_000L, 300_000L);
+
+    seal(cluster, 50, 1, List.of(new Event(NOTE, new long[] {19}, memo)));
+    IntStream.range(51, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(log).hasSize(20);
+    cluster.leader(1).ifPresent(VirtualMonitor::stop);
+    cluster.stores().replace(1, new MemoryStateStore());
+    restart(cluster, 0);
+    restart(cluster, 1);
+    IntStream.range(70, 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    seal(cluster, 100, 1, List.of(new Event(NOTE, new long[] {99}, other)));
+
+    closeAndCheck(cluster);
+    assertThat(storedBytes(cluster, 0)).isLessThan(10_000);
+  }
+
+  @Test
   void noRowOutlivesItsWindowOrItsVerdict() {
     VirtualCluster cluster =
         start(
@@ -594,6 +632,14 @@ class DurablePathTest {
     return LongStream.range(0, count)
         .mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS))
         .toList();
+  }
+
+  private static long storedBytes(VirtualCluster cluster, int node) {
+    StateStore store = cluster.stores().of(node).copy().open(_ -> {});
+    return Stream.of(Table.values())
+        .flatMap(table -> store.scan(table, Keys.first(), Keys.end(), Integer.MAX_VALUE).stream())
+        .mapToLong(row -> row.value().length)
+        .sum();
   }
 
   private static int rows(VirtualCluster cluster, Table table) {
