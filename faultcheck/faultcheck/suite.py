@@ -105,6 +105,7 @@ def run_suite(options):
     folder = options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))
     folder.mkdir(parents=True, exist_ok=True)
     runs, free_cores = {name: SUITES[options.scenario][name] for name in options.only or SUITES[options.scenario]}, shares_of_cores(options.jobs)
+    core = ["--core", options.core] if options.core else []
 
     def run(name):
         began, output, cores = time.monotonic(), folder / f"{name}.txt", free_cores.get()
@@ -112,7 +113,7 @@ def run_suite(options):
         seed = options.seed + (list(TUNINGS).index(name) if name in TUNINGS else 0)
         with open(output, "w") as file:
             held = not subprocess.run(["taskset", "-c", cores, sys.executable, sys.argv[0], *runs[name].split(), "--seed", str(seed),
-                                       "--crowded", "--obligo", options.obligo, "--folder", folder / name],
+                                       *core, "--crowded", "--obligo", options.obligo, "--folder", folder / name],
                                       stdout=file, stderr=file).returncode
         free_cores.put(cores)
         broken = [line for line in output.read_text().splitlines() if line.startswith(("VIOLATED", "Traceback"))]
