@@ -87,7 +87,8 @@ final class ControlSession {
   }
 
   /**
-   * Whether the control log has answered this hub, and knows of nothing that the partition lacks.
+   * Whether the control log has answered this hub, knows of nothing that the partition lacks, and
+   * has made its grant. One that it has not made may be for the rules of a history that was undone.
    */
   boolean isLevel() {
     return standing != null
@@ -95,6 +96,7 @@ final class ControlSession {
         && !standing.hasHalted()
         && terms.lossNewTo(standing.commands()).isEmpty()
         && !terms.affect(standing)
+        && standing.grant().index() <= terms.grant().mark().index()
         && standing.version() >= newestVersion;
   }
 

@@ -379,6 +379,8 @@ class RestoreTest {
     "0, true, 200",
     "1, true, 200",
     "0, false, 0",
+    "1, false, 0",
+    "0, true, 0",
     "1, true, 0"
   })
   void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory, int epochsSince) {
@@ -400,13 +402,11 @@ class RestoreTest {
       assertHalts(cluster, undone);
     } else {
       cluster.rest();
-      var outcomes = cluster.propose(paidWithin(4));
-      cluster.rest();
-      assertThat(outcomes)
-          .singleElement()
-          .asString()
-          .contains("restore every process from the same copy");
       assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
+      assertTheControlLogHalts(cluster);
+      if (!withMemory) { // Otherwise it does not start cold, and uses up its old grant.
+        assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
+      }
     }
   }
 
@@ -967,6 +967,21 @@ class RestoreTest {
       assertThat(IntStream.range(0, cluster.virtual.plan().layout().partitions()))
           .filteredOn(partition -> cluster.virtual.whyHalted(partition).isPresent())
           .hasSameSizeAs(copies);
+      assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+      cluster.restartAll();
+    }
+  }
+
+  /** It stays so while the ledgers go on, and once all has restarted. */
+  private static void assertTheControlLogHalts(RestorableCluster cluster) {
+    for (int round = 0; round < 2; round++) {
+      cluster.rest();
+      var outcomes = cluster.propose(paidWithin(4));
+      cluster.trade(200);
+      assertThat(outcomes)
+          .singleElement()
+          .asString()
+          .contains("restore every process from the same copy");
       assertThat(cluster.claimsThatAllIsLogged()).isFalse();
       cluster.restartAll();
     }
