@@ -31,6 +31,7 @@ import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.host.Host;
+import obligo.node.host.PartitionReplica;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,8 +204,11 @@ class ServerTest {
     cluster.awaitInStatus("the control log lacks records");
     Await.until("no verdict is served", () -> cluster.get("a", "/v1/verdicts").statusCode() == 503);
     assertThat(cluster.get("a", "/v1/rules").statusCode()).isEqualTo(503);
-    assertThat(cluster.server("log-0").host().partition(0).orElseThrow().log().end())
-        .isEqualTo(isEmptied ? 0 : 1);
+    // The control log may halt before the partition has a leader, and so before it has replayed.
+    PartitionReplica putBack = cluster.server("log-0").host().partition(0).orElseThrow();
+    int verdictsInTheCopy = isEmptied ? 0 : 1;
+    Await.until("the copy is replayed", () -> putBack.log().end() >= verdictsInTheCopy);
+    assertThat(putBack.log().end()).isEqualTo(verdictsInTheCopy);
 
     var accept =
         cluster.request("log-0", "/v1/accepted-loss", cluster.token).POST(BodyPublishers.noBody());
