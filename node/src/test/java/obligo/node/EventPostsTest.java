@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.node.http.Pauses;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.Trouble;
 import org.junit.jupiter.api.AfterAll;
@@ -111,6 +112,7 @@ class EventPostsTest {
           d/events          | []                | 404 | no node d
           """)
   void aRefusalSaysWhyAtAnyProcess(String path, String body, int status, String why) {
+    Pauses.feignOne();
     for (String process : List.of("a", "b", "log-1")) {
       HttpResponse<String> answer = post(process, path, body);
       assertThat(answer.statusCode()).as(answer.body()).isEqualTo(status);

@@ -70,13 +70,18 @@ final class EventPosts {
     try {
       byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
       boolean saysAlive =
-          request.parameters().containsKey("writer")
+          isNamed(node, request.parameters().getOrDefault("writer", LiveSource.NO_WRITER))
               && IntStream.range(0, body.length).noneMatch(at -> body[at] == '{');
       leaders.forward(request, node, redirect, saysAlive ? () -> requireFresh(beganMs) : () -> {});
     } catch (IOException | RuntimeException refusal) {
       leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
       throw refusal;
     }
+  }
+
+  /** Only such a writer's empty post vouches for a time. */
+  private boolean isNamed(int node, String writer) {
+    return host.cluster().sources().at(node).orElseThrow().timing().writers().contains(writer);
   }
 
   private static String reasonOf(Exception refusal) {
@@ -126,7 +131,7 @@ final class EventPosts {
         boolean needsWriter = !declaresGap || !records.isEmpty();
         String writer =
             needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
-        if (records.isEmpty() && source.source().timing().writers().contains(writer)) {
+        if (records.isEmpty() && isNamed(node, writer)) {
           requireFresh(beganMs);
         }
         answer = arrival.save(writer, records, declaresGap);
