@@ -285,7 +285,7 @@ public final class LiveSource {
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
     if (hold.reason().isEmpty()) {
-      steady.advanceTo(nowMs);
+      steady.advanceTo(nowMs, lostUntilMs);
     }
     knownTypes.note(
         context.newest().get().types().size(), counts.passedOver() == 0 ? 0 : batcher.nextEpoch());
@@ -341,6 +341,11 @@ public final class LiveSource {
   }
 
   private Optional<String> aboutSilent(List<String> silent) {
+    if (!silent.isEmpty() && steady.awaitsAPost(lostUntilMs)) {
+      return Optional.of(
+          "no writer has posted since its data was restored or lost, though these did so steadily before: %s. Give them its present addresses, or give them up with ?gap=true"
+              .formatted(String.join(", ", silent)));
+    }
     return Optional.of(
             "these writers were posting steadily, and may be cut off: %s. It gives each up after a silence of %s"
                 .formatted(

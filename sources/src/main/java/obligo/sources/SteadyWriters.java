@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -9,7 +10,8 @@ import obligo.formats.ByteWriter;
 /**
  * The writers that a source of {@code "any"} has heard lately. One that has posted steadily and
  * falls silent is more likely cut off than idle. So it is waited for as a named one is, until it
- * has been silent for the greatest lateness.
+ * has been silent for the greatest lateness. After a loss, such as a restore, the writers may not
+ * know where the source is, so their silence counts only from the first post of any.
  */
 final class SteadyWriters {
   private static final long LONGEST_PAUSE_MS = 2000;
@@ -25,12 +27,14 @@ final class SteadyWriters {
 
   private final long patienceMs;
   private final Map<String, Run> runs = new TreeMap<>();
+  private OptionalLong firstPostMs = OptionalLong.empty();
 
   SteadyWriters(Source.Timing timing) {
     patienceMs = timing.maxLatenessMs();
   }
 
   void posted(String writer, long arrivedMs) {
+    firstPostMs = OptionalLong.of(firstPostMs.orElse(arrivedMs));
     Run run = runs.get(writer);
     if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs)));
@@ -43,9 +47,23 @@ final class SteadyWriters {
   }
 
   /** Gives up those that have been silent for too long. */
-  void advanceTo(long nowMs) {
-    runs.values()
-        .removeIf(run -> nowMs - run.lastMs > (run.isSteady() ? patienceMs : LONGEST_PAUSE_MS));
+  void advanceTo(long nowMs, long lostUntilMs) {
+    runs.values().removeIf(run -> isOver(run, nowMs, lostUntilMs));
+  }
+
+  private boolean isOver(Run run, long nowMs, long lostUntilMs) {
+    if (!run.isSteady()) {
+      return nowMs - run.lastMs > LONGEST_PAUSE_MS;
+    }
+    long silentSinceMs =
+        run.lastMs < lostUntilMs ? Math.max(run.lastMs, firstPostMs.orElse(nowMs)) : run.lastMs;
+    return nowMs - silentSinceMs > patienceMs;
+  }
+
+  /** Whether it will give nobody up until somebody posts. */
+  boolean awaitsAPost(long lostUntilMs) {
+    return firstPostMs.isEmpty()
+        && runs.values().stream().anyMatch(run -> run.isSteady() && run.lastMs < lostUntilMs);
   }
 
   void giveUpAll() {

@@ -175,6 +175,30 @@ class LiveSourceTest {
     assertThat(node.sealedUntilMs()).isEqualTo(79_000);
   }
 
+  /** They must be given the new addresses first, which may take anybody a long while. */
+  @Test
+  void afterARestoreSteadyWritersAreWaitedForUntilOneHasComeBack() {
+    var node = new TestNode(ANY);
+    for (int n = 0; n <= 20; n++) {
+      node.runUntil(n * 1_000L);
+      node.post("web-1", sale(n, node.nowMs));
+      node.post("web-2", sale(-n, node.nowMs));
+    }
+    node.runUntil(21_000);
+    node.restoreAfter(10_000);
+    node.runUntil(300_000);
+    node.failOverFor(1_000);
+    node.runUntil(600_000);
+    assertThat(node.status().waiting()).contains("web-1, web-2", "?gap=true");
+    assertThat(node.status().stalled()).isTrue();
+
+    assertThat(node.post("web-1", sale(40, 40_000)).late()).isZero();
+    node.runUntil(630_000);
+    assertThat(node.post("web-3", sale(-40, 40_000)).late()).isZero();
+    node.runUntil(720_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(718_000);
+  }
+
   @Test
   void aWritersFastClockIsNamed() {
     var node = new TestNode(NAMED);

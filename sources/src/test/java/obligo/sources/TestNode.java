@@ -131,6 +131,12 @@ final class TestNode {
     live = successor();
   }
 
+  void restoreAfter(long outageMs) {
+    failOverFor(outageMs);
+    live.noteLoss(clock());
+    var _ = take(LiveSource.NO_WRITER, "", false);
+  }
+
   private LiveSource successor() {
     var next = new LiveSource(context, nextEpoch());
     entries.forEach(entry -> next.restore(entry.placed.entry()));
