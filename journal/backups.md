@@ -41,6 +41,17 @@ The manual's steps on six processes with TLS, on three loopback addresses, and r
 
 In the last, one broken verdict of each epoch was timed from the acknowledgement of its proof. The slowest took 42 ms in the 8 s before the backup, and 69 ms during it.
 
+## What a review on real processes found
+
+Each was reproduced by following the manual, and has a test that failed before its fix.
+
+| what happened | why | what was chosen |
+| --- | --- | --- |
+| `backup srv` deleted `srv/files/report.txt`, and exited with 0 | a folder counted as one of backups if it had `backups/`, or only `files/`. Every backup then deletes the files that no manifest names | without a finished backup or our lock, the folder must be empty. Only files with names of our own making are deleted |
+| `up` on the folder of a killed `restore` started a new, empty cluster, with the old tokens | a folder with no deployment file is a new one | every command refuses a folder that has the draft of that file |
+| 419 false `broken` verdicts, when one of two services got the new addresses 85 s after the other | a source of `"any"` gave up its steady writers by the clock, though they could not yet know where it was | their silence counts from the first post after the loss. Ending that time as a gap was rejected: the writers' backlog would still come late, and late triggers are judged in the wrong epoch. It stores nothing new, so a new leader counts again |
+| a trial with `--free-ports` wrote its verdict to the real topic, and the real sink then stopped at the trial's cursor | the manual only told the operator to take the sinks out | `--free-ports` takes them out |
+
 ## Still open
 
 - A restore cannot stop the old cluster, and a change of rules that came after the backup cannot be made again at its first epoch.

@@ -37,11 +37,12 @@ import obligo.model.BadInput;
 record BackupFolder(Path path) {
   private static final String NAME = "[0-9T-]+\\.[0-9]{3}Z";
   private static final Set<String> OWN = Set.of("backups", "files", "lock", "lost+found");
+  private static final String OWN_FILE = "[0-9a-f]{2}/[0-9a-f]{64}|drafts/[0-9]+";
 
   /** Makes the folder if there is none, and keeps other writers out until this is closed. */
   FileChannel lock() throws IOException {
     PrivateFiles.createFolders(path);
-    if (!DurableFiles.exists(manifests()) && !OWN.containsAll(namesIn(path))) {
+    if (names().isEmpty() && holdsOthersFiles()) {
       throw new BadInput(path + " holds other files; name an empty folder, or one of backups");
     }
     FileChannel file = PrivateFiles.open(path.resolve("lock"));
@@ -54,9 +55,15 @@ record BackupFolder(Path path) {
     return file;
   }
 
+  /** The lock is made first, so folders of our names that are there without it are not ours. */
+  private boolean holdsOthersFiles() throws IOException {
+    List<String> found = namesIn(path);
+    return !(found.contains("lock") ? OWN : Set.of("lost+found")).containsAll(found);
+  }
+
   /** Oldest first. */
   List<String> names() throws IOException {
-    return DurableFiles.exists(manifests())
+    return DurableFiles.exists(manifests()) && Files.isDirectory(manifests())
         ? namesIn(manifests()).stream().filter(name -> name.matches(NAME)).sorted().toList()
         : List.of();
   }
@@ -134,7 +141,7 @@ record BackupFolder(Path path) {
     }
   }
 
-  /** Deletes all but so many of the newest backups, and every file that none of those names. */
+  /** Deletes all but so many of the newest backups, and each of its own files that none names. */
   void keep(int count) throws IOException {
     List<String> names = names();
     List<String> kept = names.subList(Math.max(0, names.size() - count), names.size());
@@ -147,7 +154,7 @@ record BackupFolder(Path path) {
     }
     DurableFiles.sync(manifests());
     for (Path file : Folders.walk(files())) {
-      if (!needed.contains(file) && Files.isRegularFile(file)) {
+      if (!needed.contains(file) && files().relativize(file).toString().matches(OWN_FILE)) {
         Files.delete(file);
       }
     }

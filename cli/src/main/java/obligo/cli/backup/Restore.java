@@ -15,6 +15,7 @@ import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
+import obligo.language.FolderListing;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -22,22 +23,30 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.FolderClaim;
 import obligo.node.host.FolderOrigin;
 import obligo.node.security.Secrets;
+import obligo.sources.Sources;
 import obligo.storage.ControlLog;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Fills an empty folder with a new incarnation of a backup's cluster. Every seat of a group gets
  * the same image, so to its processes it is as if all had crashed at once.
+ *
+ * @param isTrial whether it may run beside the old cluster, whose topics it must then leave alone
  */
-record Restore(BackupFolder backups, Manifest manifest, DataFolder target) {
+record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boolean isTrial) {
   /** The deployment file comes last, so nothing starts from a restore that was cut short. */
   Deployment run(UnaryOperator<Deployment> move) throws IOException, InterruptedException {
     Format.requireReadable(manifest.formats());
-    Path draft = target.path().resolve("deployment.draft");
+    Path draft = target.draftOfDeployment();
     for (Entry entry : manifest.files()) {
       if (entry.group() == Manifest.CONFIGURATION) {
         boolean isDeployment = entry.name().equals(Manifest.DEPLOYMENT);
         write(entry, isDeployment ? draft : target.path().resolve(entry.name()));
       }
+    }
+    if (isTrial) {
+      dropSinks();
     }
     DeploymentFile.write(move.apply(renewed(DeploymentFile.readAsWritten(draft))), draft);
     Deployment deployment = DeploymentFile.read(draft);
@@ -62,6 +71,17 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target) {
     Files.move(draft, target.deploymentFile());
     DurableFiles.sync(target.path());
     return deployment;
+  }
+
+  private void dropSinks() throws IOException {
+    Path file = FolderListing.entry(target.path().resolve(DataFolder.WORKLOAD), Sources.FILE);
+    if (DurableFiles.exists(file)
+        && JsonMapper.shared().readTree(file) instanceof ObjectNode root
+        && root.remove("sinks") != null) {
+      var _ = root.withArrayProperty("sources");
+      DurableFiles.replace(file, root.toPrettyString() + "\n");
+      System.err.println("A trial writes nothing to Kafka, so " + file + " now has no sinks.");
+    }
   }
 
   private static Deployment renewed(Deployment old) {

@@ -59,7 +59,7 @@ public final class RestoreCommand implements Subcommand {
   @Option(
       names = "--free-ports",
       description =
-          "Take ports that are free on this machine, as for a trial beside the old cluster.")
+          "For a trial beside the old cluster: take ports that are free here, and leave out any sinks.")
   boolean freePorts;
 
   @Override
@@ -72,7 +72,7 @@ public final class RestoreCommand implements Subcommand {
     }
     Deployment deployment;
     try {
-      deployment = new Restore(backups, manifest, target).run(this::moved);
+      deployment = new Restore(backups, manifest, target, freePorts).run(this::moved);
     } catch (IOException | RuntimeException e) {
       for (Path made : Folders.walk(target.path()).stream().skip(1).toList().reversed()) {
         Folders.delete(made);

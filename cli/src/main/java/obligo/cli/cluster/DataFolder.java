@@ -68,9 +68,22 @@ public record DataFolder(Path path) {
     return path.resolve("processes.json");
   }
 
+  /** What a restore calls the deployment file until all else is written. */
+  public Path draftOfDeployment() {
+    return path.resolve("deployment.draft");
+  }
+
+  /** Throws for half a restore, in which a new cluster would be taken for the restored one. */
   public boolean holdsCluster() {
     try {
-      return !Files.isRegularFile(path) && DurableFiles.exists(deploymentFile());
+      if (Files.isRegularFile(path)) {
+        return false;
+      } else if (DurableFiles.exists(draftOfDeployment())) {
+        throw new BadInput(
+            path
+                + " holds a restore that is under way or was cut short; if that has ended, delete the folder and restore again");
+      }
+      return DurableFiles.exists(deploymentFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -143,6 +143,33 @@ class BackupTest {
         .hasMessageContaining("on the other side of a restore");
   }
 
+  @Test
+  void noFileOfTheUsersIsDeletedAndARestoreThatWasKilledStartsNothing() throws Exception {
+    Path report = Files.createDirectories(at("own/files")).resolve("report.txt");
+    Files.writeString(report, "the only copy");
+    try (var _ = Shop.create(at("old"), Settings.DEFAULT)) {
+      assertThat(run("backup", at("own"), "--data", at("old"))).contains("holds other files");
+      Files.createDirectory(at("own/backups"));
+      assertThat(run("backup", at("own"), "--data", at("old"))).contains("holds other files");
+
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+      Path note = Files.copy(report, at("backups/files/note.txt"));
+      Path draft = Files.createTempFile(at("backups/files/drafts"), "", "");
+      assertThat(run("backup", at("backups"), "--data", at("old"), "--keep", 1)).isEmpty();
+      assertThat(List.of(report, note)).allMatch(Files::exists);
+      assertThat(draft).doesNotExist();
+    }
+
+    assertThat(run("restore", at("backups"), "--data", at("new"))).isEmpty();
+    Folders.delete(at("new/data"));
+    Files.move(at("new/deployment.json"), at("new/deployment.draft"));
+    String cutShort = "a restore that is under way or was cut short";
+    assertThat(run("status", "--data", at("new"))).contains(cutShort);
+    assertThat(run("place", at("new/workload"), "--data", at("new"), "--machine", "m1"))
+        .contains(cutShort);
+    assertThat(run("up", at("new/workload"), "--data", at("new"))).contains(cutShort);
+  }
+
   private void assertRefused() {
     String faults = "(?s).*(damaged|missing|no finished backup).*";
     assertThat(run("backup", at("backups"), "--verify")).matches(faults);

@@ -27,6 +27,7 @@ import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import obligo.sources.SourceStatus;
+import obligo.sources.Sources;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
@@ -225,8 +226,13 @@ class KafkaTest {
     cluster.close();
 
     var data = new DataFolder(cluster.folder().path().resolveSibling("restored"));
+    Path successor = folder.resolve("successor");
+    assertThat(run("restore %s --data %s".formatted(backups, successor))).isZero();
+    assertThat(Sources.of(WorkloadFolder.load(successor.resolve(DataFolder.WORKLOAD))).sinks())
+        .hasSize(1);
     assertThat(run("restore %s --data %s --free-ports".formatted(backups, data.path()))).isZero();
     WorkloadFolder workload = WorkloadFolder.load(data.path().resolve(DataFolder.WORKLOAD));
+    assertThat(Sources.of(workload).sinks()).as("a trial's sinks").isEmpty();
     cluster = LocalCluster.start(workload, data.path(), data.settingsOrDefault(), Set.of());
     operator = new Operator(cluster.connection().any());
 
