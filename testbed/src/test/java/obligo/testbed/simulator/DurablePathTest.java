@@ -97,7 +97,7 @@ class DurablePathTest {
   private int slownessMs = 20;
   private int ageEpochs = 3;
   private int epochMs = 100;
-  private int storeMs;
+  private long storeMs;
   private boolean keepsJournals;
   private boolean hasLocalJournals;
   private long bytesBetweenNodes;
@@ -336,7 +336,7 @@ class DurablePathTest {
 
     assertThat(log).hasSize(holds);
     assertThat(cluster.leader(0).orElseThrow().monitor().workDone() - workBefore)
-        .isLessThan(20 * holds);
+        .isLessThan(20L * holds);
   }
 
   @Test
