@@ -15,7 +15,7 @@ So thousands of rules that differ *only* in such tests still cost rules times ev
 | and a table in place of each binary search (not kept) | 346, 343 | 228, 229 | 140, 167 |
 
 Neither change showed through the noise. The first measurements, of 290 to 440 ns, included cache misses on the events. The tree is two to three times slower than the prototype, which matches 64 events
-at a time, column by column. That needs events as rows of words, so it waits for the live path.
+at a time, column by column. That needs events as rows of words, which the live path does not have.
 
 ## Keys
 
