@@ -89,6 +89,6 @@ Recovery was measured on `ads` with 40 nodes, 40,000 events a second, 1,000 rule
 - **Messages are over 4%.** A hub that forwards any obligation about a large group trades four packets a round with every member, and six where keys are spelt. To send all thin flows about groups to one hub would save a quarter on `orders`, by estimate. Owners would have to be told which flows are thin.
 - **A hub's time is no lower than the old core's.** On `ads` at 400 nodes, hubs take a third of the monitors' time: about 40% of that codes frames, and a quarter joins feeds.
 - **The margin of delay is small.** A false match, or a feed that opens, costs a further round trip. Before late replies had a short round of their own, single verdicts took 511 ms.
-- **A few healthy seeds miss five epochs by up to 22 ms.** In `--mode healthy --seed 7398`, a node that closes parks its open instances while their answers are in a round, and then probes and asks again. In 136 and 3255, the instance had just gone to the durable path.
+- **A few healthy seeds miss five epochs by up to 22 ms.** In `--mode healthy --seed 7398`, a node that closed parked its open instances while their answers were in a round, and then probed and asked again. A close now makes no window overdue. In 136 and 3255, the instance had just gone to the durable path.
 - **A paused node sends its backlog at once**, so bytes can double for a second. A new hub is asked whole batches again, though most of their rows are settled.
 - One node that is far ahead has the others listed as late. Rules of `on epoch` are still forwarded like any thin flow, with no tallies at hubs.

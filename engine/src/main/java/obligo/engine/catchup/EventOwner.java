@@ -108,7 +108,8 @@ public final class EventOwner {
   public boolean step(long end, long nowMs) {
     int budget = limits.workAStep();
     long oldBefore = journal.next() - limits.absentEpochs();
-    paths.beginStep(journal.closed() ? Epochs.FOREVER : oldBefore, nowMs);
+    // A close says nothing of how far the others should be, and ends the growth of the heap too.
+    paths.beginStep(oldBefore, nowMs);
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
     workDone += paths.judgeDeferred();

@@ -101,7 +101,7 @@ final class OutlookTree {
     if (slot >= LIMIT || Math.abs(at) >= LIMIT || value >= LIMIT || value < 0) {
       return null;
     }
-    long match = ((long) slot << BITS | (at + LIMIT)) << BITS | value;
+    long match = ((((long) slot << BITS) | (at + LIMIT)) << BITS) | value;
     Outlook known = before.after(match);
     return known != null ? known : extend(before, match);
   }
@@ -126,8 +126,9 @@ final class OutlookTree {
     int[] states = new int[slots()];
     Arrays.fill(states, Matches.OFF);
     for (long match : path) {
-      int slot = (int) (match >>> 2 * BITS);
-      long offset = tabling(slot) == Tabling.TOTAL ? first(slot) : (match >>> BITS & MASK) - LIMIT;
+      int slot = (int) (match >>> (2 * BITS));
+      long offset =
+          tabling(slot) == Tabling.TOTAL ? first(slot) : ((match >>> BITS) & MASK) - LIMIT;
       int value = (int) (match & MASK);
       if (tabling(slot) == Tabling.STATE) {
         AskedBatch.copyChange(facts, slot, 0, EPOCH + offset, states[slot], value);
@@ -156,7 +157,7 @@ final class OutlookTree {
     for (boolean endsLater : new boolean[] {true, false}) {
       for (int slot = 0; slot < needs.length; slot++) {
         long need = needs[slot];
-        if (endsLater == last(slot) > due) {
+        if (endsLater == (last(slot) > due)) {
           needs[slot] = Outlook.NOTHING;
           needs[slot] = isProvedWith(needs) ? Outlook.NOTHING : need;
         }

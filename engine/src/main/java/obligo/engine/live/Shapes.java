@@ -46,7 +46,7 @@ final class Shapes {
   /** By rule. Null for one that has not been asked for since the newest version came. */
   private final @Nullable Shape[] byRule;
 
-  private final Map<List<Lookup>, Shape> byLookups = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Lookup>, Shape> byLookups = new IdentityHashMap<>();
   private final Map<Form, OutlookTree> trees = new HashMap<>();
   private final OutlookTree.Workshop workshop = new OutlookTree.Workshop();
   private final Map<QueryName, Question[]> questions = new HashMap<>();

@@ -71,6 +71,7 @@ public final class SharedRows {
         && united <= 2 * (to - from) + SPARE_EPOCHS;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Rows about one place are given the same array.
   private int find(int hash, int[] place, int question, KeyDigest key, Values arguments) {
     int mask = table.length - 1;
     for (int at = hash & mask; ; at = (at + 1) & mask) {
