@@ -71,6 +71,7 @@ class GuardsTest {
     "RENDEZVOUS, 2001",
     "SIEGE, 2057",
     "LOSSES, 1001",
+    "HEALTHY, 7398",
     "GROUPS, 1001"
   })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
