@@ -46,4 +46,4 @@ The first test of the backlog passed without its fix, since another bound held i
 - **A cold disk, a full disk under a store, and a ledger that is silent for a day.**
 - **Hot keys in long counts.** With a third of 1.5 million holds on 20 accounts and the velocity rules, `backtest` had a tenth of its verdicts after 100 s, and was stopped. Over half of the time went to reading their matches.
   Running totals would mend it. They need the planner to say that a slot is read only as one total.
-- **One late verdict is unexplained.** `simulate --core new --mode healthy --seed 7398` gives one after 505 ms, for a lasting rule at a group.
+- `simulate --core new --mode healthy --seed 7398` gave a verdict after 505 ms. The cause was [not the store](rounds-and-thin-flows.md), and is mended.
