@@ -51,6 +51,7 @@ Each was reproduced by following the manual, and has a test that failed before i
 | `up` on the folder of a killed `restore` started a new, empty cluster, with the old tokens | a folder with no deployment file is a new one | every command refuses a folder that has the draft of that file |
 | 419 false `broken` verdicts, when one of two services got the new addresses 85 s after the other | a source of `"any"` gave up its steady writers by the clock, though they could not yet know where it was | their silence counts from the first post after the loss. Ending that time as a gap was rejected: the writers' backlog would still come late, and late triggers are judged in the wrong epoch. It stores nothing new, so a new leader counts again |
 | a trial with `--free-ports` wrote its verdict to the real topic, and the real sink then stopped at the trial's cursor | the manual only told the operator to take the sinks out | `--free-ports` takes them out |
+| packed twice, a restored cluster started empty, and `status` showed nothing wrong | the first pack had moved the data, and empty disks everywhere look like a birth | a deployment with an `incarnation` is never new, so a control log that was never founded halts there. `pack` cannot refuse, since later packs rightly have no data |
 
 ## Still open
 

@@ -45,6 +45,11 @@ public final class ControlServer {
           + " lost or put back from a copy. It has halted. Put back its own folders, restore"
           + " every process from the same copy, or run './obligo accept-loss'";
 
+  private static final String NO_PAST =
+      "this cluster was made by a restore, but its control log has none of the restored data. It has"
+          + " halted. Put back its own folders if it had any. Only the first pack for a machine holds restored data, so otherwise restore and pack again."
+          + " Or run './obligo accept-loss' to go on without it";
+
   private record Call(PartitionReport report, Consumer<ControlAnswer> answer, long untilMs) {}
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
@@ -109,6 +114,16 @@ public final class ControlServer {
    */
   public void witnessed(String process, ControlPosition position) {
     unverified.put(process, position);
+  }
+
+  /**
+   * For a cluster that was restored, and so cannot be new: halts a log that was never founded. Call
+   * {@link #step} afterwards.
+   */
+  public void requireAPast() {
+    if (state.roster().isEmpty() && state.reopening().isEmpty() && state.haltReason().isEmpty()) {
+      lossFound = NO_PAST;
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
+import obligo.client.Operator;
 import obligo.client.Refused;
+import obligo.client.Unavailable;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.node.Server;
@@ -168,6 +171,34 @@ class BackupTest {
     assertThat(run("place", at("new/workload"), "--data", at("new"), "--machine", "m1"))
         .contains(cutShort);
     assertThat(run("up", at("new/workload"), "--data", at("new"))).contains(cutShort);
+  }
+
+  @Test
+  void aRestoredClusterWhoseDataNeverReachedItHaltsUntilThatIsAccepted() throws Exception {
+    try (var _ = Shop.create(at("old"), Settings.DEFAULT)) {
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+    assertThat(run("pack", at("new/deployment.json"), "local", at("mislaid"))).isEmpty();
+
+    try (var empty = new Shop(at("new"))) {
+      var operator = new Operator(empty.connection.any());
+      String status;
+      do {
+        Thread.sleep(100);
+        status = operator.get("/v1/status");
+      } while (!status.contains("has none of the restored data"));
+      assertThatThrownBy(
+              () ->
+                  new Operator(empty.connection.any().withPatience(Duration.ZERO))
+                      .get("/v1/verdicts"))
+          .isInstanceOf(Unavailable.class);
+
+      while (!run("accept-loss", "--data", at("new"), "--yes").isEmpty()) {
+        Thread.sleep(100);
+      }
+      assertThat(empty.verdicts("")).isEmpty();
+    }
   }
 
   private void assertRefused() {

@@ -70,9 +70,9 @@ final class ControlCalls {
   }
 
   /** Starts this process's replica, if it has a seat. */
-  void open(Store store) {
+  void open(Store store, boolean isRestored) {
     if (seats.contains(self)) {
-      replica = new ControlReplica(cluster.seats().roster(), cluster.rulebook(), store);
+      replica = new ControlReplica(cluster.seats().roster(), cluster.rulebook(), store, isRestored);
     }
   }
 

@@ -48,6 +48,7 @@ public final class ControlReplica implements AutoCloseable {
           Thread.ofPlatform().name("control log").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final Roster roster;
+  private final boolean isRestored;
 
   /** The store may report a lead before it has returned the log. */
   private final CompletableFuture<ControlLog> log = new CompletableFuture<>();
@@ -56,7 +57,8 @@ public final class ControlReplica implements AutoCloseable {
   private @Nullable ControlServer server;
   private @Nullable ScheduledFuture<?> alarm;
 
-  ControlReplica(Roster roster, Rulebook first, Store store) {
+  ControlReplica(Roster roster, Rulebook first, Store store, boolean isRestored) {
+    this.isRestored = isRestored;
     this.roster = roster;
     thread.setRemoveOnCancelPolicy(true);
     log.complete(store.openControlLog(roster.controlSeats(), first, new Terms()));
@@ -217,14 +219,18 @@ public final class ControlReplica implements AutoCloseable {
     public void gained(long term) {
       LOG.info("Leading the control log in term {}", term);
       run(
-          () ->
-              server =
-                  new ControlServer(
-                      log.join().state(),
-                      roster,
-                      new SecureRandom().nextLong(),
-                      nowMs(),
-                      (command, whenCommitted) -> append(term, command, whenCommitted)));
+          () -> {
+            server =
+                new ControlServer(
+                    log.join().state(),
+                    roster,
+                    new SecureRandom().nextLong(),
+                    nowMs(),
+                    (command, whenCommitted) -> append(term, command, whenCommitted));
+            if (isRestored) {
+              server.requireAPast();
+            }
+          });
     }
 
     @Override

@@ -193,7 +193,7 @@ public final class Host implements AutoCloseable {
                 ? serve(name, request, opened)
                 : calls.call(process, group, request);
     calls.listen((caller, request) -> serve(caller, request, opened));
-    control.open(opened);
+    control.open(opened, !deployment.settings().incarnation().isEmpty());
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
     ownWitness.start();
