@@ -30,31 +30,36 @@ and the cases written for the guards that no seed missed. A seed stops testing i
 
 | guard | what fails without it |
 | --- | --- |
-| `ask-again` | `harsh` 1001: a missing verdict |
-| `cancel-lost-session` | `harsh` 2003: a wrong verdict |
-| `void-hub-answers` | `rendezvous` 1011: wrong |
-| `resume-after-answers` | `rendezvous` 2001: missing |
-| `trim-for-all` | `harsh` 2001: wrong |
-| `hub-residuals` | `siege` 2057: wrong |
-| `keep-look-back` | `harsh` 1026: wrong |
-| `keep-parked` | `harsh` 1009: a monitor fails |
-| `await-lost-epochs` | `harsh` 2011: wrong |
-| `lost-trigger`, `copy-after-recovery` | `losses` 1001: a monitor fails |
-| `wake-on-gap` | `harsh` 1006: an instance oversleeps |
-| `late-members` | `harsh` 1002: wrong |
+| `trim-for-all` | `harsh` 1002: wrong |
+| `ask-again` | `harsh` 1001: missing |
+| `resume-after-answers` | `rendezvous` 1003: wrong |
+| `void-hub-answers` | `rendezvous` 2001: wrong |
+| `ask-hub-again` | `harsh` 1005: missing |
+| `cancel-lost-session` | `harsh` 1006: wrong |
+| `lost-trigger` | `losses` 1005: a monitor fails |
+| `await-lost-epochs` | `harsh` 2003: wrong |
 | `late-members-global` | `harsh` 1001: wrong |
-| `states-first` | `groups` 1001: a monitor fails |
+| `states-first` | `groups` 2005: a monitor fails |
+| `wake-on-gap` | `harsh` 2003: an instance oversleeps |
+| `store-after-log` | `harsh` 1001: missing |
+| `fed-from` | `rendezvous` 2001: wrong |
 | `restore-states` | `harsh` 2004: wrong |
-| `earlier-gaps` | `rendezvous` 1002: wrong |
-| `fed-from` | `rendezvous` 1003: wrong |
-| `store-after-log` | `harsh` 1002: missing |
-| `trim-after-log`, `hub-trim-after-log` | no seed; now `aVerdictThatTheLogNeverGotIsFoundAgain` |
+| `late-members` | `harsh` 1002: wrong |
+| `earlier-gaps` | `rendezvous` 2001: wrong |
+| `keep-parked` | `harsh` 2001: a monitor fails |
+| `hub-residuals` | `siege` 2057: wrong |
+| `keep-look-back` | `harsh` 2094: wrong |
+| `trim-after-log` | `siege` 2057: a monitor fails |
+| `hub-trim-after-log` | no seed; now `aVerdictThatTheLogNeverGotIsFoundAgain` |
 | `trim-after-checkpoint` | no seed; now `aStateOutlivesACheckpointThatWasNeverSaved` |
 | `follow-versions`, `wake-at-close` | no seed; now `aRemovedRuleWithNoDeadlineEndsItsInstancesAndFreesTheJournals` |
 | `store-serves-cursor` | no seed; now `aSettlerWithAnOldStoreIsAskedAgainForWhatThatLacks` |
 | `brief-successor` | no seed; now `aHubLearnsOfTheEpochsThatEndedWhileItWasAway` |
 | `keep-for-local-store` | no seed; `DurablePathTest.anOwnerWhoseOnlyDiskIsLostFindsThePastStillAtItsPeers` |
 | `no-match-twice` | **nothing**: neither the seeds nor `DurablePathTest` |
+
+The live path added a draw to the simulator, which gave every seed another run. The pinned seeds still passed, but many no longer reached their guards, so they were found again.
+The named tests in the last rows were not tried again without their guards.
 
 A first case for `hub-trim-after-log` passed without the guard. With one partition a slow log holds back the nodes' watermarks too, which hides the hub's.
 

@@ -56,23 +56,20 @@ class GuardsTest {
   /** {@code tools/remove-guards} found these seeds. */
   @ParameterizedTest
   @CsvSource({
+    "GROUPS, 2005",
     "HARSH, 1001",
     "HARSH, 1002",
+    "HARSH, 1005",
     "HARSH, 1006",
-    "HARSH, 1009",
-    "HARSH, 1026",
     "HARSH, 2001",
     "HARSH, 2003",
     "HARSH, 2004",
-    "HARSH, 2011",
-    "RENDEZVOUS, 1002",
-    "RENDEZVOUS, 1003",
-    "RENDEZVOUS, 1011",
-    "RENDEZVOUS, 2001",
-    "SIEGE, 2057",
-    "LOSSES, 1001",
+    "HARSH, 2094",
     "HEALTHY, 7398",
-    "GROUPS, 1001"
+    "LOSSES, 1005",
+    "RENDEZVOUS, 1003",
+    "RENDEZVOUS, 2001",
+    "SIEGE, 2057"
   })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
     assertThat(Simulation.run(seed, mode, Core.NEW).violations()).isEmpty();
