@@ -63,6 +63,7 @@ def parse_options():
     option("--counts", action="store_true", help="with --orders: add rules that ask every node")
     option("--accounts", type=int, default=0, metavar="RATE", help="add this many accounts a second: states at a group, and ever new questions")
     option("--visits", type=int, default=0, metavar="RATE", help="with --accounts: add this many visits a second, all to the journal of r1")
+    option("--loans", type=int, default=0, metavar="RATE", help="add this many loans a second, which stay open for a minute")
     option("--random-rules", type=int, default=0, metavar="RATE", help="add 66 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--first-epoch", type=int, default=0)
@@ -109,7 +110,7 @@ def parse_options():
         options.business = Target(topology(options.nodes)["groups"], first_epoch=options.first_epoch, attack=options.scenario)
     else:
         options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch,
-                                    options.counts, options.accounts, options.visits, options.random_rules, options.seed)
+                                    options.counts, options.accounts, options.visits, options.random_rules, options.seed, options.loans)
     return options
 
 

@@ -1,7 +1,7 @@
 """The rules under which the check runs: one or two of each kind that the contract allows."""
 from dataclasses import dataclass
 
-from . import accounts, orders, random_rules
+from . import accounts, loans, orders, random_rules
 from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State
 from .workload import SHARDS, Workload
 
@@ -92,7 +92,7 @@ def changing_rules(version):
 
 @dataclass(frozen=True)
 class Business:
-    """What a run monitors: always payments, and perhaps so many logins, orders, accounts or random events a second, or payments in a burst."""
+    """What a run monitors: always payments, and perhaps so many logins, orders, accounts, loans or random events a second, or payments in a burst."""
     groups: dict
     logins: int = 0
     orders: int = 0
@@ -103,6 +103,7 @@ class Business:
     visits: int = 0
     random_events: int = 0
     rule_seed: int = 0
+    loans: int = 0
 
     @property
     def nodes(self):
@@ -122,7 +123,8 @@ class Business:
     def lasting_rules(self):
         return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ()),
                 *(orders.count_rules() if self.counts else ()), *(accounts.account_rules() if self.accounts else ()),
-                *(random_rules.lasting_rules(self.nodes, self.rule_seed) if self.random_events else ())]
+                *(random_rules.lasting_rules(self.nodes, self.rule_seed) if self.random_events else ()),
+                *(loans.loan_rules() if self.loans else ())]
 
     def changing_rules(self, version):
         return [*changing_rules(version), *(orders.changing_rules(self.nodes, version) if self.orders else ()),
@@ -135,11 +137,13 @@ class Business:
     def text(self, version):
         declared = DECLARATIONS + (LOGIN_DECLARATIONS if self.logins else "") + (orders.declarations(version) if self.orders else "")
         declared += (accounts.DECLARATIONS if self.accounts else "") + (random_rules.DECLARATIONS if self.random_events else "")
+        declared += loans.DECLARATIONS if self.loans else ""
         return "\n".join([declared, *map(str, self.lasting_rules() + self.changing_rules(version))])
 
     def workload(self, seed, rate):
         additions = [*([accounts.AccountEvents(self.groups, seed, self.accounts, self.visits)] if self.accounts else ()),
-                     *([random_rules.RandomEvents(self.nodes, seed, self.random_events)] if self.random_events else ())]
+                     *([random_rules.RandomEvents(self.nodes, seed, self.random_events)] if self.random_events else ()),
+                     *([loans.LoanEvents(self.groups, seed, self.loans)] if self.loans else ())]
         if self.orders:
             return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders, self.bursts, self.first_epoch, additions)
         return Workload(self.groups, seed, rate, self.logins, self.bursts, self.first_epoch, additions)
