@@ -39,7 +39,7 @@ class HaltedGroupTest {
           () -> explains(cluster.status("a").stopped().getOrDefault("a", "")));
 
       cluster.start("c");
-      assertThat(cluster.postToLeader("{'node':'a','epoch':0}").statusCode()).isEqualTo(200);
+      assertThat(cluster.postToLeader("{'node':'a','epoch':1}").statusCode()).isEqualTo(200);
       Await.until("status has no more to say", () -> cluster.status("a").stopped().isEmpty());
     }
   }
