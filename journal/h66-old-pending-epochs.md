@@ -69,7 +69,7 @@ Once, `up --core new` took 3 million holds and 45,659 captures of them. The owne
 
 - Snapshots went by the bytes of the log and of verdicts. Five million like holds took 50 kB of log, so there was none: a restart replayed for 4.7 s, and 41 MB of files held 10. What the shelves write now counts too.
 - A move first took whole epochs, at 20 bytes an instance. One epoch of 250,000 events and 100 rules would have exhausted every replica, at every replay. That was found by reading. A move now stops at 65,536 instances, in the middle of an epoch if need be.
-- The shelving case of `ExactlyOnceTest` first missed its time limit in 8 of 60 seeds. Its owner has no store, and drained thousands of instances through pages of 5, at a steady 30 a second. Its pages now hold 200, and the simulator's still hold 5.
+- The shelving case of `ExactlyOnceTest` first missed its time limit in 8 of 60 seeds. Its owner has no store, and drained thousands of instances through pages of 5, at a steady 30 a second. A second reader found the test wrong, since its limit measured the size of a page. Pages hold 200 only in the seeds with up to 300 rules, and `ShelfPagesTest` checks that one pass leaves nothing out.
 
 ### Not built
 

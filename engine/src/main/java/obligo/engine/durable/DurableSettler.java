@@ -272,10 +272,11 @@ final class DurableSettler {
   /** Gives the feed those of the events that pass the filter, and says whether any does. */
   private boolean match(StoredObligation asked, Batch epoch, IntList positions, Feed feed) {
     var query = (Query.Events) questions.query(asked.question());
+    Values arguments = table.argumentsOf(asked);
     int count = 0;
     for (int position : positions) {
       Event event = epoch.events().get(position);
-      if (query.matches(event, context.node(), epoch.epoch(), position, asked.arguments())) {
+      if (query.matches(event, context.node(), epoch.epoch(), position, arguments)) {
         count++;
         if (query.reportsEvents()) {
           feed.addMatch(asked.tag(), epoch.epoch(), position, query.report(event));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import obligo.engine.rules.Plans;
+import obligo.engine.store.Keys;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.formats.BatchBytes;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * match = slot node epoch value report                 the epoch counts from the instance's
  * </pre>
  *
- * <p>One of the {@link LargeTriggers} has empty texts here, and {@code IS_LARGE} in its index.
+ * <p>A trigger that is among the {@link SharedValues} has empty texts here, and {@code IS_LARGE} in
+ * its index.
  */
 final class InstanceTable {
   private static final int USUAL_BYTES = 64;
@@ -39,14 +41,14 @@ final class InstanceTable {
   private final Tables tables;
   private final Plans plans;
   private final Names<QueryName> slots;
-  private final LargeTriggers largeTriggers;
+  private final SharedValues<Event> largeTriggers;
   private final Int2ObjectMap<BatchBytes> codecs = new Int2ObjectOpenHashMap<>();
 
   InstanceTable(Tables tables, Plans plans) {
     this.tables = tables;
     this.plans = plans;
     slots = new Names<>(tables, Progress.SLOT, QueryName::write, QueryName::read);
-    largeTriggers = new LargeTriggers(tables);
+    largeTriggers = new SharedValues<>(tables, Progress.TRIGGER);
   }
 
   int storedNumberOf(Lookup lookup) {
@@ -64,7 +66,7 @@ final class InstanceTable {
   }
 
   StoredInstance create(InstanceId id, Event trigger, int index) {
-    return create(id, LargeTriggers.isLarge(trigger), () -> trigger, index);
+    return create(id, SharedValues.areLarge(trigger.texts()), () -> trigger, index);
   }
 
   private StoredInstance create(
@@ -94,7 +96,7 @@ final class InstanceTable {
   void delete(Table table, byte[] key, InstanceId id, boolean isLarge) {
     tables.delete(table, key);
     if (isLarge) {
-      largeTriggers.removeUser(id, table, key);
+      largeTriggers.removeUser(nameOfTrigger(id), table, key);
     }
   }
 
@@ -126,8 +128,19 @@ final class InstanceTable {
   private void put(Table table, byte[] key, StoredInstance instance, ByteWriter value) {
     tables.put(table, key, value.toByteArray());
     if (instance.isLarge) {
-      largeTriggers.addUser(instance, codecOf(instance.version), table, key);
+      largeTriggers.addUser(
+          nameOfTrigger(instance.id),
+          out -> codecOf(instance.version).writeEvent(instance.trigger(), out),
+          table,
+          key);
     }
+  }
+
+  private static byte[] nameOfTrigger(InstanceId id) {
+    var name = new ByteWriter();
+    Keys.writeNumber(name, id.epoch());
+    Keys.writeNumber(name, id.entry());
+    return name.toByteArray();
   }
 
   private ByteWriter begin(StoredInstance instance) {
@@ -149,7 +162,11 @@ final class InstanceTable {
     long index = in.readVarint();
     StoredInstance instance =
         index >= IS_LARGE
-            ? create(id, /* isLarge= */ true, () -> largeTriggers.get(id, codec), (int) index)
+            ? create(
+                id,
+                /* isLarge= */ true,
+                () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent),
+                (int) index)
             : create(id, /* isLarge= */ false, () -> trigger, (int) index);
     if (in.hasMore() && in.readBool()) {
       instance.matchesAfterFolding = in.readInt();

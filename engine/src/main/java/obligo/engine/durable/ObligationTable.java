@@ -16,6 +16,7 @@ import obligo.model.Event;
 import obligo.planner.Index;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
+import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Obligations;
@@ -40,6 +41,7 @@ final class ObligationTable {
   private final Tables tables;
   private final StoredQuestions questions;
   private final KeyDigest digest;
+  private final LargeArguments largeArguments;
   private final Int2ObjectMap<Account> accounts = new Int2ObjectOpenHashMap<>();
   private Table swept = Table.OBLIGATIONS;
   private byte[] sweepFrom = Keys.first();
@@ -49,6 +51,7 @@ final class ObligationTable {
     this.tables = tables;
     this.questions = questions;
     this.digest = digest;
+    largeArguments = new LargeArguments(tables, digest);
     Progress.ACCOUNT.forEach(tables, (in, owner) -> accounts.put(owner, Account.read(in)));
   }
 
@@ -81,6 +84,9 @@ final class ObligationTable {
     int[] numbers = numbersOf(batch);
     byte[][] keys = keys(owner, batch, tags);
     for (int row = 0; row < keys.length; row++) {
+      Table table = tableOf(numbers[batch.question(row)]);
+      Values arguments = batch.arguments(row);
+      boolean areLarge = SharedValues.areLarge(arguments.texts());
       var obligation =
           new StoredObligation(
               owner,
@@ -89,8 +95,11 @@ final class ObligationTable {
               numbers[batch.question(row)],
               batch.from(row),
               batch.to(row),
-              batch.arguments(row));
-      tables.put(tableOf(obligation.question()), keys[row], obligation.value());
+              areLarge ? Values.NONE : arguments,
+              areLarge
+                  ? largeArguments.add(arguments, table, keys[row])
+                  : StoredObligation.NO_NAME);
+      tables.put(table, keys[row], obligation.value());
     }
     owedToTheSweep += (long) SWEPT_FOR_A_ROW * keys.length;
     return keys;
@@ -100,13 +109,22 @@ final class ObligationTable {
     int[] numbers = numbersOf(batch);
     byte[][] keys = keys(owner, batch, tags);
     for (int row = 0; row < keys.length; row++) {
-      tables.delete(tableOf(numbers[batch.question(row)]), keys[row]);
+      delete(tableOf(numbers[batch.question(row)]), keys[row]);
     }
   }
 
   /** For a row about events. */
   void delete(byte[] key) {
-    tables.delete(Table.OBLIGATIONS, key);
+    delete(Table.OBLIGATIONS, key);
+  }
+
+  private void delete(Table table, byte[] key) {
+    largeArguments.remove(table, key);
+    tables.delete(table, key);
+  }
+
+  Values argumentsOf(StoredObligation obligation) {
+    return largeArguments.of(obligation);
   }
 
   /**
@@ -198,7 +216,7 @@ final class ObligationTable {
     List<Row> rows = tables.scanSaved(swept, sweepFrom, Keys.end(), ROWS_A_SWEEP);
     for (Row row : rows) {
       if (isDead(StoredObligation.of(row)) && !tables.isChanged(swept, row.key())) {
-        tables.delete(swept, row.key());
+        delete(swept, row.key());
       }
     }
     if (rows.size() == ROWS_A_SWEEP) {

@@ -33,8 +33,11 @@ enum Progress {
   /** By those numbers: a {@link FiledIndex}. */
   FILED('f'),
 
-  /** The {@link LargeTriggers}, whose keys are longer. */
-  TRIGGER('t');
+  /** Triggers that are {@link SharedValues}, named by their epoch and entry. */
+  TRIGGER('t'),
+
+  /** {@link LargeArguments}. */
+  ARGUMENTS('g');
 
   private final byte letter;
 

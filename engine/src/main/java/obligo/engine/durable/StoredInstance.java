@@ -20,7 +20,7 @@ final class StoredInstance {
   final int version;
   final RulePlan rule;
 
-  /** Whether its trigger is among the {@link LargeTriggers}, and is read only when needed. */
+  /** Whether its trigger is among the {@link SharedValues}, and is read only when needed. */
   final boolean isLarge;
 
   private final Supplier<Event> trigger;

@@ -14,11 +14,26 @@ import obligo.protocol.Lasting.Tag;
  *
  * <pre>
  * key   = digest (12 bytes) owner instance slot
- * value = generation question from length [arguments]     from counts from the instance's epoch
+ * value = generation question from length [arguments [name]]     from counts from the instance's epoch
  * </pre>
+ *
+ * <p>{@link LargeArguments} are empty here, and have a name.
  */
+@SuppressWarnings("ArrayRecordComponent") // Obligations are never compared.
 record StoredObligation(
-    int owner, Tag tag, int generation, int question, long from, long to, Values arguments) {
+    int owner,
+    Tag tag,
+    int generation,
+    int question,
+    long from,
+    long to,
+    Values arguments,
+    byte[] nameOfArguments) {
+  static final byte[] NO_NAME = {};
+
+  boolean sharesArguments() {
+    return nameOfArguments.length > 0;
+  }
 
   /** What the keys begin with of all obligations that ask an index, or a state, about one key. */
   static byte[] prefix(QueryName asked, long keyHigh, long keyLow) {
@@ -45,8 +60,9 @@ record StoredObligation(
     out.writeVarint(question);
     out.writeZigzag(from - tag.instance().epoch());
     out.writeVarint(to == Epochs.FOREVER ? 0 : to - from + 1);
-    if (!arguments.equals(Values.NONE)) {
+    if (!arguments.equals(Values.NONE) || sharesArguments()) {
       arguments.write(out);
+      out.writeRaw(nameOfArguments, 0, nameOfArguments.length);
     }
     return out.toByteArray();
   }
@@ -62,7 +78,8 @@ record StoredObligation(
     long from = tag.instance().epoch() + in.readZigzag();
     long length = in.readVarint();
     long to = length == 0 ? Epochs.FOREVER : from + length - 1;
-    return new StoredObligation(
-        owner, tag, generation, question, from, to, in.hasMore() ? Values.read(in) : Values.NONE);
+    Values arguments = in.hasMore() ? Values.read(in) : Values.NONE;
+    byte[] name = in.hasMore() ? in.readRaw(in.remaining()) : NO_NAME;
+    return new StoredObligation(owner, tag, generation, question, from, to, arguments, name);
   }
 }

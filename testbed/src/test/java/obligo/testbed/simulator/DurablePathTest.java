@@ -3,15 +3,14 @@ package obligo.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -29,6 +28,7 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -264,19 +264,26 @@ class DurablePathTest {
     IntStream.range(1, 60)
         .forEach(epoch -> seal(cluster, epoch, 1, events(CAPTURE, epoch == 30 ? 2 : 0)));
 
-    var rows = new StringBuilder();
-    for (int node = 0; node < NODES; node++) {
-      StateStore store = cluster.stores().of(node).copy().open(_ -> {});
-      for (Table table : EnumSet.complementOf(EnumSet.of(Table.PROGRESS))) {
-        for (Row row : store.scan(table, Keys.first(), Keys.end(), 100)) {
-          HexFormat hex = HexFormat.of();
-          rows.append(
-              "%d %s %s %s\n"
-                  .formatted(node, table, hex.formatHex(row.key()), hex.formatHex(row.value())));
-        }
-      }
-    }
-    Golden.of(Format.STATE_STORE.id()).pin("rows", rows.toString());
+    String rows = listRows(cluster, (table, _) -> table != Table.PROGRESS);
+    Golden.of(Format.STATE_STORE.id()).pin("rows", rows);
+  }
+
+  @Test
+  void soAreThoseThatShareALargeText() {
+    VirtualCluster cluster =
+        start(
+            """
+            event note(id: int, memo: text)
+            rule r on n: note at a expect eventually[0,9000] note(id == n.id, memo != n.memo) at b
+            """,
+            0);
+    seal(cluster, 0, 0, List.of(new Event(NOTE, new long[1], new String[] {"x".repeat(2048)})));
+    IntStream.range(1, 60).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    String rows =
+        listRows(
+            cluster, (table, key) -> table != Table.PROGRESS || key[0] == 't' || key[0] == 'g');
+    Golden.of(Format.STATE_STORE.id()).pin("shared-rows", rows.replace("78".repeat(2048), "TEXT"));
   }
 
   @Test
@@ -426,26 +433,13 @@ class DurablePathTest {
 
   @Test
   void aLargeTriggerIsStoredOnceAndGoesWithItsLastInstance() {
-    String rule =
-        "rule r%d on n: note at a expect eventually%s note(memo == n.memo, id >= %1$d) at b\n";
-    VirtualCluster cluster =
-        start(
-            IntStream.range(0, 40)
-                .mapToObj(number -> rule.formatted(number, number % 2 == 0 ? "" : "[0,150]"))
-                .collect(Collectors.joining("", "event note(id: int, memo: text)\n", "")),
-            0);
-    String[] memo = {"x".repeat(100_000)};
-    String[] other = {"y".repeat(100_000)};
-    seal(
-        cluster,
-        0,
-        0,
-        List.of(new Event(NOTE, new long[1], memo), new Event(NOTE, new long[1], other)));
+    VirtualCluster cluster = startManyRules("eventually%s note(memo == n.memo, id >= %d) at b");
+    seal(cluster, 0, 0, List.of(note(0, "x"), note(0, "y")));
     IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
     assertThat(rows(cluster, Table.INSTANCES)).isEqualTo(80);
     assertThat(storedBytes(cluster, 0)).isBetween(200_000L, 300_000L);
 
-    seal(cluster, 50, 1, List.of(new Event(NOTE, new long[] {19}, memo)));
+    seal(cluster, 50, 1, List.of(note(19, "x")));
     IntStream.range(51, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
     assertThat(log).hasSize(20);
     cluster.leader(1).ifPresent(VirtualMonitor::stop);
@@ -453,10 +447,41 @@ class DurablePathTest {
     restart(cluster, 0);
     restart(cluster, 1);
     IntStream.range(70, 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
-    seal(cluster, 100, 1, List.of(new Event(NOTE, new long[] {99}, other)));
+    seal(cluster, 100, 1, List.of(note(99, "y")));
 
     closeAndCheck(cluster);
     assertThat(storedBytes(cluster, 0)).isLessThan(10_000);
+  }
+
+  @Test
+  void soAreLargeArguments() {
+    VirtualCluster cluster = startManyRules("eventually%s note(memo != n.memo, id >= %d) at b");
+    seal(cluster, 0, 0, List.of(note(0, "x"), note(0, "y")));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(rows(cluster, Table.OBLIGATIONS)).isEqualTo(80);
+    assertThat(storedBytes(cluster, 1)).isBetween(200_000L, 300_000L);
+
+    seal(cluster, 50, 1, List.of(note(19, "x")));
+    IntStream.range(51, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(log).hasSize(20);
+    restart(cluster, 1);
+    IntStream.range(70, 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    seal(cluster, 100, 1, List.of(note(99, "z")));
+    IntStream.range(101, 130).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(storedBytes(cluster, 1)).isLessThan(10_000);
+    closeAndCheck(cluster);
+  }
+
+  @Test
+  @KnownBug("H70")
+  void soAreLargeTextsThatMatchesReport() {
+    VirtualCluster cluster = startManyRules("distinct[0,150](memo of note(id >= %2$d) at b) <= 1");
+    seal(cluster, 0, 0, List.of(note(0, "")));
+    seal(cluster, 1, 1, List.of(note(99, "x")));
+    IntStream.range(2, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(storedBytes(cluster, 0)).isLessThan(300_000);
   }
 
   @Test
@@ -555,6 +580,21 @@ class DurablePathTest {
     return cluster;
   }
 
+  /** Forty of one formula, which is given a window or none, and the rule's number. */
+  private VirtualCluster startManyRules(String formula) {
+    var rules = new StringBuilder("event note(id: int, memo: text)\n");
+    for (int number = 0; number < 40; number++) {
+      String window = number % 2 == 0 ? "" : "[0,150]";
+      rules.append("rule r%d on n: note at a expect ".formatted(number));
+      rules.append(formula.formatted(window, number)).append('\n');
+    }
+    return start(rules.toString(), 0);
+  }
+
+  private static Event note(long id, String letter) {
+    return new Event(NOTE, new long[] {id}, new String[] {letter.repeat(100_000)});
+  }
+
   private Tuning tuning() {
     Tuning usual = Tuning.DEFAULT;
     return new Tuning(
@@ -632,6 +672,24 @@ class DurablePathTest {
     return LongStream.range(0, count)
         .mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS))
         .toList();
+  }
+
+  private static String listRows(VirtualCluster cluster, BiPredicate<Table, byte[]> isWanted) {
+    var rows = new StringBuilder();
+    HexFormat hex = HexFormat.of();
+    for (int node = 0; node < NODES; node++) {
+      StateStore store = cluster.stores().of(node).copy().open(_ -> {});
+      for (Table table : Table.values()) {
+        for (Row row : store.scan(table, Keys.first(), Keys.end(), 100)) {
+          if (isWanted.test(table, row.key())) {
+            rows.append(
+                "%d %s %s %s\n"
+                    .formatted(node, table, hex.formatHex(row.key()), hex.formatHex(row.value())));
+          }
+        }
+      }
+    }
+    return rows.toString();
   }
 
   private static long storedBytes(VirtualCluster cluster, int node) {

@@ -1,0 +1,97 @@
+package obligo.engine.durable;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import obligo.engine.store.Keys;
+import obligo.engine.store.Table;
+import obligo.engine.store.Tables;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values whose texts are too long to be copied into a row for every rule. Each is kept once in
+ * {@link Table#PROGRESS}, for as long as it has a <b>user</b>: a row that holds its name.
+ *
+ * <pre>
+ * key = letter name                value = its bytes
+ * key = letter name table key      value = none, for each user
+ * </pre>
+ */
+final class SharedValues<T> {
+  private static final int LEAST_CHARS = 2048;
+
+  private final Tables tables;
+  private final Progress kind;
+
+  /** The users of one value are mostly neighbours, so the last that was read is kept. */
+  private byte @Nullable [] lastName;
+
+  private @Nullable T last;
+
+  /** No name may begin with another. */
+  SharedValues(Tables tables, Progress kind) {
+    this.tables = tables;
+    this.kind = kind;
+  }
+
+  static boolean areLarge(String[] texts) {
+    long chars = 0;
+    for (String text : texts) {
+      chars += text.length();
+    }
+    return chars >= LEAST_CHARS;
+  }
+
+  boolean isEmpty() {
+    return !hasRowsAfter(kind.beginKey().toByteArray());
+  }
+
+  /** It is an error if it has no user. */
+  T get(byte[] name, Function<ByteReader, T> reader) {
+    if (last == null || !Arrays.equals(name, lastName)) {
+      byte[] value = tables.get(Table.PROGRESS, keyOf(name).toByteArray());
+      last = reader.apply(new ByteReader(requireNonNull(value)));
+      lastName = name;
+    }
+    return last;
+  }
+
+  void addUser(byte[] name, Consumer<ByteWriter> writer, Table table, byte[] user) {
+    byte[] key = keyOf(name).toByteArray();
+    if (!hasRowsAfter(key)) {
+      var value = new ByteWriter();
+      writer.accept(value);
+      tables.put(Table.PROGRESS, key, value.toByteArray());
+    }
+    tables.put(Table.PROGRESS, keyOf(name, table, user), new byte[0]);
+  }
+
+  void removeUser(byte[] name, Table table, byte[] user) {
+    tables.delete(Table.PROGRESS, keyOf(name, table, user));
+    byte[] key = keyOf(name).toByteArray();
+    if (!hasRowsAfter(key)) {
+      tables.delete(Table.PROGRESS, key);
+    }
+  }
+
+  private boolean hasRowsAfter(byte[] prefix) {
+    return !tables.scan(Table.PROGRESS, Keys.after(prefix), Keys.endOf(prefix), 1).isEmpty();
+  }
+
+  private ByteWriter keyOf(byte[] name) {
+    ByteWriter key = kind.beginKey();
+    key.writeRaw(name, 0, name.length);
+    return key;
+  }
+
+  private byte[] keyOf(byte[] name, Table table, byte[] user) {
+    ByteWriter key = keyOf(name);
+    key.writeText(table.name());
+    key.writeRaw(user, 0, user.length);
+    return key.toByteArray();
+  }
+}
