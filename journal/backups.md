@@ -52,9 +52,15 @@ Each was reproduced by following the manual, and has a test that failed before i
 | 419 false `broken` verdicts, when one of two services got the new addresses 85 s after the other | a source of `"any"` gave up its steady writers by the clock, though they could not yet know where it was | their silence counts from the first post after the loss. Ending that time as a gap was rejected: the writers' backlog would still come late, and late triggers are judged in the wrong epoch. It stores nothing new, so a new leader counts again |
 | a trial with `--free-ports` wrote its verdict to the real topic, and the real sink then stopped at the trial's cursor | the manual only told the operator to take the sinks out | `--free-ports` takes them out |
 | packed twice, a restored cluster started empty, and `status` showed nothing wrong | the first pack had moved the data, and empty disks everywhere look like a birth | a deployment with an `incarnation` is never new, so a control log that was never founded halts there. `pack` cannot refuse, since later packs rightly have no data |
+| half of an unquoted password for Kafka stood in `status` and in the connector's log | Kafka's complaint about `sasl.jaas.config` quotes the word that it did not expect | that complaint is replaced by one that quotes nothing |
+
+These held, once each, with a few events an epoch: backups into two folders at once, some killed, during 17 changes of the rules; three of them restored, and one of those backed up and restored again;
+and restores of backups from after `lose-site`, both before and after the site's machines were replaced.
 
 ## Still open
 
 - A restore cannot stop the old cluster, and a change of rules that came after the backup cannot be made again at its first epoch.
+- A source of `"any"` knows only its steady writers, so after a restore it cannot wait for the others.
+- A sink cannot go on after a restore without writing verdicts twice. It would have to read its topic back, to learn which instances that has.
 - A backup needs a leader for every group, so there is none while a site's journals are away.
 - A hold of 2 s must cover four rounds to every leader. That was tried with eight processes on one machine, and not with hundreds.

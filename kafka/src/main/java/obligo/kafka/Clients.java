@@ -88,6 +88,11 @@ record Clients(Topic topic, Path folder) {
             .map(it -> Objects.requireNonNullElse(it.getMessage(), it.getClass().getSimpleName()))
             .distinct()
             .collect(Collectors.joining(": "));
+    if (said.contains("JAAS config")) {
+      // Kafka quotes the word that it did not expect, which may be part of a password.
+      return "sasl.jaas.config in %s does not parse. Write it as MODULE required NAME=\"VALUE\" ...;"
+          .formatted(topic.properties());
+    }
     return failure instanceof TimeoutException
         ? "no broker answers in time. Check that they run, and the addresses and security.protocol in %s (%s)"
             .formatted(topic.properties(), said)
