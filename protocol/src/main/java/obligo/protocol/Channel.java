@@ -55,9 +55,19 @@ public final class Channel {
     writer.write(frame);
   }
 
+  /** The order in which this batch's rows would now take the fewest bits. */
+  public RowOrder cheapestOrder(Obligations batch) {
+    return writer.cheapestOrder(batch, !peerIsHub);
+  }
+
+  /** Adds a batch with its rows in this order. Its keys arrive whole. */
+  public void writeWhole(Frame.Ask ask, RowOrder order) {
+    writer.write(ask, 0, order);
+  }
+
   /** The same, but a node may be given only prefixes. */
-  public void writeShort(Frame.Ask ask) {
-    writer.write(ask, peerIsHub ? 0 : own.prefixBits(ask.obligations(), heard));
+  public void writeShort(Frame.Ask ask, RowOrder order) {
+    writer.write(ask, peerIsHub ? 0 : own.prefixBits(ask.obligations(), heard), order);
   }
 
   /** About the size of the next message of frames; 0 if it has none. */

@@ -79,11 +79,15 @@ public final class FrameCodec {
 
   /** Adds a frame to the next message. */
   public void write(Frame frame) {
-    write(frame, 0);
+    write(frame, 0, RowOrder.AS_IS);
   }
 
-  /** The same, where so many first bits of an obligation's key will do; 0 for all. */
-  void write(Frame frame, int prefixBits) {
+  RowOrder cheapestOrder(Obligations batch, boolean mayHavePrefixes) {
+    return obligations.cheapestOrder(batch, mayHavePrefixes);
+  }
+
+  /** Adds a frame, where so many first bits of an obligation's key will do; 0 for all. */
+  void write(Frame frame, int prefixBits, RowOrder order) {
     if (!hasBegun) {
       hasBegun = true;
       Format.MONITOR_FRAMES.writeHeader(out.bytes);
@@ -94,7 +98,7 @@ public final class FrameCodec {
         out.signed(askedSteps, ask.batch() - asked - 1);
         asked = ask.batch();
         out.number(resumptions, ask.answeredThrough() + 1);
-        obligations.write(out, ask.obligations(), prefixBits);
+        obligations.write(out, ask.obligations(), prefixBits, order);
       }
       case Frame.Cancel cancel -> {
         writeKind(CANCEL);

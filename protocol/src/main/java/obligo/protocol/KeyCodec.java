@@ -8,7 +8,7 @@ import java.util.Arrays;
  * <pre>
  * form     is                                           goes to
  * serial   a step from a key of its series              anybody
- * prefix   the first bits, which the settler matches    a node
+ * prefix   the first bits, as a step from those before  a node
  * recent   how many keys ago it was sent whole          anybody
  * spelt    a turn in a {@link KeyExchange}, or 96 bits  a hub, or a node
  * outright 96 bits, which saves the exchange's two legs anybody
@@ -36,6 +36,7 @@ final class KeyCodec {
   private final SeriesCodec serials;
   private final Odds[] forms = new Odds[FORMS];
   private final Odds distances = new Odds();
+  private final Odds prefixSteps = new Odds();
 
   /** The keys that were last sent whole, in a ring. Most sessions with nodes never need it. */
   private long[] recentHighs = {};
@@ -47,6 +48,11 @@ final class KeyCodec {
   private short[] placesInRing = {};
 
   private int nextInRing;
+  private long lastPrefix;
+
+  /** A step between two of this batch's prefixes is expected to have about so many bits. */
+  private int stepBits;
+
   private long high;
   private int low;
 
@@ -57,6 +63,21 @@ final class KeyCodec {
     ringSize =
         Integer.highestOneBit(Math.clamp(isExchanged ? RECENT_AT_A_HUB / nodes : 0, 256, 4096));
     Arrays.setAll(forms, _ -> new Odds(FORMS));
+  }
+
+  /** Both ends call this before a batch of so many rows. */
+  void beginBatch(long rows, int prefixBits) {
+    lastPrefix = 0;
+    stepBits = Math.max(0, prefixBits - (Long.SIZE - Long.numberOfLeadingZeros(rows)));
+  }
+
+  /** Keys are cheapest in the order of their ranks: all others first, and then series by series. */
+  long rankOf(long keyHigh, int keyLow, boolean mayBePrefix) {
+    int number = serials.numberOf(KeyDigest.series(keyHigh, keyLow));
+    if (number != SeriesCodec.UNKNOWN) {
+      return (number + 1L) << Integer.SIZE | Integer.toUnsignedLong(keyLow);
+    }
+    return mayBePrefix ? keyHigh >>> Integer.SIZE : 0;
   }
 
   /** Of the last key. */
@@ -83,7 +104,7 @@ final class KeyCodec {
     int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
     out.symbol(forms[expected], form);
     switch (form) {
-      case PREFIX -> out.bits(high >>> -prefixBits, prefixBits);
+      case PREFIX -> writePrefix(out, prefixBits);
       case SERIAL -> serials.write(out, number, low);
       case RECENT -> out.number(distances, distance);
       case SPELT -> spell(out, isExchanged);
@@ -98,6 +119,14 @@ final class KeyCodec {
       remember();
     }
     return form;
+  }
+
+  /** A step back goes round the ring of all prefixes. */
+  private void writePrefix(MessageWriter out, int prefixBits) {
+    long step = ((high >>> -prefixBits) - lastPrefix) & (-1L >>> -prefixBits);
+    lastPrefix = high >>> -prefixBits;
+    out.number(prefixSteps, step >>> stepBits);
+    out.bits(step, stepBits);
   }
 
   private int formOf(long series, int number, int prefixBits) {
@@ -126,7 +155,10 @@ final class KeyCodec {
   int read(MessageReader in, int expected, int prefixBits) {
     int form = in.symbol(forms[expected]);
     switch (form) {
-      case PREFIX -> set(in.bits((int) in.within(prefixBits, 1, Long.SIZE)) << -prefixBits, 0);
+      case PREFIX -> {
+        lastPrefix += in.number(prefixSteps) << stepBits | in.bits(stepBits);
+        set(lastPrefix << -in.within(prefixBits, 1, Long.SIZE), 0);
+      }
       case SERIAL -> {
         low = serials.read(in);
         high = KeyDigest.highOf(serials.current(), low);

@@ -96,7 +96,7 @@ final class LastingCodec {
 
   private void write(MessageWriter out, int kind, Obligations batch, List<Tag> tags) {
     out.bytes.writeByte(kind);
-    obligations.write(out, batch, 0);
+    obligations.write(out, batch, 0, RowOrder.AS_IS);
     write(out.bytes, tags);
   }
 

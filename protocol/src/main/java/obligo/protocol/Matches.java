@@ -117,6 +117,10 @@ public final class Matches {
     }
   }
 
+  void setObligation(int row, int obligation) {
+    words[row * WIDTH] = (long) obligation << Integer.SIZE | Integer.toUnsignedLong(node(row));
+  }
+
   private void setNode(int row, int node) {
     words[row * WIDTH] = (words[row * WIDTH] & -1L << Integer.SIZE) | Integer.toUnsignedLong(node);
   }

@@ -73,8 +73,14 @@ final class ObligationsCodec {
     this.keys = keys;
   }
 
+  RowOrder cheapestOrder(Obligations batch, boolean mayHavePrefixes) {
+    return RowOrder.by(
+        batch.size(),
+        row -> keys.rankOf(batch.keyHigh(row), (int) batch.keyLow(row), mayHavePrefixes));
+  }
+
   /** With {@code prefixBits} of 0, the reader gets every key whole. */
-  void write(MessageWriter out, Obligations batch, int prefixBits) {
+  void write(MessageWriter out, Obligations batch, int prefixBits, RowOrder order) {
     begin();
     Asked[] asked = new Asked[batch.questions().size()];
     for (int question = 0; question < asked.length; question++) {
@@ -83,9 +89,11 @@ final class ObligationsCodec {
     writeHead(out, batch, asked, prefixBits);
     out.number(counts, batch.size());
     boolean hasPrefix = false;
-    for (int row = 0; row < batch.size(); row++) {
+    keys.beginBatch(batch.size(), prefixBits);
+    for (int position = 0; position < batch.size(); position++) {
+      int row = order.rowAt(position);
       int bits = Crowd.mayShorten(batch, row) ? prefixBits : 0;
-      boolean isSameKey = row > 0 && hasLastKey(batch, row) && (bits > 0 || !hasPrefix);
+      boolean isSameKey = position > 0 && hasLastKey(batch, row) && (bits > 0 || !hasPrefix);
       Shape shape = shapes.of(asked[batch.question(row)], batch, row);
       writeWindow(out, shape, batch.from(row), isSameKey);
       if (batch.isMixed()) {
@@ -166,6 +174,7 @@ final class ObligationsCodec {
     prefixBits = (int) in.within(prefixBits, 0, Long.SIZE - 1);
     long count = in.within(in.number(counts), 0, Integer.MAX_VALUE);
     batch.reserve((int) Math.min(count, MOST_RESERVED));
+    keys.beginBatch(count, prefixBits);
     while (batch.size() < count) {
       readRow(in, batch, prefixBits);
     }

@@ -14,15 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * word = [which word of the row before it is, or 0], its sign, the number
- * text = [the same], 0: long, spelling | 1: short and new, how much of the last such
- *        it begins with, the rest | 2 + its number
+ * text = [the same], 0: long, its bytes | 1: short and new, see {@link TextCodec} | 2 + its number
  * </pre>
  */
 final class ValuesCodec {
   /** The layout of no values. */
   static final long EMPTY = 0;
 
-  private static final int SHORT_TEXT = 32;
   private static final int MOST_TEXTS = 1 << 10;
   private static final int LONG_TEXT = 0;
   private static final int NEW_TEXT = 1;
@@ -36,7 +34,7 @@ final class ValuesCodec {
   private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
   private final @Nullable Odds[] odds = new Odds[FEW * FEW * 2 * FEW];
   private final Odds signs = new Odds();
-  private final Odds stems = new Odds();
+  private final TextCodec spellings = new TextCodec(odds.length);
   private final Odds wordRepeats = new Odds();
   private final Odds textRepeats = new Odds();
 
@@ -71,7 +69,7 @@ final class ValuesCodec {
         out.number(wordRepeats, repeat);
       }
       if (repeat == 0) {
-        out.number(oddsOf(layout, i, 0), out.flag(signs, word < 0) ? ~word : word);
+        out.number(oddsOf(contextOf(layout, i, 0)), out.flag(signs, word < 0) ? ~word : word);
       }
     }
     for (int i = 0; i < values.texts().length; i++) {
@@ -84,18 +82,18 @@ final class ValuesCodec {
         out.number(textRepeats, repeat);
       }
       if (repeat == 0) {
-        write(out, text, oddsOf(layout, i, FEW));
+        write(out, text, contextOf(layout, i, FEW));
       }
     }
   }
 
-  private void write(MessageWriter out, String text, Odds ofPlace) {
-    int code = text.length() > SHORT_TEXT ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
-    out.number(ofPlace, code);
+  private void write(MessageWriter out, String text, int context) {
+    int code = text.length() > TextCodec.LONGEST ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
+    out.number(oddsOf(context), code);
     if (code == LONG_TEXT) {
       out.bytes.writeText(text);
     } else if (code == NEW_TEXT) {
-      spell(out, text);
+      spellings.write(out, text, context);
       add(text);
       numbers.put(text, KNOWN_TEXT + texts.size() - 1);
     }
@@ -108,13 +106,14 @@ final class ValuesCodec {
     long[] words = new long[wordsOf(layout)];
     for (int i = 0; i < words.length; i++) {
       int repeat = readRepeat(in, wordRepeats, before.words().length);
-      words[i] = repeat > 0 ? before.words()[repeat - 1] : readWord(in, oddsOf(layout, i, 0));
+      words[i] =
+          repeat > 0 ? before.words()[repeat - 1] : readWord(in, oddsOf(contextOf(layout, i, 0)));
     }
     int count = textsOf(layout);
     String[] all = count == 0 ? Event.NO_TEXTS : new String[count];
     for (int i = 0; i < count; i++) {
       int repeat = readRepeat(in, textRepeats, before.texts().length);
-      all[i] = repeat > 0 ? before.texts()[repeat - 1] : readText(in, oddsOf(layout, i, FEW));
+      all[i] = repeat > 0 ? before.texts()[repeat - 1] : readText(in, contextOf(layout, i, FEW));
     }
     return new Values(words, all);
   }
@@ -127,34 +126,16 @@ final class ValuesCodec {
     return choices == 0 ? 0 : (int) in.within(in.number(repeats), 0, choices);
   }
 
-  private String readText(MessageReader in, Odds ofPlace) {
-    int code = (int) in.within(in.number(ofPlace), 0, KNOWN_TEXT + texts.size() - 1L);
+  private String readText(MessageReader in, int context) {
+    int code = (int) in.within(in.number(oddsOf(context)), 0, KNOWN_TEXT + texts.size() - 1L);
     if (code >= KNOWN_TEXT) {
       return texts.get(code - KNOWN_TEXT);
     }
     if (code == LONG_TEXT) {
       return in.bytes.readText();
     }
-    int stem = (int) in.within(in.number(stems), 0, newestText().length());
-    add(newestText().substring(0, stem) + in.bytes.readText());
+    add(spellings.read(in, context));
     return texts.getLast();
-  }
-
-  /** The values of a field tend to begin alike. */
-  private void spell(MessageWriter out, String text) {
-    String last = newestText();
-    int stem = 0;
-    while (stem < Math.min(text.length(), last.length())
-        && text.charAt(stem) == last.charAt(stem)
-        && !Character.isSurrogate(text.charAt(stem))) {
-      stem++;
-    }
-    out.number(stems, stem);
-    out.bytes.writeText(text.substring(stem));
-  }
-
-  private String newestText() {
-    return texts.isEmpty() ? "" : texts.getLast();
   }
 
   private void add(String text) {
@@ -173,9 +154,12 @@ final class ValuesCodec {
     return (int) (layout >>> Integer.SIZE);
   }
 
-  private Odds oddsOf(long layout, int place, int firstPlace) {
+  private static int contextOf(long layout, int place, int firstPlace) {
     int kind = Math.min(wordsOf(layout), FEW - 1) * FEW + Math.min(textsOf(layout), FEW - 1);
-    int context = kind * 2 * FEW + firstPlace + Math.min(place, FEW - 1);
+    return kind * 2 * FEW + firstPlace + Math.min(place, FEW - 1);
+  }
+
+  private Odds oddsOf(int context) {
     Odds known = odds[context];
     if (known == null) {
       known = new Odds();

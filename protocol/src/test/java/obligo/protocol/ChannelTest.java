@@ -100,6 +100,49 @@ class ChannelTest {
   }
 
   @Test
+  void sortedPrefixesSaveAByteEachAndMatchesNameTheAskersRows() {
+    var settler = new Fingerprints(Fingerprints.ADAPTIVE);
+    settler.setCrowd(Crowd.of(1_000, 0));
+    var link = new Link(0, 1, settler);
+    link.far.write(new Notice.LowWatermark(0));
+    link.settle();
+    Obligations batch = batchOf(30, LongStream.range(0, KEYS).map(this::scattered));
+    RowOrder order = link.near.cheapestOrder(batch);
+    link.ask(batch, order);
+    link.settle();
+
+    Obligations read = ((Frame.Ask) link.arrived.getLast()).obligations();
+    int bits = read.prefixBits(0);
+    var matches = new Matches();
+    for (int position = 0; position < KEYS; position++) {
+      matches.add(position, 1, 0, read.keyHigh(position) >>> -bits);
+    }
+    order.restore(matches);
+    for (int at = 0; at < KEYS; at++) {
+      assertThat(matches.value(at)).isEqualTo(batch.keyHigh(matches.obligation(at)) >>> -bits);
+    }
+    assertThat(link.bytes).isLessThan(KEYS * (bits - 7) / Byte.SIZE);
+  }
+
+  @Test
+  void aNewTextThatEndsInFourDigitsTakesAboutTwoBytesAndAnyTextArrivesAsItWas() {
+    var random = new SplittableRandom(1);
+    Obligations batch = batchOf(30, LongStream.of(1));
+    List<String> texts = new ArrayList<>(List.of("", "\0", "\ud83d\ude00", "\ud83d\uffff"));
+    random.ints(KEYS, 1_000, 10_000).forEach(number -> texts.add("advertiser-" + number));
+    for (String text : texts) {
+      batch.add(0, 0, 0, new Values(new long[0], new String[] {text}), 0, 30);
+    }
+    var link = new Link(0, 1, new Fingerprints(Fingerprints.ADAPTIVE));
+    link.ask(batch);
+    link.settle();
+
+    assertThat(FrameCodecTest.contents(link.arrived.getFirst()))
+        .isEqualTo(FrameCodecTest.contents(link.sent.getFirst()));
+    assertThat(link.bytes).isLessThan(5 * KEYS / 2);
+  }
+
+  @Test
   void aNodeGetsPrefixesOnlyOnceItHasToldItsCrowdAndOnlyForShortWindows() {
     var settler = new Fingerprints(Fingerprints.ADAPTIVE);
     settler.setCrowd(Crowd.of(1_000, 0));
@@ -223,9 +266,13 @@ class ChannelTest {
     }
 
     void ask(Obligations batch) {
+      ask(batch, RowOrder.AS_IS);
+    }
+
+    void ask(Obligations batch, RowOrder order) {
       var ask = new Frame.Ask(sent.size(), -1, batch);
       sent.add(ask);
-      near.writeShort(ask);
+      near.writeShort(ask, order);
     }
 
     void carry() {

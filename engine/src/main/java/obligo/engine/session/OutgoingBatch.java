@@ -7,6 +7,7 @@ import obligo.protocol.Channel;
 import obligo.protocol.Frame;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.protocol.RowOrder;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that this monitor has asked of a peer. It outlives their sessions. */
@@ -22,6 +23,11 @@ final class OutgoingBatch {
   private final boolean isOfAHub;
   private final Peers.Listener listener;
   private long id;
+
+  /** It is chosen once, so an answer means the same whichever asking it is to. */
+  private RowOrder order = RowOrder.AS_IS;
+
+  private boolean isOrdered;
   private boolean wantsWholeKeys;
   private long answeredThrough = -1;
   private @Nullable AnswersAhead ahead;
@@ -52,11 +58,18 @@ final class OutgoingBatch {
 
   void writeTo(Channel channel) {
     hasLeft = true;
+    order = isOrdered ? order : channel.cheapestOrder(obligations);
+    isOrdered = true;
     if (wantsWholeKeys) {
-      channel.write(ask());
+      channel.writeWhole(ask(), order);
     } else {
-      channel.writeShort(ask());
+      channel.writeShort(ask(), order);
     }
+  }
+
+  /** Its rows as the peer has them. */
+  Witnesses.Sent sent() {
+    return new Witnesses.Sent(obligations, order);
   }
 
   /** What asks for all that is unanswered, at the start of a session. */
@@ -82,6 +95,7 @@ final class OutgoingBatch {
         throw new BadInput("An answer has a match for no obligation");
       }
     }
+    order.restore(answers.matches());
     answers.matches().nameImpliedNodes(obligations);
     if (ahead == null && !isOfAHub && answers.isAhead()) {
       ahead = new AnswersAhead();

@@ -222,7 +222,7 @@ public final class Sessions implements Peers {
     } else {
       send(asked.peer, new Frame.Cancel(asked.id()), CANCEL_WAIT_MS);
       if (asked.peer != self && !layout.isHub(asked.peer)) {
-        with(asked.peer).witnesses.noteCancelled(asked.id(), asked.obligations, nowMs);
+        with(asked.peer).witnesses.noteCancelled(asked.id(), asked.sent(), nowMs);
       }
     }
   }
@@ -332,9 +332,9 @@ public final class Sessions implements Peers {
     }
   }
 
-  private @Nullable Obligations rowsAsked(int peer, long id) {
+  private Witnesses.@Nullable Sent rowsAsked(int peer, long id) {
     OutgoingBatch asked = outgoing.get(keyOf(peer, id));
-    return asked == null ? null : asked.obligations;
+    return asked == null ? null : asked.sent();
   }
 
   /** What a node has answered so far stands, as it would if the node had restarted. */

@@ -9,6 +9,7 @@ import obligo.protocol.Check;
 import obligo.protocol.Frame;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
+import obligo.protocol.RowOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,15 @@ final class Witnesses {
   /** Answers to a cancelled batch are likely to come for no longer than this. */
   private static final int KEEP_MS = 1_500;
 
-  private record Cancelled(Obligations rows, long atMs) {}
+  record Sent(Obligations rows, RowOrder order) {}
+
+  private record Cancelled(Sent rows, long atMs) {}
 
   private final Long2ObjectLinkedOpenHashMap<Cancelled> cancelled =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** Keeps a batch's keys for a while, since its late answers share their checks with others. */
-  void noteCancelled(long batch, Obligations rows, long nowMs) {
+  void noteCancelled(long batch, Sent rows, long nowMs) {
     forgetOld(nowMs);
     cancelled.put(batch, new Cancelled(rows, nowMs));
   }
@@ -41,7 +44,7 @@ final class Witnesses {
    *
    * @param open gives the rows of a batch that is still asked
    */
-  LongSet doubted(Channel.Message message, LongFunction<@Nullable Obligations> open, long nowMs) {
+  LongSet doubted(Channel.Message message, LongFunction<@Nullable Sent> open, long nowMs) {
     var check = new Check();
     boolean isKnown = true;
     for (Frame frame : message.frames()) {
@@ -62,21 +65,21 @@ final class Witnesses {
     return doubted;
   }
 
-  private @Nullable Obligations rowsOf(long batch, LongFunction<@Nullable Obligations> open) {
-    Obligations rows = open.apply(batch);
+  private @Nullable Sent rowsOf(long batch, LongFunction<@Nullable Sent> open) {
+    Sent rows = open.apply(batch);
     Cancelled gone = rows == null ? cancelled.get(batch) : null;
     return gone == null ? rows : gone.rows;
   }
 
   /** Adds the keys that the matches should have. False if one of them is not known. */
-  private static boolean add(Matches matches, @Nullable Obligations rows, Check check) {
+  private static boolean add(Matches matches, @Nullable Sent sent, Check check) {
     for (int at = 0; at < matches.size(); at++) {
       if (matches.witness(at) != Matches.NO_WITNESS) {
-        int row = matches.obligation(at);
-        if (rows == null || row >= rows.size()) {
+        if (sent == null || matches.obligation(at) >= sent.rows.size()) {
           return false;
         }
-        check.add(Matches.witnessOf(rows.keyHigh(row), rows.keyLow(row)));
+        int row = sent.order.rowAt(matches.obligation(at));
+        check.add(Matches.witnessOf(sent.rows.keyHigh(row), sent.rows.keyLow(row)));
       }
     }
     return true;
