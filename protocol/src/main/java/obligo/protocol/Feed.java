@@ -1,14 +1,10 @@
 package obligo.protocol;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.planner.Need;
-import obligo.planner.Projection;
 import obligo.planner.Query;
 import obligo.planner.Values;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's request for all that a node has under the hub's keys, of one index or one state. It is
@@ -16,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * covered and resumed like any other. Each of its {@link Matches} has a key:
  *
  * <ul>
- *   <li>For an index, the value is how many events of its epoch have the key. If the feed has
- *       {@link #fields}, it is instead the position of one event, and the report has those fields.
+ *   <li>For an index, the value is how many events of its epoch have the key.
  *   <li>For a state, it is the key's new value, or {@link #RESET} plus the new value of all keys.
  *       They come in order of epochs, and a reset comes first in its epoch. Each session's first
  *       answer begins with a reset, and then has the keys that differ.
  * </ul>
  *
- * @param queries the state's, or any of the index and then those whose fields are to be fed
+ * @param queries the state's, or any of the index
  */
 public record Feed(List<Query> queries, int partition, int partitions) {
   public static final int RESET = 3;
@@ -41,32 +36,10 @@ public record Feed(List<Query> queries, int partition, int partitions) {
   public Obligations toBatch(int[] nodes, long from) {
     var batch = new Obligations(nodes);
     for (Query query : queries) {
-      Need need = batch.questions().isEmpty() ? Need.NODES : Need.EVENTS;
-      var _ = batch.number(new Question(query.name(), need, true));
+      var _ = batch.number(new Question(query.name(), Need.NODES, true));
     }
     var _ = batch.add(0, partition, partitions, Values.NONE, from, Epochs.FOREVER);
     return batch;
-  }
-
-  /** The same feed of an index, with the fields that these queries read. */
-  public Feed withFieldsOf(List<Query.Events> readers) {
-    return new Feed(
-        Stream.concat(Stream.of(queries.getFirst()), readers.stream()).toList(),
-        partition,
-        partitions);
-  }
-
-  /** What is sent of each event, or null if counts will do. */
-  public @Nullable Projection fields() {
-    List<Query.Events> readers = queries.stream().skip(1).map(Query.Events.class::cast).toList();
-    // A node may know the queries from several versions, and a type only gains fields.
-    return readers.stream()
-        .map(query -> query.index().type())
-        .max(Comparator.comparingInt(type -> type.fields().size()))
-        .map(
-            type ->
-                Projection.of(type, readers.stream().flatMap(each -> each.fieldsRead().stream())))
-        .orElse(null);
   }
 
   public boolean has(long keyHigh) {

@@ -2,23 +2,17 @@ package obligo.engine.hub;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import obligo.engine.join.Run;
-import obligo.model.Event;
 import obligo.planner.Index;
-import obligo.planner.Projection;
-import obligo.planner.Query;
 import obligo.protocol.Answers;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that members have fed of one index, as runs in the order in which they came. In a run, a
- * row is one event if fields are fed. Otherwise its position is its count. An obligation that reads
- * what is not fed is forwarded to just the members that have its key.
+ * row's position is its count. No field is fed, since few obligations read any: one that does is
+ * forwarded to just the members that have its key.
  */
 final class FedEvents implements Rendezvous.Store {
   /** No merge makes a run of more rows or epochs, so that little is moved or dropped at a time. */
@@ -27,14 +21,11 @@ final class FedEvents implements Rendezvous.Store {
   private static final int MOST_EPOCHS = 128;
 
   private final Index index;
-  private final @Nullable Projection fields;
-  private final Map<Query.Events, Boolean> answerable = new IdentityHashMap<>();
   private final Agenda agenda;
   private final List<Run> runs = new ArrayList<>();
   private long bytes;
 
-  FedEvents(Index index, @Nullable Projection fields, Agenda agenda) {
-    this.fields = fields;
+  FedEvents(Index index, Agenda agenda) {
     this.index = index;
     this.agenda = agenda;
   }
@@ -45,9 +36,8 @@ final class FedEvents implements Rendezvous.Store {
     for (int at = 0; at < matches.size(); at++) {
       long high = filedHigh(matches.keyHigh(at));
       long low = Run.filedLow(matches.keyLow(at), index);
-      int value = (int) Math.min(matches.value(at), Integer.MAX_VALUE);
-      Event event = fields == null ? null : fields.unpack(matches.report(at));
-      rows.add(high, low, matches.epoch(at), matches.node(at), value, event);
+      int count = (int) Math.min(matches.value(at), Integer.MAX_VALUE);
+      rows.add(high, low, matches.epoch(at), matches.node(at), count, null);
     }
   }
 
@@ -67,11 +57,6 @@ final class FedEvents implements Rendezvous.Store {
     if (rows.from(row) > run.span().to() || rows.to(row) < run.span().from()) {
       return;
     }
-    var query = (Query.Events) batch.queryOf(row);
-    if (hasEventsFor(query)) {
-      batch.findings().search(row, query, run, 0);
-      return;
-    }
     long high = filedHigh(rows.keyHigh(row));
     long low = Run.filedLow(rows.keyLow(row), index);
     for (int at = run.find(high, low, rows.from(row));
@@ -80,17 +65,12 @@ final class FedEvents implements Rendezvous.Store {
       if (!batch.isAbout(row, run.node(at))) {
         continue;
       }
-      if (Run.needsEvents(query)) {
+      if (batch.needsEvents(row)) {
         agenda.forwardOnce(batch, row, run.node(at), run.epoch(at));
       } else {
         batch.count(row, run.node(at), run.epoch(at), run.position(at));
       }
     }
-  }
-
-  private boolean hasEventsFor(Query.Events query) {
-    return fields != null
-        && answerable.computeIfAbsent(query, _ -> fields.fields().containsAll(query.fieldsRead()));
   }
 
   @Override

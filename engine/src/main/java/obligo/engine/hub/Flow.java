@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.protocol.Feed;
 import obligo.protocol.Obligations;
@@ -45,12 +45,11 @@ final class Flow {
   private final BitSet members = new BitSet();
 
   private final long longestPast;
-  private final Function<Feed, Rendezvous> opener;
+  private final Supplier<Rendezvous> opener;
 
   /** These take no new obligations, and close when theirs have ended. */
   private final List<Rendezvous> retired = new ArrayList<>();
 
-  private final FieldDemand demand = new FieldDemand();
   private @Nullable Rendezvous current;
 
   /** Rows for each node and epoch, as the last rendezvous or sample measured it; or NaN. */
@@ -72,7 +71,7 @@ final class Flow {
   /** An epoch, and what the current rendezvous had been fed by then. */
   private record Trial(long start, long rowsFed, long epochsFed) {}
 
-  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Function<Feed, Rendezvous> opener) {
+  Flow(Agenda agenda, Peers peers, FeedCatalogue.Entry entry, Supplier<Rendezvous> opener) {
     this.agenda = agenda;
     this.peers = peers;
     feed = entry.feed;
@@ -87,10 +86,9 @@ final class Flow {
     long asked = Math.max(present, firstEpoch(batch.rows(), ofFlow));
     present = newest < 0 ? asked : Math.clamp(asked, newest, newest + 2 * TRIAL_EPOCHS);
     IntList rest = offer(batch, ofFlow, present - LATE_EPOCHS);
-    rest.forEach(row -> demand.count(batch.queryOf(row)));
     if (!rest.isEmpty() && isWorthFeeding(batch.rows(), rest)) {
       retire();
-      current = opener.apply(feed.withFieldsOf(demand.take()));
+      current = opener.get();
       trial = new Trial(present, 0, 0);
       saved = 0;
       rest = offer(batch, rest, 0);

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import obligo.engine.join.DueEpochs;
 import obligo.engine.join.Findings;
+import obligo.engine.join.Run;
 import obligo.model.Epochs;
 import obligo.planner.Need;
 import obligo.planner.Query;
@@ -66,12 +67,12 @@ final class RoutedBatch {
   }
 
   boolean isAbout(int row, int node) {
-    return findings.isAbout(row, node);
+    return Arrays.binarySearch(rows.nodesOf(row), node) >= 0;
   }
 
-  /** The query of a row that a rendezvous could serve. */
-  Query queryOf(int row) {
-    return requireNonNull(queries[rows.question(row)]);
+  /** Whether a row that a rendezvous serves reads more of an event than its key. */
+  boolean needsEvents(int row) {
+    return Run.needsEvents((Query.Events) requireNonNull(queries[rows.question(row)]));
   }
 
   /** False if that node has been asked about that row before. */

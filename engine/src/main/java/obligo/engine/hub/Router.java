@@ -185,12 +185,15 @@ public final class Router implements Answerer {
 
   private Flow newFlow(FeedCatalogue.Entry entry) {
     return new Flow(
-        agenda, peers, entry, feed -> new Rendezvous(peers, agenda, feed, storeFor(feed)));
+        agenda,
+        peers,
+        entry,
+        () -> new Rendezvous(peers, agenda, entry.feed, storeFor(entry.feed)));
   }
 
   private Rendezvous.Store storeFor(Feed feed) {
     return feed.queries().getFirst() instanceof Query.Events events
-        ? new FedEvents(events.index(), feed.fields(), agenda)
+        ? new FedEvents(events.index(), agenda)
         : new FedStates();
   }
 }

@@ -44,9 +44,9 @@ public final class Findings {
     return lastEpoch;
   }
 
-  /** Whether a node is of a row's place. */
-  public boolean isAbout(int row, int node) {
-    return Arrays.binarySearch(rows.nodesOf(row), node) >= 0;
+  /** Whether a node is of the batch's place. */
+  public boolean isAbout(int node) {
+    return Arrays.binarySearch(rows.nodes(), node) >= 0;
   }
 
   /** Whether a row could use a match of this epoch or a later one. */
@@ -103,7 +103,7 @@ public final class Findings {
     while (run.has(start, high, low) && wants(row, run.epoch(start))) {
       int end = run.seek(start + 1, high, low, run.epoch(start) + 1);
       end = run.endOfNode(start, end);
-      if (isAbout(row, run.node(start))) {
+      if (isAbout(run.node(start))) {
         int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
         if (count > 0 && !query.reportsEvents()) {
           // A number that nobody needs would cost a hot key a byte in each epoch.

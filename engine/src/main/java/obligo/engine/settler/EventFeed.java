@@ -2,22 +2,18 @@ package obligo.engine.settler;
 
 import obligo.engine.join.Run;
 import obligo.planner.Index;
-import obligo.planner.Projection;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link Feed} of an index. */
 final class EventFeed extends OpenBatch {
   private final Feed feed;
   private final Index index;
-  private final @Nullable Projection fields;
 
   EventFeed(Request request, Feed feed, Index index) {
     super(request);
     this.feed = feed;
     this.index = index;
-    fields = feed.fields();
   }
 
   @Override
@@ -36,16 +32,11 @@ final class EventFeed extends OpenBatch {
   /** Adds one match, and returns how many rows it stands for. */
   private int feed(Run run, int row) {
     long epoch = run.epoch(row);
-    int count = fields == null ? run.seek(row, run.high(row), run.low(row), epoch + 1) - row : 1;
+    int count = run.seek(row, run.high(row), run.low(row), epoch + 1) - row;
     findings()
         .matches()
         .addFed(
-            run.keyHigh(row, index),
-            (int) run.low(row),
-            run.node(row),
-            epoch,
-            fields == null ? count : run.position(row),
-            fields == null ? Values.NONE : fields.pack(run.event(row)));
+            run.keyHigh(row, index), (int) run.low(row), run.node(row), epoch, count, Values.NONE);
     return count;
   }
 
