@@ -2,7 +2,9 @@ package obligo.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.Objects;
 import obligo.logic.Facts;
+import obligo.model.BadInput;
 import obligo.planner.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -98,21 +100,28 @@ public final class Matches {
     words[row * WIDTH + 2] += count;
   }
 
-  /** Names no node where the row's place has only one, which saves the bits of its number. */
-  public void dropImpliedNodes(Obligations asked) {
+  /** Names each node by where its row's place lists it, or not at all if it is the only one. */
+  public void shortenNodes(Obligations asked) {
     for (int row = 0; row < size && asked.isMixed(); row++) {
-      if (asked.nodesOf(obligation(row)).length == 1) {
+      int[] place = asked.nodesOf(obligation(row));
+      if (place.length == 1) {
         setNode(row, Facts.ANY_NODE);
+      } else if (node(row) != Facts.ANY_NODE) {
+        setNode(row, Objects.checkIndex(Arrays.binarySearch(place, node(row)), place.length));
       }
     }
   }
 
-  /** Undoes {@link #dropImpliedNodes}. */
-  public void nameImpliedNodes(Obligations asked) {
+  /** Undoes {@link #shortenNodes}. Throws {@link BadInput} if a place has no such member. */
+  public void restoreNodes(Obligations asked) {
     for (int row = 0; row < size && asked.isMixed(); row++) {
       int[] place = asked.nodesOf(obligation(row));
       if (place.length == 1) {
         setNode(row, place[0]);
+      } else if (node(row) >= place.length) {
+        throw new BadInput("An answer has a match outside its place");
+      } else if (node(row) != Facts.ANY_NODE) {
+        setNode(row, place[node(row)]);
       }
     }
   }

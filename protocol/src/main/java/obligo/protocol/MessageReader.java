@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import java.util.ArrayList;
+import java.util.List;
 import obligo.formats.ByteReader;
 
 /** Reads what a {@link MessageWriter} wrote, and throws {@link obligo.model.BadInput} otherwise. */
@@ -8,6 +10,10 @@ final class MessageReader {
   private static final int WIDEST_NUMBER = 61;
 
   final ByteReader bytes;
+
+  /** See {@link MessageWriter#longTexts}. */
+  final List<String> longTexts = new ArrayList<>();
+
   private final RangeDecoder coder;
 
   private final long[] keys;

@@ -1,6 +1,7 @@
 package obligo.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import obligo.formats.ByteWriter;
 
 /**
@@ -21,6 +22,9 @@ final class MessageWriter {
 
   /** Takes the witnesses of its matches. */
   final Check witnesses = new Check();
+
+  /** The long texts that it has, by their numbers. Many rows may have one, which is spelt once. */
+  final Object2IntOpenHashMap<String> longTexts = new Object2IntOpenHashMap<>(0);
 
   private final RangeEncoder coder = new RangeEncoder();
   private boolean hasSymbols;

@@ -2,6 +2,7 @@ package obligo.protocol;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The order in which a batch's rows were sent. Sorted keys are short steps apart, which saves
@@ -10,10 +11,10 @@ import java.util.function.IntToLongFunction;
 public final class RowOrder {
   public static final RowOrder AS_IS = new RowOrder(new int[0]);
 
-  /** A rank has so many bits. */
-  static final int RANK_BITS = 44;
+  /** A rank has so many bits for a key's series, and then its low 32. */
+  private static final int SERIES_BITS = 12;
 
-  private static final int ROW_BITS = Long.SIZE - 1 - RANK_BITS;
+  private static final int ROW_BITS = Integer.SIZE - 1 - SERIES_BITS;
 
   private final int[] rows;
 
@@ -39,6 +40,17 @@ public final class RowOrder {
     int[] rows = new int[size];
     Arrays.setAll(rows, position -> (int) ranked[position] & ((1 << ROW_BITS) - 1));
     return new RowOrder(rows);
+  }
+
+  /** Keys of one series come together, in ascending order. */
+  public static RowOrder bySeries(int size, IntToLongFunction highOf, IntUnaryOperator lowOf) {
+    return by(
+        size,
+        row -> {
+          int low = lowOf.applyAsInt(row);
+          long series = KeyDigest.series(highOf.applyAsLong(row), low);
+          return series >>> (Long.SIZE - SERIES_BITS) << Integer.SIZE | Integer.toUnsignedLong(low);
+        });
   }
 
   /** The asker's row. A position beyond the batch gives a row beyond it. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * word = [which word of the row before it is, or 0], its sign, the number
- * text = [the same], 0: long, its bytes | 1: short and new, see {@link TextCodec} | 2 + its number
+ * text = [the same], 0: long | 1: short and new, see {@link TextCodec} | 2 + its number
+ * long = 0, its bytes | how many long texts ago this message had it
  * </pre>
  */
 final class ValuesCodec {
@@ -91,12 +92,31 @@ final class ValuesCodec {
     int code = text.length() > TextCodec.LONGEST ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
     out.number(oddsOf(context), code);
     if (code == LONG_TEXT) {
-      out.bytes.writeText(text);
+      writeLong(out, text);
     } else if (code == NEW_TEXT) {
       spellings.write(out, text, context);
       add(text);
       numbers.put(text, KNOWN_TEXT + texts.size() - 1);
     }
+  }
+
+  private static void writeLong(MessageWriter out, String text) {
+    int known = out.longTexts.size();
+    int number = out.longTexts.getOrDefault(text, known);
+    out.number((long) known - number);
+    if (number == known) {
+      out.longTexts.put(text, number);
+      out.bytes.writeText(text);
+    }
+  }
+
+  private static String readLong(MessageReader in) {
+    int known = in.longTexts.size();
+    int number = known - (int) in.within(in.number(), 0, known);
+    if (number == known) {
+      in.longTexts.add(in.bytes.readText());
+    }
+    return in.longTexts.get(number);
   }
 
   Values read(MessageReader in, long layout, Values before) {
@@ -132,7 +152,7 @@ final class ValuesCodec {
       return texts.get(code - KNOWN_TEXT);
     }
     if (code == LONG_TEXT) {
-      return in.bytes.readText();
+      return readLong(in);
     }
     add(spellings.read(in, context));
     return texts.getLast();

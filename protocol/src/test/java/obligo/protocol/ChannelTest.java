@@ -143,6 +143,40 @@ class ChannelTest {
   }
 
   @Test
+  void aMessageSpellsALongTextOnceHoweverManyMatchesReportIt() {
+    List<String> texts = List.of("a".repeat(10_000), "b".repeat(10_000));
+    var matches = new Matches();
+    for (int row = 0; row < KEYS; row++) {
+      matches.add(row, 0, 0, 0, new Values(new long[0], new String[] {texts.get(row % 2)}));
+    }
+    var link = new Link(0, 1, new Fingerprints(Fingerprints.ADAPTIVE));
+    var answer = new Frame.Answer(0, new Answers(matches, List.of(), Coverage.of(0)));
+    link.near.write(answer);
+    link.settle();
+
+    assertThat(link.bytes).isLessThan(21_000);
+    Matches read = ((Frame.Answer) link.arrived.getFirst()).answers().matches();
+    for (int row = 0; row < KEYS; row++) {
+      assertThat(read.report(row).texts()).containsExactly(texts.get(row % 2));
+    }
+  }
+
+  @Test
+  void aMatchNamesItsNodeWithinItsPlaceAndNeverOneOutsideIt() {
+    var asked = new Obligations();
+    int question = asked.number(batchOf(30, LongStream.of(1)).questions().getFirst());
+    asked.setPlace(asked.add(question, 1, 1, Values.NONE, 0, 30), new int[] {5, 300});
+    var matches = new Matches();
+    matches.add(0, 300, 0, 1);
+
+    matches.shortenNodes(asked);
+    assertThat(matches.node(0)).isEqualTo(1);
+    matches.restoreNodes(asked);
+    assertThat(matches.node(0)).isEqualTo(300);
+    assertThat(catchThrowable(() -> matches.restoreNodes(asked))).isInstanceOf(BadInput.class);
+  }
+
+  @Test
   void aNodeGetsPrefixesOnlyOnceItHasToldItsCrowdAndOnlyForShortWindows() {
     var settler = new Fingerprints(Fingerprints.ADAPTIVE);
     settler.setCrowd(Crowd.of(1_000, 0));

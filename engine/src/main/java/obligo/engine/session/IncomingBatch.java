@@ -40,7 +40,7 @@ final class IncomingBatch implements Answerer.Reply {
     if (isCancelled) {
       return;
     }
-    answers.matches().dropImpliedNodes(obligations);
+    answers.matches().shortenNodes(obligations);
     sessions.answer(session, this, answers, told);
     told = answers.coverage();
     if (answers.isLast()) {

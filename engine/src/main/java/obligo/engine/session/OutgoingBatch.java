@@ -96,7 +96,7 @@ final class OutgoingBatch {
       }
     }
     order.restore(answers.matches());
-    answers.matches().nameImpliedNodes(obligations);
+    answers.matches().restoreNodes(obligations);
     if (ahead == null && !isOfAHub && answers.isAhead()) {
       ahead = new AnswersAhead();
     }

@@ -1,9 +1,11 @@
 package obligo.engine.settler;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import obligo.engine.join.Run;
 import obligo.planner.Index;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
+import obligo.protocol.RowOrder;
 
 /** Answers a {@link Feed} of an index. */
 final class EventFeed extends OpenBatch {
@@ -18,26 +20,44 @@ final class EventFeed extends OpenBatch {
 
   @Override
   int findEvents(Run run, int mostMatches) {
-    int before = findings().size();
+    var firsts = new IntArrayList();
     int end = run.endOfPartition(feed.partition(), feed.partitions());
     int row = run.startOfPartition(feed.partition(), feed.partitions());
     while (row < end) {
-      boolean isFed =
-          run.isOf(row, index) && run.epoch(row) > through() && feed.has(run.keyHigh(row, index));
-      row += isFed ? feed(run, row) : 1;
+      if (run.isOf(row, index) && run.epoch(row) > through() && feed.has(run.keyHigh(row, index))) {
+        firsts.add(row);
+        row += countAt(run, row);
+      } else {
+        row++;
+      }
     }
-    return 1 + findings().size() - before;
+    // A run has a series scattered, and in order its keys take a few bits each.
+    RowOrder order =
+        RowOrder.bySeries(
+            firsts.size(),
+            at -> run.keyHigh(firsts.getInt(at), index),
+            at -> (int) run.low(firsts.getInt(at)));
+    for (int at = 0; at < firsts.size(); at++) {
+      feed(run, firsts.getInt(order.rowAt(at)));
+    }
+    return 1 + firsts.size();
   }
 
-  /** Adds one match, and returns how many rows it stands for. */
-  private int feed(Run run, int row) {
-    long epoch = run.epoch(row);
-    int count = run.seek(row, run.high(row), run.low(row), epoch + 1) - row;
+  private void feed(Run run, int row) {
     findings()
         .matches()
         .addFed(
-            run.keyHigh(row, index), (int) run.low(row), run.node(row), epoch, count, Values.NONE);
-    return count;
+            run.keyHigh(row, index),
+            (int) run.low(row),
+            run.node(row),
+            run.epoch(row),
+            countAt(run, row),
+            Values.NONE);
+  }
+
+  /** How many rows from this one on have its key and epoch. */
+  private static int countAt(Run run, int row) {
+    return run.seek(row, run.high(row), run.low(row), run.epoch(row) + 1) - row;
   }
 
   @Override
