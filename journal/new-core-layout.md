@@ -38,4 +38,4 @@ In the order in which we would build it:
 4. **Fairness at settlers.** A rule that is costly at its owner is late alone. One that is costly at a settler or a hub is not named, and may delay others there.
 5. **Durability for every rule.** An instance that [the durable path](../docs/durable-path.md) does not take stays in a slab or a job, and holds back the trimming of all journals while it is open. So does a parked one. A residual is lost at a restart, and made again.
 6. **Parts that travel whole.** The planner makes them (`Ability.PARTS`), but no settler judges one.
-7. **What users have on the old core:** `explain`, `check --plan` and the metrics of obligations. A new version of the rules is compiled on the monitor's thread, and old plans are never dropped.
+7. **What users have on the old core:** `check --plan` and the metrics of obligations. A new version of the rules is compiled on the monitor's thread, and old plans are never dropped.

@@ -16,7 +16,7 @@ silently, and the host would then have noticed no lost journal and no added even
   standing in a volatile field of the engine, which `LayeringTest` forbids. The engine now reports it, and the host shares it.
 - **No state store.** Followers have no copy, and journals are trimmed once rows are saved, so a failover would lose instances. `Durability.none` makes
   no rule a lasting one.
-- **`explain` and `find` are refused.** They read the old core's plans.
+- **`explain` and `find` are refused.** They read the old core's plans. They were [ported later](explaining-on-the-new-core.md).
 - **Each core works out the look-backs of a change from its own plans**, since those say what its journals keep.
 - The rehearsal plays only the rules of the basic forms, on the cluster's own core.
 
@@ -47,6 +47,6 @@ The times include starting 15 cold JVMs, so they say little about the monitors. 
 
 ## Left to do
 
-- A store on followers, a limit on the heap, `explain`, `find`, the metrics of obligations, and taking over a cluster of the old core.
+- A store on followers, a limit on the heap, the metrics of obligations, and taking over a cluster of the old core.
 - A node compiles a new version of the rules on its monitor's thread.
 - `node.deployment.Core` and `backtest.Core` should be one type.

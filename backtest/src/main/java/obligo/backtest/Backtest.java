@@ -104,9 +104,14 @@ public final class Backtest {
       List<? extends Iterator<Batch>> ledgers,
       VerdictSink sink) {
     var backtest = new Backtest(rules, offset, ledgers, sink);
-    backtest.cluster.use(core);
-    backtest.eventsARound = core == Core.NEW ? EVENTS_A_ROUND : 0;
+    backtest.use(core);
     backtest.runUntil(() -> false);
+  }
+
+  /** Chooses the monitors, before the start. */
+  public void use(Core core) {
+    cluster.use(core);
+    eventsARound = core == Core.NEW ? EVENTS_A_ROUND : 0;
   }
 
   /** Runs to the end of the trace, or to the first epoch after which it is told to stop. */

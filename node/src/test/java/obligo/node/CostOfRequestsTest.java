@@ -7,7 +7,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import obligo.monitor.explain.Lookup;
+import obligo.engine.explain.Lookup;
 import obligo.node.deployment.Settings;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;

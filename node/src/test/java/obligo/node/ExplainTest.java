@@ -9,9 +9,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.explain.InstanceHistory;
+import obligo.engine.explain.Travel;
 import obligo.monitor.Tuning;
-import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Core;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class ExplainTest {
+abstract class ExplainTest {
   private static final String RULES =
       """
       event ask(id: int, tag: text)
@@ -51,8 +51,13 @@ class ExplainTest {
   private static final String BROKEN = "rule=answered&node=a&epoch=0&index=1";
   private static final String OPEN = "rule=answered&node=a&epoch=8&index=0";
 
+  private final Core core;
   private LocalServers cluster;
   private long next = 10;
+
+  ExplainTest(Core core) {
+    this.core = core;
+  }
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
@@ -79,7 +84,7 @@ class ExplainTest {
                 8,
                 5,
                 2),
-            Core.OLD,
+            core,
             "");
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
@@ -142,6 +147,10 @@ class ExplainTest {
     Explanation told = explain(query);
 
     assertThat(told.outcome()).isEqualTo(outcome);
+    if (core == Core.NEW) {
+      assertThat(told.subformulas()).as("it sends only atoms").isEmpty();
+      return;
+    }
     assertThat(told.subformulas())
         .extracting(Travel.Part::formula, Travel.Part::fields, Travel.Part::to)
         .containsExactly(tuple("count[0,5](reply(id == q.id) at b) <= 50", List.of("id"), "b"));
@@ -264,7 +273,7 @@ class ExplainTest {
     cluster.stop("a");
     cluster.start("a");
 
-    assertThat(explain(MET).subformulas()).isNull();
+    assertThat(explain(MET).subformulas()).isEqualTo(core == Core.OLD ? null : List.of());
   }
 
   @Test

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import obligo.monitor.explain.Search;
+import obligo.engine.explain.Search;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import obligo.node.inquiry.Explanation;

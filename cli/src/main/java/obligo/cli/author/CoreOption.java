@@ -7,7 +7,7 @@ import obligo.language.WorkloadFolder;
 import picocli.CommandLine.Option;
 
 /** The choice of monitors, for the commands that need no cluster. */
-final class CoreOption {
+public final class CoreOption {
   /**
    * The new core runs the whole language. It is off because clusters do not run it by default, and
    * rules that pass here by default must be ones that they take. Turn it on to try the forms that
@@ -17,10 +17,10 @@ final class CoreOption {
       names = "--core",
       paramLabel = "old|new",
       description = "The new core knows the whole language. Default: old, as in a cluster.")
-  Core core = Core.OLD;
+  public Core core = Core.OLD;
 
   /** Reads a folder, and refuses it if the chosen core cannot monitor its rules. */
-  WorkloadFolder load(Path path) {
+  public WorkloadFolder load(Path path) {
     if (core == Core.OLD) {
       return WorkloadFolder.load(path);
     }

@@ -8,7 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import obligo.backtest.Backtest;
+import obligo.backtest.Core;
 import obligo.cli.trace.Trace;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
+import obligo.engine.settler.InquiredStates;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -16,10 +22,8 @@ import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.JournalQuery;
-import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Travel;
+import obligo.monitor.explain.OldStateReader;
+import obligo.monitor.explain.SentParts;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.Investigation;
@@ -29,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Explains an instance of a folder's trace, from a backtest that stops at its verdict. */
 final class BacktestSources implements Sources {
+  private final Core core;
   private final RuleSet rules;
   private final Vocabulary vocabulary;
   private final EpochOffset offset;
@@ -37,12 +42,14 @@ final class BacktestSources implements Sources {
   private LogSearch.@Nullable Entry verdict;
 
   private BacktestSources(
+      Core core,
       RuleSet rules,
       Vocabulary vocabulary,
       EpochOffset offset,
       Trace trace,
       Investigation.Wanted wanted)
       throws IOException {
+    this.core = core;
     this.rules = rules;
     this.vocabulary = vocabulary;
     this.offset = offset;
@@ -54,15 +61,17 @@ final class BacktestSources implements Sources {
           }
         };
     backtest = new Backtest(rules, offset, trace.ledgers(), keepWanted);
+    backtest.use(core);
   }
 
   /** Events of undeclared types are let through, and count towards the indexes of others. */
-  static Explanation explain(WorkloadFolder folder, EpochOffset offset, Investigation.Wanted wanted)
+  static Explanation explain(
+      Core core, WorkloadFolder folder, EpochOffset offset, Investigation.Wanted wanted)
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
     try (var trace = new Trace(folder, vocabulary, offset)) {
-      var sources = new BacktestSources(rules, vocabulary, trace.offset(), trace, wanted);
+      var sources = new BacktestSources(core, rules, vocabulary, trace.offset(), trace, wanted);
       var investigation = new Investigation(sources, wanted);
       sources.backtest.keepWholeJournals();
       sources.backtest.runUntil(() -> sources.verdict != null);
@@ -86,6 +95,11 @@ final class BacktestSources implements Sources {
   }
 
   @Override
+  public obligo.node.deployment.Core core() {
+    return obligo.node.deployment.Core.valueOf(core.name());
+  }
+
+  @Override
   public Layout layout() {
     return backtest.layout();
   }
@@ -104,7 +118,7 @@ final class BacktestSources implements Sources {
 
   @Override
   public Travel travel(int node, Inquiry.Subformulas inquiry) {
-    return Travel.of(
+    return SentParts.of(
         backtest.monitor(node),
         inquiry.rule(),
         offset.internal(inquiry.epoch()),
@@ -119,7 +133,14 @@ final class BacktestSources implements Sources {
   }
 
   private JournalAnswer answer(int node, Inquiry.Matches asked) {
-    return new JournalQuery(rules, asked.lookups(), backtest.wholeJournal(node), offset, () -> true)
+    return new JournalQuery(
+            rules,
+            node,
+            asked.lookups(),
+            backtest.wholeJournal(node),
+            offset,
+            core == Core.NEW ? InquiredStates.opener(0) : OldStateReader::new,
+            () -> true)
         .ask(new JournalAnswer.Span(asked.from(), asked.to()));
   }
 

@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.explain.InstanceExplainer;
+import obligo.engine.explain.InstanceHistory;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.Travel;
 import obligo.formats.Json;
-import obligo.monitor.explain.InstanceExplainer;
-import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.Travel;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import obligo.backtest.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
@@ -83,9 +84,21 @@ class BacktestSourcesTest {
     Files.writeString(folder.resolve(file), text.replace('\'', '"'));
   }
 
+  @Test
+  void theNewCoreTellsTheSameStory() throws IOException {
+    assertThat(explain(Core.NEW, "answered", 0, 2)).isEqualTo(explain("answered", 0, 2));
+    assertThat(explain(Core.NEW, "quiet", VerdictSink.NONE, VerdictSink.NONE))
+        .isEqualTo(explain("quiet", VerdictSink.NONE, VerdictSink.NONE));
+  }
+
   private String explain(String rule, int node, int index) throws IOException {
+    return explain(Core.OLD, rule, node, index);
+  }
+
+  private String explain(Core core, String rule, int node, int index) throws IOException {
     var wanted = new Investigation.Wanted(rule, node, Optional.of(1000L), index);
     return InquiryText.of(
-        BacktestSources.explain(WorkloadFolder.load(folder), new EpochOffset(1000, false), wanted));
+        BacktestSources.explain(
+            core, WorkloadFolder.load(folder), new EpochOffset(1000, false), wanted));
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -23,6 +24,9 @@ import obligo.protocol.Matches;
  * only thing that a settler cannot work out again from a trimmed journal.
  */
 final class NodeStates {
+  /** A history of no more values is kept as far back as the journal is, for explanations. */
+  private static final int FEW_VALUES = 4096;
+
   private final SavedEpochs journal;
   private final KeyDigest digest;
   private final boolean hasPast;
@@ -95,7 +99,9 @@ final class NodeStates {
     out.writeVarint(histories.size());
     histories.forEach(
         (name, history) -> {
-          history.forgetBefore(Math.min(keepFrom, history.next()));
+          long first =
+              history.holdsAtMost(FEW_VALUES) ? Math.min(keepFrom, journal.first()) : keepFrom;
+          history.forgetBefore(Math.min(first, history.next()));
           out.writeText(name);
           history.write(out);
         });
@@ -103,9 +109,13 @@ final class NodeStates {
   }
 
   void restore(byte[] checkpoint) {
+    restore(checkpoint, _ -> true);
+  }
+
+  void restore(byte[] checkpoint, Predicate<StateKey> chosen) {
     ByteReader in = Format.NODE_CHECKPOINT.open(checkpoint);
     for (int left = in.readCount(); left > 0; left--) {
-      histories.put(in.readText(), StateHistory.load(in));
+      histories.put(in.readText(), StateHistory.load(in, chosen));
     }
     in.expectEnd();
     long trusted = journal.mayCheckpointBeAhead() ? journal.first() : journal.next();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
@@ -61,8 +62,18 @@ final class StateHistory {
     return new StateHistory(first, first, resets);
   }
 
+  long first() {
+    return first;
+  }
+
   long next() {
     return next;
+  }
+
+  /** Whether its keys have no more than so many values in all. */
+  boolean holdsAtMost(int values) {
+    return keys.size() <= values
+        && keys.values().stream().mapToLong(Timeline::size).sum() <= values;
   }
 
   /** No key has changed after this epoch. */
@@ -240,6 +251,10 @@ final class StateHistory {
   }
 
   static StateHistory load(ByteReader in) {
+    return load(in, _ -> true);
+  }
+
+  static StateHistory load(ByteReader in, Predicate<StateKey> chosen) {
     long first = in.readAtMost(Epochs.MAX + 1);
     long next = first + in.readAtMost(Epochs.FOREVER + 1 - first);
     var history = new StateHistory(first, next, Timeline.read(in));
@@ -247,7 +262,11 @@ final class StateHistory {
       throw in.bad("a state has no first value");
     }
     for (int left = in.readCount(); left > 0; left--) {
-      history.keys.put(new StateKey(in.readLong(), (int) in.readZigzag()), Timeline.read(in));
+      var key = new StateKey(in.readLong(), (int) in.readZigzag());
+      Timeline own = Timeline.read(in);
+      if (chosen.test(key)) {
+        history.keys.put(key, own);
+      }
     }
     history.prefixes.fill(history.keys.keySet());
     return history;

@@ -1,20 +1,20 @@
 package obligo.monitor.explain;
 
 import static java.util.stream.Collectors.joining;
+import static obligo.engine.explain.Phrases.after;
+import static obligo.engine.explain.Phrases.ahead;
+import static obligo.engine.explain.Phrases.back;
+import static obligo.engine.explain.Phrases.compared;
+import static obligo.engine.explain.Phrases.not;
+import static obligo.engine.explain.Phrases.window;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
-import java.util.List;
-import java.util.function.Function;
-import obligo.formats.Json;
-import obligo.language.BasicForms;
-import obligo.language.FieldTest;
-import obligo.language.Literal;
+import obligo.engine.explain.Phrases;
 import obligo.language.Place;
 import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Field;
-import obligo.model.FieldType;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.CoreFormula.Truth;
 import obligo.monitor.logic.Formulas;
@@ -28,21 +28,16 @@ import obligo.monitor.plan.Plan;
  */
 public final class FormulaPrinter {
   private final Plan plan;
-  private final Trigger trigger;
+  private final Phrases phrases;
 
   public FormulaPrinter(Plan plan, Trigger trigger) {
     this.plan = plan;
-    this.trigger = trigger;
+    phrases = new Phrases(plan.version().ruleSet().topology(), trigger);
   }
 
   /** What follows {@code on}. */
   public String trigger() {
-    return switch (trigger) {
-      case Trigger.OnStart _ -> "start";
-      case Trigger.OnEpoch _ -> "epoch";
-      case Trigger.OnEvent(var variable, var type, var tests, var place) ->
-          variable + ": " + type.name() + tests(tests, this::field) + " at " + place.name();
-    };
+    return phrases.trigger();
   }
 
   public String of(CoreFormula formula) {
@@ -61,22 +56,16 @@ public final class FormulaPrinter {
 
   /** A query's atom as its settler sees it: with the trigger's values, and no place. */
   public String asked(AtomQuery query, Event event) {
-    return query.name()
-        + tests(query.atom().tests(), field -> literal(FieldTests.valueOf(event, field), field));
+    return phrases.asked(query.name(), query.atom().tests(), event);
   }
 
   public String place(Place place) {
-    return switch (place) {
-      case Place.Here() -> "here";
-      case Place.Addressed(var field) -> field(field);
-      case Place.Named named -> named.name();
-      default -> throw BasicForms.unexpected(place);
-    };
+    return phrases.place(place);
   }
 
   /** A field of the triggering event. */
   public String field(Field field) {
-    return ((Trigger.OnEvent) trigger).variable() + "." + field.name();
+    return phrases.field(field);
   }
 
   private String temporal(CoreFormula.TemporalLiteral temporal, boolean holds) {
@@ -133,66 +122,7 @@ public final class FormulaPrinter {
     return holds ? formula : Formulas.not(formula);
   }
 
-  private static String not(boolean holds) {
-    return holds ? "" : "not ";
-  }
-
-  private static String compared(long least, boolean holds) {
-    return holds ? " >= " + least : " <= " + (least - 1);
-  }
-
-  private static String after(long epochs) {
-    return epochs == 0 ? "" : epochs == 1 ? "next " : "eventually" + window(epochs, epochs) + " ";
-  }
-
-  private static String ahead(long from, long to, boolean some) {
-    String word = some ? "eventually" : "always";
-    if (to >= FOREVER) {
-      return after(from) + word + " ";
-    }
-    return from == to ? after(from) : word + window(from, to) + " ";
-  }
-
-  private static String back(long from, long to, boolean some) {
-    return (some ? "once" : "historically") + window(from, to) + " ";
-  }
-
-  private static String window(long from, long to) {
-    return to >= FOREVER ? "" : "[" + from + "," + to + "]";
-  }
-
   private String atom(int number) {
-    AtomQuery query = (AtomQuery) plan.query(number);
-    return query.name()
-        + tests(query.atom().tests(), this::field)
-        + " at "
-        + place(query.atom().place());
-  }
-
-  private String tests(List<FieldTest> tests, Function<Field, String> bound) {
-    return tests.isEmpty()
-        ? ""
-        : tests.stream().map(test -> test(test, bound)).collect(joining(", ", "(", ")"));
-  }
-
-  private String test(FieldTest test, Function<Field, String> bound) {
-    Field own = test.simple().field();
-    return test.simple().field().name()
-        + " "
-        + switch (test.simple()) {
-          case FieldTest.Bound(_, var comparison, var field) ->
-              comparison.symbol() + " " + bound.apply(field);
-          case FieldTest.Constant(_, var comparison, var value) ->
-              comparison.symbol() + " " + literal(value, own);
-          case FieldTest.OneOf(_, var values) ->
-              values.stream().map(each -> literal(each, own)).collect(joining(", ", "in [", "]"));
-        };
-  }
-
-  private String literal(Literal value, Field field) {
-    String text = Literals.write(value, field, plan.version().ruleSet().topology());
-    return field.type() == FieldType.INT || field.type() == FieldType.BOOL
-        ? text
-        : Json.write(out -> out.writeString(text));
+    return phrases.atom(((AtomQuery) plan.query(number)).atom());
   }
 }

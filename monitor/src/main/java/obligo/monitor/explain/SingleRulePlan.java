@@ -3,9 +3,14 @@ package obligo.monitor.explain;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.engine.explain.ExplainedInstance;
+import obligo.engine.explain.ExplainedRule;
+import obligo.engine.explain.Proof;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.language.Window;
+import obligo.model.Topology;
 import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
@@ -15,7 +20,7 @@ import obligo.monitor.plan.RulePlan;
  * One rule, compiled as if there were no others. Its queries then ask just what it needs, and every
  * process numbers them alike.
  */
-public final class SingleRulePlan {
+public final class SingleRulePlan implements ExplainedRule {
 
   final Plan plan;
   final RulePlan compiled;
@@ -28,15 +33,32 @@ public final class SingleRulePlan {
     printer = new FormulaPrinter(plan, rule.trigger());
   }
 
+  @Override
   public Rule rule() {
     return plan.written(0);
   }
 
-  public String triggerText() {
-    return printer.trigger();
+  @Override
+  public Topology topology() {
+    return plan.version().ruleSet().topology();
   }
 
-  /** The formula as it is monitored, which may be simpler than it was written. */
+  @Override
+  public boolean mayTravel() {
+    return compiled.subformulas().length > 0;
+  }
+
+  @Override
+  public Window reach() {
+    return new Window(compiled.reach().first(), compiled.reach().last());
+  }
+
+  @Override
+  public Proof proofOf(ExplainedInstance subject) {
+    return new OldProof(this, subject);
+  }
+
+  @Override
   public String formulaText() {
     return printer.of(compiled.formula());
   }

@@ -1,5 +1,2 @@
-/**
- * Tells people what a rule will cost, and how an instance came to its verdict. It recomputes all of
- * that from plans and journals, so no running monitor keeps or sends anything for it.
- */
+/** Tells people what a rule will cost, and lends this core's plans and states to a story. */
 package obligo.monitor.explain;

@@ -8,6 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.JournalAnswer.Span;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.Lookup;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Comparison;
@@ -18,10 +22,7 @@ import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.JournalAnswer.Span;
-import obligo.monitor.explain.JournalQuery;
-import obligo.monitor.explain.Lookup;
+import obligo.monitor.explain.OldStateReader;
 import obligo.monitor.plan.Digests;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +87,8 @@ class ExplainedStatesTest {
   private static JournalAnswer ask(Journal journal) {
     var key = new Lookup.Test("id", Comparison.EQUAL, List.of("42000"));
     var lookup = new Lookup(0, "busy", List.of(key), 0, EPOCHS - 1);
-    return new JournalQuery(RULES, List.of(lookup), journal, EpochOffset.NONE, () -> true)
+    return new JournalQuery(
+            RULES, 0, List.of(lookup), journal, EpochOffset.NONE, OldStateReader::new, () -> true)
         .ask(new Span(0, EPOCHS - 1));
   }
 

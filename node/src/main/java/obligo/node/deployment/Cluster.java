@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import obligo.engine.explain.StateReader;
+import obligo.engine.settler.InquiredStates;
 import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
 import obligo.formats.Vocabulary;
@@ -15,6 +17,7 @@ import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
 import obligo.model.Layout;
+import obligo.monitor.explain.OldStateReader;
 import obligo.monitor.plan.PlanCache;
 import obligo.sources.Sources;
 
@@ -39,6 +42,13 @@ public record Cluster(
     EpochTimes times,
     Sources sources,
     byte[] digest) {
+
+  /** Reads states from the checkpoints of this cluster's core. */
+  public StateReader.Opener stateReaders() {
+    return core == Core.NEW
+        ? InquiredStates.opener(enginePlans.digestSecret())
+        : OldStateReader::new;
+  }
 
   /** Compiles the rules of a deployment whose paths are absolute. */
   public static Cluster of(Deployment deployment) {

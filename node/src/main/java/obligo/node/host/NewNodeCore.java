@@ -8,12 +8,12 @@ import obligo.engine.Monitor;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
+import obligo.engine.explain.Travel;
 import obligo.engine.store.StateStore;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
-import obligo.monitor.explain.Travel;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
+import obligo.engine.explain.Travel;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
-import obligo.monitor.explain.Travel;
 import obligo.verdicts.pending.PendingInstances;
 
 /**

@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.Optional;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
+import obligo.engine.explain.Travel;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.explain.Travel;
+import obligo.monitor.explain.SentParts;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 import org.slf4j.Logger;
@@ -61,7 +62,7 @@ final class OldNodeCore implements NodeCore {
   @Override
   public Travel travel(String rule, long epoch, int index) {
     return running()
-        .map(owner -> Travel.of(owner, rule, epoch, index, replica.cluster::nameOf))
+        .map(owner -> SentParts.of(owner, rule, epoch, index, replica.cluster::nameOf))
         .orElse(Travel.UNKNOWN);
   }
 

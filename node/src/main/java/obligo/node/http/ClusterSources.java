@@ -5,14 +5,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Core;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.LateSearch;
 import obligo.node.inquiry.LogSearch;
@@ -36,6 +37,11 @@ record ClusterSources(
   @Override
   public EpochOffset offset() {
     return cluster.offset();
+  }
+
+  @Override
+  public Core core() {
+    return cluster.core();
   }
 
   @Override

@@ -31,7 +31,7 @@ final class Explanations {
   }
 
   void explain(Request request) throws IOException {
-    Records.requireOldCore(cluster);
+
     Query query = new Query(request, "rule", "node", "epoch", "index");
     Investigation.Wanted wanted = wanted(query);
     int owner = wanted.owner(cluster.layout());

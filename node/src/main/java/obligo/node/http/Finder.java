@@ -21,9 +21,9 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import obligo.engine.explain.InstanceExplainer;
+import obligo.engine.explain.Search;
 import obligo.model.Epochs;
-import obligo.monitor.explain.InstanceExplainer;
-import obligo.monitor.explain.Search;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.EvidenceSearch;
 import obligo.node.inquiry.Explanation;
@@ -65,7 +65,7 @@ final class Finder {
   }
 
   void find(Request request) throws IOException {
-    Records.requireOldCore(cluster);
+
     Errand errand = new Errand(new Query(request, "key", "node", "from", "to", "limit"), request);
     finding.json(request, () -> ReportJson.write(errand.run()));
   }

@@ -11,6 +11,11 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import obligo.engine.explain.JournalAnswer.Span;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.Lookup;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
 import obligo.formats.AddedTypes;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
@@ -20,13 +25,7 @@ import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
-import obligo.monitor.explain.JournalAnswer.Span;
-import obligo.monitor.explain.JournalQuery;
-import obligo.monitor.explain.Lookup;
-import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
-import obligo.node.deployment.Core;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
@@ -48,7 +47,6 @@ final class Records {
   static final int MOST_HITS = 200;
 
   private static final int MAX_INQUIRY_BYTES = 1 << 20;
-  private static final int MOST_LOOKUPS = 1024;
 
   /** The most that JSON grows as it becomes maps and lists, as a list of empty objects does. */
   private static final long DECODED_BYTES_PER_BYTE = 30;
@@ -89,7 +87,7 @@ final class Records {
   }
 
   void matches(Request request) throws IOException {
-    requireOldCore(cluster);
+
     Inquiry.Matches asked = parse(request, Inquiry.Matches.class);
     requireFew(asked.lookups());
     Span epochs = new Span(asked.from(), asked.to());
@@ -98,14 +96,12 @@ final class Records {
         asked,
         (journal, mayGoOn) -> {
           InquiryQueue.refuseIfLate(mayGoOn);
-          return new JournalQuery(
-                  host.newestRules(), asked.lookups(), journal, cluster.offset(), mayGoOn)
-              .ask(epochs);
+          return query(asked, asked.lookups(), journal, mayGoOn).ask(epochs);
         });
   }
 
   void late(Request request) throws IOException {
-    requireOldCore(cluster);
+
     Inquiry.Late asked = parse(request, Inquiry.Late.class);
     requireFew(asked.lookups());
     fromJournal(
@@ -120,22 +116,32 @@ final class Records {
               .isPresent()) {
             return new LateSearch.Result(List.of());
           }
-          var query =
-              new JournalQuery(
-                  host.newestRules(), asked.lookups(), journal, cluster.offset(), mayGoOn);
+          var query = query(asked, asked.lookups(), journal, mayGoOn);
           return new LateSearch(cluster, journal, replica::lateEventsAround, query)
               .run(asked, mayGoOn);
         });
   }
 
+  private JournalQuery query(
+      Inquiry asked, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {
+    return new JournalQuery(
+        host.newestRules(),
+        numberOf(cluster, asked.node()),
+        lookups,
+        journal,
+        cluster.offset(),
+        cluster.stateReaders(),
+        mayGoOn);
+  }
+
   private static void requireFew(List<Lookup> lookups) {
-    if (lookups.size() > MOST_LOOKUPS) {
-      throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
+    if (lookups.size() > JournalQuery.MOST_LOOKUPS) {
+      throw Problem.tooLarge("an inquiry holds at most " + JournalQuery.MOST_LOOKUPS + " lookups");
     }
   }
 
   void subformulas(Request request) throws IOException {
-    requireOldCore(cluster);
+
     Inquiry.Subformulas asked = parse(request, Inquiry.Subformulas.class);
     int node = numberOf(cluster, asked.node());
     Optional<JournalReplica> leader = host.journal(node).filter(it -> it.saved().isPresent());
@@ -154,7 +160,7 @@ final class Records {
   }
 
   void instances(Request request) throws IOException {
-    requireOldCore(cluster);
+
     Inquiry.Instances asked = parse(request, Inquiry.Instances.class);
     int node = numberOf(cluster, asked.node());
     Optional<LogPartition> log = logOf(node);
@@ -205,7 +211,11 @@ final class Records {
               return triggered.stream()
                   .map(
                       rule ->
-                          Findings.Instance.of(rules.get(rule).name(), logged.get(rule), search))
+                          !logged.containsKey(rule)
+                                  && Search.needsWholeTexts(event, rules.get(rule))
+                              ? Findings.Instance.perhapsNone(rules.get(rule).name())
+                              : Findings.Instance.of(
+                                  rules.get(rule).name(), logged.get(rule), search))
                   .toList();
             });
     return new Findings.Event(
@@ -222,14 +232,6 @@ final class Records {
   /** As {@link InquiryQueue#read}. */
   <T> T read(Function<BooleanSupplier, T> task) {
     return queue.read(task);
-  }
-
-  /** Instances are found and explained by the old core's plans, which another does not follow. */
-  static void requireOldCore(Cluster cluster) {
-    if (cluster.core() != Core.OLD) {
-      throw Problem.badRequest(
-          "this cluster runs the new core, which cannot explain or find instances yet; each verdict has its reason and evidence");
-    }
   }
 
   static int numberOf(Cluster cluster, String node) {

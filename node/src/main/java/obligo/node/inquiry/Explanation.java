@@ -2,8 +2,8 @@ package obligo.node.inquiry;
 
 import java.util.List;
 import java.util.Map;
-import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.Travel;
+import obligo.engine.explain.InstanceHistory;
+import obligo.engine.explain.Travel;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -56,6 +56,11 @@ public record Findings(String key, List<Event> events, List<String> notes) {
               rule, UNKNOWN, "not in the part of the log that was searched; try explain");
     }
 
+    /** For a rule that the event may not trigger. */
+    public static Instance perhapsNone(String rule) {
+      return new Instance(rule, UNKNOWN, "its trigger tests a text that is cut here; try explain");
+    }
+
     private static Instance of(Explanation.Logged logged) {
       return new Instance(logged.rule(), logged.verdict(), logged.reason());
     }

@@ -1,9 +1,9 @@
 package obligo.node.inquiry;
 
 import java.util.List;
+import obligo.engine.explain.Lookup;
+import obligo.engine.explain.Search;
 import obligo.model.BadInput;
-import obligo.monitor.explain.Lookup;
-import obligo.monitor.explain.Search;
 
 /** What one process posts to another about a node. */
 public sealed interface Inquiry {
@@ -20,7 +20,7 @@ public sealed interface Inquiry {
   }
 
   /**
-   * For the answers to obligations, as a {@link obligo.monitor.explain.JournalAnswer}. Both count
+   * For the answers to obligations, as a {@link obligo.engine.explain.JournalAnswer}. Both count
    * epochs from the first, as monitors do.
    */
   record Matches(String node, List<Lookup> lookups, long from, long to) implements Inquiry {
@@ -38,7 +38,7 @@ public sealed interface Inquiry {
 
   /**
    * To the node's monitor, for the parts of an instance that travelled whole. The answer is a
-   * {@link obligo.monitor.explain.Travel}.
+   * {@link obligo.engine.explain.Travel}.
    */
   record Subformulas(String node, String rule, long epoch, int index) implements Inquiry {
     public static final String PATH = "/v1/inquiries/subformulas";

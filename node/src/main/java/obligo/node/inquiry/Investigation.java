@@ -9,6 +9,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import obligo.engine.explain.ExplainedInstance;
+import obligo.engine.explain.ExplainedRule;
+import obligo.engine.explain.InstanceExplainer;
+import obligo.engine.explain.InstanceHistory;
+import obligo.engine.explain.PlannedRule;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Json;
@@ -22,12 +29,8 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
-import obligo.monitor.explain.ExplainedInstance;
-import obligo.monitor.explain.InstanceExplainer;
-import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.Search;
 import obligo.monitor.explain.SingleRulePlan;
-import obligo.monitor.explain.Travel;
+import obligo.node.deployment.Core;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the explanation of one instance. */
@@ -47,7 +50,7 @@ public final class Investigation {
   private final EventJson events;
   private final Rulebook rulebook;
   private final Version version;
-  private final SingleRulePlan rule;
+  private final ExplainedRule rule;
   private final long epoch;
 
   public Investigation(Sources sources, Wanted wanted) {
@@ -81,7 +84,10 @@ public final class Investigation {
     if (version.number() > 1 && epoch < begins) {
       throw new NoSuchInstance(named.name() + " starts only at epoch " + begins);
     }
-    rule = new SingleRulePlan(version.ruleSet(), named);
+    rule =
+        sources.core() == Core.NEW
+            ? new PlannedRule(version.ruleSet(), named)
+            : new SingleRulePlan(version.ruleSet(), named);
   }
 
   public Explanation explain() {
@@ -116,9 +122,10 @@ public final class Investigation {
   }
 
   private Explanation tell(Event trigger) {
-    InstanceHistory story = storyOf(trigger);
+    InstanceExplainer explainer = explainerOf(trigger);
+    InstanceHistory story = explainer.tell(NEAR_EPOCHS);
     LogSearch.Entry logged = logged(Objects.requireNonNullElse(story.decidedAt(), epoch));
-    return explanation(trigger, story, travel(), logged, lateEvents(trigger));
+    return explanation(trigger, story, travel(), logged, lateEvents(explainer));
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
@@ -128,40 +135,42 @@ public final class Investigation {
     Event trigger = evidence == null ? null : evidence.trigger();
     // Other nodes must not be asked about a text that was cut: they would know nothing of it.
     if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
-      return explanation(trigger, storyOf(trigger), travel, logged, List.of(why));
+      return explanation(
+          trigger, explainerOf(trigger).tell(NEAR_EPOCHS), travel, logged, List.of(why));
     }
     return explanation(Event.UNDECLARED, InstanceHistory.untold(why), travel, logged, List.of());
   }
 
-  private ExplainedInstance subjectOf(Event trigger) {
-    return new ExplainedInstance(
-        rule, wanted.node, sources.offset().internal(epoch), trigger, sources.offset());
-  }
-
-  private List<String> lateEvents(Event trigger) {
-    ExplainedInstance subject = subjectOf(trigger);
-    Set<Integer> nodes = new HashSet<>(subject.nodes());
+  private List<String> lateEvents(InstanceExplainer explainer) {
+    Set<Integer> nodes = new HashSet<>(explainer.nodes());
     nodes.add(wanted.node);
     return sources.lateEvents(
         nodes,
         node ->
             new Inquiry.Late(
                 sources.nameOf(node),
-                subject.lookupsAt(node),
+                explainer.lookupsAt(node),
                 epoch,
                 node == wanted.node ? wanted.index : NONE));
   }
 
-  private InstanceHistory storyOf(Event trigger) {
-    ExplainedInstance subject = subjectOf(trigger);
+  private InstanceExplainer explainerOf(Event trigger) {
+    var subject =
+        new ExplainedInstance(
+            rule,
+            wanted.node,
+            sources.offset().internal(epoch),
+            wanted.index,
+            trigger,
+            sources.offset());
     InstanceExplainer.Nodes nodes =
-        (asked, epochs) ->
+        (asked, lookups, epochs) ->
             sources.matches(
                 asked,
                 node ->
                     new Inquiry.Matches(
-                        sources.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to()));
-    return new InstanceExplainer(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
+                        sources.nameOf(node), lookups.apply(node), epochs.from(), epochs.to()));
+    return new InstanceExplainer(subject, nodes, changedAt());
   }
 
   private LogSearch.@Nullable Entry logged(long decidedFrom) {
@@ -170,7 +179,7 @@ public final class Investigation {
   }
 
   private Travel travel() {
-    return rule.subformulas().isEmpty()
+    return !rule.mayTravel()
         ? Travel.AS_ATOMS
         : sources.travel(
             wanted.node,

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.Lookup;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
-import obligo.monitor.explain.JournalQuery;
-import obligo.monitor.explain.Lookup;
 import obligo.node.deployment.Cluster;
 import obligo.sources.LateEvent;
 

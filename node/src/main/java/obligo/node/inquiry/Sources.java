@@ -5,14 +5,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Core;
 
 /** What an {@link Investigation} reads: a running cluster, or a backtest. */
 public interface Sources {
@@ -23,6 +24,8 @@ public interface Sources {
   EpochOffset offset();
 
   Layout layout();
+
+  Core core();
 
   default String nameOf(int participant) {
     return Cluster.nameOf(participant, layout(), vocabulary());

@@ -2,7 +2,10 @@ package obligo.node.report;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Optional;
+import obligo.engine.explain.Lookup;
+import obligo.engine.explain.Term;
 import obligo.model.BadInput;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -20,9 +23,19 @@ public final class ReportJson {
 
   private static final JsonMapper STRICT =
       JSON.rebuild()
+          .addMixIn(Lookup.class, OptionalParts.class)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .build();
+
+  /** A lookup of the basic forms may leave these out. */
+  private interface OptionalParts {
+    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+    List<Term> conditions();
+
+    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+    List<List<String>> eachEvent();
+  }
 
   private ReportJson() {}
 

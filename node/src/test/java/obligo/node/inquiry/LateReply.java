@@ -6,6 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.Search;
+import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -16,10 +20,8 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
-import obligo.monitor.explain.JournalAnswer;
-import obligo.monitor.explain.JournalQuery;
-import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Travel;
+import obligo.monitor.explain.OldStateReader;
+import obligo.node.deployment.Core;
 import obligo.storage.LogPartition;
 
 /** Node b asks eight times in epoch 1, and node a replies in a much later one. */
@@ -92,6 +94,11 @@ record LateReply(LogPartition log, long replyEpoch) implements Sources {
   }
 
   @Override
+  public Core core() {
+    return Core.OLD;
+  }
+
+  @Override
   public Layout layout() {
     return new Layout(List.of(0, 0), 1);
   }
@@ -107,7 +114,13 @@ record LateReply(LogPartition log, long replyEpoch) implements Sources {
     Inquiry.Matches asked = inquiries.apply(0);
     var query =
         new JournalQuery(
-            RULES, asked.lookups(), new Journal(replyEpoch, 1), EpochOffset.NONE, () -> true);
+            RULES,
+            0,
+            asked.lookups(),
+            new Journal(replyEpoch, 1),
+            EpochOffset.NONE,
+            OldStateReader::new,
+            () -> true);
     return Map.of(0, query.ask(new JournalAnswer.Span(asked.from(), asked.to())));
   }
 

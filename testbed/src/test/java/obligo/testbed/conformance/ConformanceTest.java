@@ -46,6 +46,12 @@ class ConformanceTest {
     assertThat(new Conformance(folder).checkUnderFaults(Core.NEW, seed)).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("allFolders")
+  void theNewCoreExplainsThem(Path folder) throws IOException {
+    assertThat(new Conformance(folder).checkStories()).isEmpty();
+  }
+
   private static Conformance folder(int number) throws IOException {
     var conformance = new Conformance(Path.of("src/test/resources/conformance/verimon-" + number));
     assertThat(conformance.instances()).isPositive();

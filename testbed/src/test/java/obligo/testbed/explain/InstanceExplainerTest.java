@@ -15,36 +15,51 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import obligo.backtest.Core;
+import obligo.engine.explain.ExplainedInstance;
+import obligo.engine.explain.ExplainedRule;
+import obligo.engine.explain.InstanceExplainer;
+import obligo.engine.explain.InstanceHistory;
+import obligo.engine.explain.JournalQuery;
+import obligo.engine.explain.PlannedRule;
+import obligo.engine.rules.PlanCache;
+import obligo.engine.settler.InquiredStates;
+import obligo.engine.settler.SettlerLimits;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.VerdictJson;
+import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
-import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.monitor.explain.ExplainedInstance;
-import obligo.monitor.explain.InstanceExplainer;
-import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.JournalQuery;
+import obligo.monitor.explain.OldStateReader;
 import obligo.monitor.explain.SingleRulePlan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.settler.Settler;
-import obligo.storage.journal.Batches;
+import obligo.testbed.conformance.ClosedJournal;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Stories that are recomputed from journals, against the oracle. */
+@ParameterizedClass
+@EnumSource(Core.class)
 class InstanceExplainerTest {
   private static final int SEEDS = Integer.getInteger("seeds", 150);
   private static final int INSTANCES_A_SEED = 40;
+  private static final long SECRET = 7;
+
+  @Parameter Core core = Core.OLD;
 
   @Test
   void aStoryEndsWithTheRightVerdictAtTheEpochWhenItBecameDecidable() {
@@ -56,7 +71,7 @@ class InstanceExplainerTest {
     Set<String> seen = new HashSet<>();
     forEachSeed(
         world -> {
-          List<Journal> journals = world.journals(true);
+          List<ClosedJournal> journals = world.journals(true);
           for (Instance instance : world.sample()) {
             int silent = world.random.nextInt(3 * journals.size());
             InstanceHistory story =
@@ -78,17 +93,17 @@ class InstanceExplainerTest {
 
   @Test
   void aStateIsUnknownInEpochsThatAreAskedAboutAfterItsNodeHasClosed() {
-    checkVerdictsAndEpochs(new World(307));
+    checkVerdictsAndEpochs(new World(core, 307));
   }
 
   @Test
   void eachResidualIsARuleWithTheSameVerdict() {
     forEachSeed(
         world -> {
-          List<Journal> journals = world.journals(false);
+          List<ClosedJournal> journals = world.journals(false);
           for (Instance instance : world.sample().stream().limit(4).toList()) {
             InstanceHistory story = world.tell(instance, journals, _ -> true, () -> true);
-            SingleRulePlan rule = world.rule(instance);
+            ExplainedRule rule = world.rule(instance);
             List<String> texts = new ArrayList<>(List.of(rule.formulaText()));
             story.steps().stream().limit(3).forEach(step -> texts.add(step.residual()));
             texts.removeIf(
@@ -105,7 +120,7 @@ class InstanceExplainerTest {
   }
 
   private static void checkVerdictsAndEpochs(World world) {
-    List<Journal> journals = world.journals(false);
+    List<ClosedJournal> journals = world.journals(false);
     for (Instance instance : world.sample()) {
       InstanceHistory story = world.tell(instance, journals, _ -> true, () -> true);
       Oracle.Ruling right = world.oracle.rule(instance);
@@ -118,11 +133,17 @@ class InstanceExplainerTest {
     }
   }
 
-  private static void forEachSeed(Consumer<World> check) {
-    LongStream.range(0, SEEDS).mapToObj(World::new).forEach(check);
+  private void forEachSeed(Consumer<World> check) {
+    LongStream.range(0, SEEDS).mapToObj(seed -> new World(core, seed)).forEach(check);
+    if (core == Core.NEW) {
+      LongStream.range(0, SEEDS / 5)
+          .mapToObj(seed -> new World(core, seed, RandomCase.ofAnyKind(seed)))
+          .forEach(check);
+    }
   }
 
   private static final class World {
+    final Core core;
     final long seed;
     final Random random;
     final RandomCase given;
@@ -130,10 +151,15 @@ class InstanceExplainerTest {
     final Trace trace;
     final Oracle oracle;
 
-    World(long seed) {
+    World(Core core, long seed) {
+      this(core, seed, seed % 4 == 0 ? RandomCase.enduring(seed) : RandomCase.of(seed));
+    }
+
+    World(Core core, long seed, RandomCase given) {
+      this.core = core;
       this.seed = seed;
       random = new Random(seed);
-      given = seed % 4 == 0 ? RandomCase.enduring(seed) : RandomCase.of(seed);
+      this.given = given;
       rules = given.compile();
       trace = new Trace(given.batches());
       oracle = new Oracle(rules, trace, Knowledge.BY_EPOCH);
@@ -145,21 +171,26 @@ class InstanceExplainerTest {
       return all.stream().limit(INSTANCES_A_SEED).toList();
     }
 
-    SingleRulePlan rule(Instance instance) {
-      return new SingleRulePlan(rules, rules.rules().get(instance.rule()));
+    ExplainedRule rule(Instance instance) {
+      Rule rule = rules.rules().get(instance.rule());
+      return core == Core.NEW ? new PlannedRule(rules, rule) : new SingleRulePlan(rules, rule);
     }
 
     InstanceHistory tell(
-        Instance instance, List<Journal> journals, IntPredicate answers, BooleanSupplier mayGoOn) {
+        Instance instance,
+        List<ClosedJournal> journals,
+        IntPredicate answers,
+        BooleanSupplier mayGoOn) {
       var subject =
           new ExplainedInstance(
               rule(instance),
               instance.node(),
               instance.epoch(),
+              instance.index(),
               oracle.triggerOf(instance),
               EpochOffset.NONE);
       InstanceExplainer.Nodes nodes =
-          (asked, epochs) ->
+          (asked, lookups, epochs) ->
               asked.stream()
                   .filter(answers::test)
                   .collect(
@@ -168,15 +199,19 @@ class InstanceExplainerTest {
                           node ->
                               new JournalQuery(
                                       rules,
-                                      subject.lookupsAt(node),
+                                      node,
+                                      lookups.apply(node),
                                       journals.get(node),
                                       EpochOffset.NONE,
+                                      core == Core.NEW
+                                          ? InquiredStates.opener(SECRET)
+                                          : OldStateReader::new,
                                       mayGoOn)
                                   .ask(epochs)));
       return new InstanceExplainer(subject, nodes, FOREVER).tell(1 + random.nextInt(8));
     }
 
-    Verdict verdictIfItWere(SingleRulePlan rule, String formula, Instance instance) {
+    Verdict verdictIfItWere(ExplainedRule rule, String formula, Instance instance) {
       String text = "rule same on " + rule.triggerText() + " expect " + formula;
       var other = new RandomCase(given.topology(), List.of(text), given.batches());
       return new Oracle(other.compile(), trace, Knowledge.BY_EPOCH)
@@ -185,16 +220,23 @@ class InstanceExplainerTest {
     }
 
     /** Half of them have a checkpoint. */
-    List<Journal> journals(boolean mayPurge) {
+    List<ClosedJournal> journals(boolean mayPurge) {
       return given.batches().stream().map(batches -> journal(batches, mayPurge)).toList();
     }
 
-    private Journal journal(List<Batch> batches, boolean mayPurge) {
-      Journal whole = new Journal(batches, 0, Optional.empty());
+    private ClosedJournal journal(List<Batch> batches, boolean mayPurge) {
+      ClosedJournal whole = new ClosedJournal(batches, 0, Optional.empty());
       if (random.nextBoolean()) {
         return whole;
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
+      if (core == Core.NEW) {
+        var settler =
+            new obligo.engine.settler.Settler(0, whole, SECRET, 0, null, SettlerLimits.USUAL);
+        settler.addPlan(PlanCache.compile(rules));
+        byte[] checkpoint = settler.checkpoint(random.nextLong(first, whole.next() + 1));
+        return new ClosedJournal(batches, first, Optional.of(checkpoint));
+      }
       Settler settler =
           new Settler(
               0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
@@ -204,42 +246,12 @@ class InstanceExplainerTest {
       ByteWriter checkpoint = new ByteWriter();
       Format.CHECKPOINT.writeHeader(checkpoint);
       settler.save(checkpoint);
-      return new Journal(batches, first, Optional.of(checkpoint.toByteArray()));
+      return new ClosedJournal(batches, first, Optional.of(checkpoint.toByteArray()));
     }
 
     String describe(Instance instance, InstanceHistory story) {
       return "seed %d, %s: %s%n%s"
           .formatted(seed, instance.describe(rules), given.rules().get(instance.rule()), story);
-    }
-  }
-
-  private record Journal(List<Batch> batches, long first, Optional<byte[]> checkpoint)
-      implements SavedEpochs {
-    @Override
-    public long next() {
-      var end = batches.getLast().next();
-      return end.epoch() + (end.offset() > 0 ? 1 : 0);
-    }
-
-    @Override
-    public boolean closed() {
-      return true;
-    }
-
-    @Override
-    public Batch read(long epoch) {
-      assertThat(epoch).isBetween(first, next() - 1);
-      return Batches.join(epoch, Batches.of(epoch, batches));
-    }
-
-    @Override
-    public void saveCheckpoint(byte[] newest, Runnable whenSaved) {
-      throw new AssertionError("a story changes nothing");
-    }
-
-    @Override
-    public void releaseBefore(long epoch) {
-      throw new AssertionError("a story changes nothing");
     }
   }
 }

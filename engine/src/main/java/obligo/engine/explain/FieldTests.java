@@ -1,29 +1,27 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.util.List;
 import obligo.formats.EvidenceTexts;
 import obligo.language.Comparison;
+import obligo.language.Conditions;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.model.Event;
-import obligo.model.Field;
 
 /** Runs tests on events as they were saved. Monitors run them on digests instead. */
 final class FieldTests {
   private FieldTests() {}
 
-  static Literal valueOf(Event event, Field field) {
-    int slot = field.slot();
-    return switch (field.type()) {
-      case INT, BOOL, NODE -> new Literal.Word(event.words()[slot]);
-      case UUID -> new Literal.Uuid(event.words()[slot], event.words()[slot + 1]);
-      case TEXT -> new Literal.Text(event.texts()[slot]);
-    };
-  }
-
   static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
     return tests.stream()
-        .allMatch(test -> passes(test, valueOf(event, test.simple().field()), trigger));
+        .allMatch(
+            test ->
+                switch (test) {
+                  case FieldTest.Simple simple ->
+                      !simple.field().isAbsentIn(event)
+                          && passes(simple, Literal.of(event, simple.field()), trigger);
+                  case FieldTest.General(var condition) -> Conditions.passes(condition, event);
+                });
   }
 
   /** The tests that give the same result on an event whose long texts have been cut. */
@@ -32,8 +30,8 @@ final class FieldTests {
   }
 
   private static FieldTest forCutTexts(FieldTest test, Event event) {
-    return switch (test.simple()) {
-      case FieldTest.Bound _ -> test;
+    return switch (test) {
+      case FieldTest.Bound _, FieldTest.General _ -> test;
       case FieldTest.Constant(var field, var comparison, var constant) ->
           new FieldTest.Constant(field, comparison, cut(constant, event));
       case FieldTest.OneOf(var field, var values) ->
@@ -47,10 +45,10 @@ final class FieldTests {
         : value;
   }
 
-  private static boolean passes(FieldTest test, Literal value, Event trigger) {
-    return switch (test.simple()) {
+  private static boolean passes(FieldTest.Simple test, Literal value, Event trigger) {
+    return switch (test) {
       case FieldTest.Bound(_, var comparison, var other) ->
-          holds(comparison, value, valueOf(trigger, other));
+          holds(comparison, value, Literal.of(trigger, other));
       case FieldTest.Constant(_, var comparison, var constant) ->
           holds(comparison, value, constant);
       case FieldTest.OneOf(_, var values) -> values.contains(value);

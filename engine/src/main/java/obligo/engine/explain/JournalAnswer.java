@@ -1,4 +1,4 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.util.List;
 import java.util.Map;
@@ -33,11 +33,13 @@ public record JournalAnswer(
    *
    * @param index of the first of those events
    * @param event that event, with long texts cut; given only for a node's first few matches
+   * @param fields those that were asked for, if the lookup wants each event by itself
    */
   public record Match(
       long epoch,
       int query,
       int amount,
       @Nullable Integer index,
-      @Nullable Map<String, Object> event) {}
+      @Nullable Map<String, Object> event,
+      @Nullable Map<String, String> fields) {}
 }

@@ -1,15 +1,14 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import obligo.monitor.logic.CoreFormula;
-import obligo.monitor.logic.Progression;
+import java.util.function.Supplier;
+import obligo.model.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Progresses one instance through its answers, as if each epoch had been heard of the moment it
@@ -22,39 +21,31 @@ final class Replay {
   /** Progressions, times the answers that each of them reads. */
   private static final long MOST_WORK = 500_000;
 
-  private record Step(long from, long epoch, List<String> news, CoreFormula residual) {}
+  private record Step(long from, long epoch, List<String> news, Supplier<String> residual) {}
 
   private final ExplainedInstance subject;
-  private final RecordedAnswer[][] byQuery;
+
   private final List<RecordedAnswer> recorded;
-  private final Progression progression = new Progression();
+  private final Proof.Progress progress;
   private final List<Step> steps = new ArrayList<>();
   private long stepsLeftOut;
-  private CoreFormula residual;
+  private Proof.Left left;
   private long now;
   private boolean gaveUp;
 
-  /** The answers are by node, and begin at {@code from}. It goes no further than {@code last}. */
-  Replay(ExplainedInstance subject, Map<Integer, JournalAnswer> answers, long from, long last) {
+  /** The answers are by question. It goes no further than {@code last}. */
+  Replay(ExplainedInstance subject, Proof proof, List<List<RecordedAnswer>> answers, long last) {
     this.subject = subject;
-    byQuery =
-        subject.rule().queries().stream()
-            .map(
-                query ->
-                    subject.nodesOf(query).stream()
-                        .map(
-                            node ->
-                                new RecordedAnswer(subject, query, node, from, answers.get(node)))
-                        .toArray(RecordedAnswer[]::new))
-            .toArray(RecordedAnswer[][]::new);
-    recorded = Arrays.stream(byQuery).flatMap(Arrays::stream).toList();
-    residual = subject.rule().compiled.formula();
+    recorded = answers.stream().flatMap(List::stream).toList();
+    progress = proof.begin(answers);
     now = subject.epoch() - 1;
+    left = advanceTo(subject.epoch());
     run(Math.min(last, recorded.stream().mapToLong(RecordedAnswer::end).max().orElse(-1)));
   }
 
-  CoreFormula residual() {
-    return residual;
+  /** Null if the answers fix none. */
+  @Nullable Verdict verdict() {
+    return left.verdict();
   }
 
   /** The epoch of the last step. */
@@ -68,11 +59,11 @@ final class Replay {
   }
 
   InstanceHistory story(String outcome, boolean decided, List<String> notes) {
-    FormulaPrinter printer = subject.rule().printer;
+
     return new InstanceHistory(
         outcome,
         decided ? subject.shown(now) : null,
-        recorded.stream().map(RecordedAnswer::obligation).toList(),
+        recorded.stream().filter(RecordedAnswer::isAsked).map(RecordedAnswer::obligation).toList(),
         steps.stream()
             .map(
                 step ->
@@ -80,7 +71,7 @@ final class Replay {
                         subject.shown(step.from),
                         subject.shown(step.epoch),
                         step.news,
-                        printer.of(step.residual)))
+                        step.residual.get()))
             .toList(),
         stepsLeftOut,
         notes);
@@ -89,28 +80,21 @@ final class Replay {
   private void run(long last) {
     TreeSet<Long> changes = new TreeSet<>();
     recorded.forEach(each -> each.changes().forEach(changes::add));
-    advanceTo(subject.epoch());
-    for (long work = 0;
-        !(residual instanceof CoreFormula.Truth) && now < last;
-        work += recorded.size()) {
+    for (long work = 0; left.verdict() == null && now < last; work += left.work()) {
       if (work > MOST_WORK) {
         gaveUp = true;
         return;
       }
       long next = Math.min(last, Objects.requireNonNullElse(changes.higher(now), last));
-      for (int i = 0; i < progression.awaited().size(); i++) {
-        next = Math.min(next, progression.awaited().epoch(i));
-      }
       // A stop just before shows what the quiet epochs have done by themselves.
-      advanceTo(Math.max(now + 1, next - 1));
+      left = advanceTo(Math.max(now + 1, Math.min(next, left.due()) - 1));
     }
   }
 
-  private void advanceTo(long epoch) {
+  private Proof.Left advanceTo(long epoch) {
     Set<String> heard = new LinkedHashSet<>();
     recorded.forEach(each -> each.reveal(epoch, heard::add));
-    progression.begin(query -> byQuery[query], subject.epoch());
-    residual = progression.progress(residual, subject.past());
+    Proof.Left rest = progress.after(epoch);
     List<String> news = new ArrayList<>(heard.stream().limit(NEWS_A_STEP).toList());
     if (heard.size() > NEWS_A_STEP) {
       news.add("and " + (heard.size() - NEWS_A_STEP) + " more");
@@ -119,12 +103,13 @@ final class Replay {
         news.isEmpty()
             && steps.size() > 1
             && steps.getLast().news.isEmpty()
-            && !(residual instanceof CoreFormula.Truth);
-    steps.add(new Step(stillQuiet ? steps.removeLast().from : now + 1, epoch, news, residual));
+            && rest.verdict() == null;
+    steps.add(new Step(stillQuiet ? steps.removeLast().from : now + 1, epoch, news, rest.text()));
     if (steps.size() > 2 * STEPS_AT_EACH_END) {
       steps.remove(STEPS_AT_EACH_END);
       stepsLeftOut++;
     }
     now = epoch;
+    return rest;
   }
 }

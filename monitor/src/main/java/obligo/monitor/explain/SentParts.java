@@ -1,33 +1,18 @@
 package obligo.monitor.explain;
 
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import obligo.engine.explain.Travel;
+import obligo.engine.explain.Travel.Part;
 import obligo.language.Rule;
 import obligo.model.Field;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.owner.SentSubformulas;
 import obligo.monitor.plan.Subformula;
-import org.jspecify.annotations.Nullable;
 
-/**
- * What an owner remembers of the form in which one instance's obligations travelled.
- *
- * @param known false if the owner has restarted since, has forgotten, or has not come so far
- * @param subformulas the parts that travelled whole. All else was asked for as atoms
- */
-public record Travel(boolean known, List<Part> subformulas) {
-  public static final Travel UNKNOWN = new Travel(false, List.of());
-  public static final Travel AS_ATOMS = new Travel(true, List.of());
-
-  /**
-   * A subformula that travelled.
-   *
-   * @param fields the fields of the triggering event that went with it
-   * @param to the node or partition that was to progress it
-   * @param through the partition whose hub passed it on, or null if it went straight there
-   */
-  public record Part(String formula, List<String> fields, String to, @Nullable String through) {}
+/** Reads what an owner remembers of the subformulas that it sent. */
+public final class SentParts {
+  private SentParts() {}
 
   /**
    * Asks an owner, on its own thread, about the instance of a rule at this internal epoch and
@@ -41,7 +26,7 @@ public record Travel(boolean known, List<Part> subformulas) {
         .subformulasSent(epoch, index)
         .map(all -> all.stream().flatMap(sent -> describe(sent, rule, names)).toList())
         .map(parts -> new Travel(true, parts))
-        .orElse(UNKNOWN);
+        .orElse(Travel.UNKNOWN);
   }
 
   /** Nothing if the subformula is no part of this rule. */

@@ -1,4 +1,4 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.math.BigDecimal;
 import java.util.Optional;
@@ -12,6 +12,11 @@ import obligo.model.Topology;
 /** Values as people type them, without quotes. */
 final class Literals {
   private Literals() {}
+
+  /** A field that serves to write and read a constant of this type. */
+  static Field of(FieldType type) {
+    return new Field("", type, 0);
+  }
 
   static String write(Literal value, Field field, Topology topology) {
     FieldType type = field.type();

@@ -1,4 +1,4 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
 import obligo.formats.BytePatterns;
 import obligo.formats.EventJson;
@@ -15,9 +16,11 @@ import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.Trigger;
+import obligo.language.Value;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.model.FieldType;
 import obligo.model.SavedEpochs;
 
 /** Looks through a journal for the events that have some value in any of their fields. */
@@ -80,9 +83,37 @@ public final class Search {
     return triggers(event, node, rule, UnaryOperator.identity());
   }
 
-  /** The same for an event that a search has found, whose long texts are cut. */
+  /**
+   * The same for an event that a search has found, whose long texts are cut. Where {@link
+   * #needsWholeTexts}, it is true if it may be.
+   */
   public static boolean hitTriggers(Event found, int node, Rule rule) {
-    return triggers(found, node, rule, tests -> FieldTests.forCutTexts(tests, found));
+    return triggers(
+        found,
+        node,
+        rule,
+        tests ->
+            FieldTests.forCutTexts(
+                needsWholeTexts(found, rule)
+                    ? tests.stream().filter(FieldTest.Simple.class::isInstance).toList()
+                    : tests,
+                found));
+  }
+
+  /** Whether a general test of the rule's trigger reads a text that may have been cut in a hit. */
+  public static boolean needsWholeTexts(Event found, Rule rule) {
+    return rule.trigger() instanceof Trigger.OnEvent on
+        && on.type().id() == found.type()
+        && EvidenceTexts.wereCut(found)
+        && on.tests().stream()
+            .flatMap(
+                test ->
+                    test instanceof FieldTest.General(var condition)
+                        ? condition.leaves()
+                        : Stream.empty())
+            .anyMatch(
+                leaf ->
+                    leaf instanceof Value.OwnField(var field) && field.type() == FieldType.TEXT);
   }
 
   private static boolean triggers(
@@ -150,7 +181,7 @@ public final class Search {
         event.type() < 0 || event.type() >= byType.size()
             ? List.<Wanted>of()
             : byType.get(event.type())) {
-      if (FieldTests.valueOf(event, wanted.field).equals(wanted.value)) {
+      if (!wanted.field.isAbsentIn(event) && Literal.of(event, wanted.field).equals(wanted.value)) {
         return true;
       }
     }

@@ -1,4 +1,4 @@
-package obligo.monitor.explain;
+package obligo.engine.explain;
 
 import java.util.List;
 import java.util.Map;

@@ -1,0 +1,9 @@
+package obligo.node;
+
+import obligo.node.deployment.Core;
+
+class ExplainOnOldCoreTest extends ExplainTest {
+  ExplainOnOldCoreTest() {
+    super(Core.OLD);
+  }
+}
