@@ -68,12 +68,13 @@ record Spelling(PlannedRule rule, ExplainedInstance subject) {
     for (FieldTest test : atom.tests()) {
       if (!(test instanceof FieldTest.General(var condition))) {
         tests.add(test);
-      } else if (owners.contains(condition)) {
-        continue;
-      } else if (planned.query() instanceof Query.States || Mentions.goesBeyondTrigger(condition)) {
-        tests.add(keyTest((Condition.Compare) condition, planned));
-      } else {
-        tests.add(new FieldTest.General(filledIn(condition)));
+      } else if (!owners.contains(condition)) {
+        boolean isKey =
+            planned.query() instanceof Query.States || Mentions.goesBeyondTrigger(condition);
+        tests.add(
+            isKey
+                ? keyTest((Condition.Compare) condition, planned)
+                : new FieldTest.General(filledIn(condition)));
       }
     }
     return tests;
