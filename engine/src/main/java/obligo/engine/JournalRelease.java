@@ -63,7 +63,7 @@ final class JournalRelease {
     long keepFrom = Math.min(Math.min(announced, ofTheCluster), journal.next());
     if (keepFrom > checkpointed) {
       journal.saveCheckpoint(
-          settler.checkpoint(keepFrom),
+          settler.checkpoint(keepFrom, journal.first()),
           () -> {
             checkpointed = Math.max(checkpointed, keepFrom);
             journal.releaseBefore(checkpointed);

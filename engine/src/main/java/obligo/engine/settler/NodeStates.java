@@ -24,7 +24,7 @@ import obligo.protocol.Matches;
  * only thing that a settler cannot work out again from a trimmed journal.
  */
 final class NodeStates {
-  /** A history of no more values is kept as far back as the journal is, for explanations. */
+  /** A history of no more values is small, and may be kept for longer than monitors need it. */
   private static final int FEW_VALUES = 4096;
 
   private final SavedEpochs journal;
@@ -93,14 +93,13 @@ final class NodeStates {
   }
 
   /** Forgets what no epoch from this one on needs, and writes each history after its name. */
-  byte[] checkpoint(long keepFrom) {
+  byte[] checkpoint(long keepFrom, long ifSmallFrom) {
     var out = new ByteWriter();
     Format.NODE_CHECKPOINT.writeHeader(out);
     out.writeVarint(histories.size());
     histories.forEach(
         (name, history) -> {
-          long first =
-              history.holdsAtMost(FEW_VALUES) ? Math.min(keepFrom, journal.first()) : keepFrom;
+          long first = history.holdsAtMost(FEW_VALUES) ? Math.min(keepFrom, ifSmallFrom) : keepFrom;
           history.forgetBefore(Math.min(first, history.next()));
           out.writeText(name);
           history.write(out);

@@ -231,13 +231,18 @@ public final class Settler implements Answerer {
    * earlier epoch any more: states are unknown there.
    */
   public byte[] checkpoint(long keepFrom) {
+    return checkpoint(keepFrom, keepFrom);
+  }
+
+  /** The same, but a small state is kept from an earlier epoch on, for explanations. */
+  public byte[] checkpoint(long keepFrom, long ifSmallFrom) {
     if (!knowsItsStates()) {
       throw new IllegalStateException(
           "A checkpoint would lose the states that are not yet declared");
     }
     long first = Math.min(keepFrom, saved.next());
     replayStates(first, Long.MAX_VALUE);
-    return states.checkpoint(first);
+    return states.checkpoint(first, ifSmallFrom);
   }
 
   private boolean open(Request request) {

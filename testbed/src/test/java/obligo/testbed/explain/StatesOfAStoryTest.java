@@ -95,7 +95,7 @@ class StatesOfAStoryTest {
     var settler =
         new Settler(0, journal, 7, 0, journal.checkpoint().orElse(null), SettlerLimits.USUAL);
     settler.addPlan(PlanCache.compile(RULES));
-    return settler.checkpoint(keepFrom);
+    return settler.checkpoint(keepFrom, 10);
   }
 
   private static Event event(int type, long id) {
