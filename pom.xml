@@ -20,6 +20,7 @@
     <module>sources</module>
     <module>verdicts</module>
     <module>transport</module>
+    <module>migration</module>
     <module>engine</module>
     <module>monitor</module>
     <module>storage</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

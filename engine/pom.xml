@@ -27,5 +27,9 @@
       <groupId>dev.obligo</groupId>
       <artifactId>obligo-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
+      <artifactId>obligo-migration</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,10 +1,12 @@
 package obligo.backtest;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
@@ -173,6 +175,15 @@ public final class VirtualCluster {
   /** Says which monitors are started from now on. */
   public void use(Core chosen) {
     core = chosen;
+  }
+
+  /** Stops every monitor, deposed ones too. Those that are started later are of the new core. */
+  public void upgrade() {
+    Arrays.stream(seats)
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .forEach(VirtualMonitor::stop);
+    core = Core.NEW;
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -440,12 +451,19 @@ public final class VirtualCluster {
         send(from, new Address(to.participant(), seat), packet);
       }
     } else {
+      Core sender = core;
       conditions.carry(
-          from, to, packet, delayMs -> time.after(delayMs, () -> deliver(from, to, packet)));
+          from,
+          to,
+          packet,
+          delayMs -> time.after(delayMs, () -> deliver(sender, from, to, packet)));
     }
   }
 
-  private void deliver(Address from, Address to, byte[] packet) {
+  private void deliver(Core sender, Address from, Address to, byte[] packet) {
+    if (sender != core) {
+      return; // Processes of different cores do not connect.
+    }
     VirtualMonitor receiver = seats[to.participant()][to.replica()];
     if (Relay.takes(packet)) {
       Relay.forward(layout, to, from, packet, (next, passed) -> send(to, next, passed));

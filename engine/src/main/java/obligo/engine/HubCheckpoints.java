@@ -31,7 +31,12 @@ final class HubCheckpoints {
   }
 
   void restore(GlobalOwner owner) {
-    producer.checkpoint().map(Format.HUB_CHECKPOINT::open).ifPresent(owner::resume);
+    byte[] saved = producer.checkpoint().orElse(null);
+    if (saved != null && Format.CHECKPOINT.isFormatOf(saved)) {
+      owner.inherit(Format.CHECKPOINT.open(saved));
+    } else if (saved != null) {
+      owner.resume(Format.HUB_CHECKPOINT.open(saved));
+    }
   }
 
   void step(GlobalOwner owner, long nowMs) {

@@ -15,6 +15,9 @@ import obligo.engine.session.Sessions;
 import obligo.engine.settler.Settler;
 import obligo.engine.store.Tables;
 import obligo.formats.AddedTypes;
+import obligo.language.State;
+import obligo.migration.OldInstances;
+import obligo.migration.OldStates;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -68,13 +71,19 @@ public final class NodeMonitor implements Monitor {
     producer = context.newProducer();
     var types = new AddedTypes(() -> producer.rulebook().versions().getLast().ruleSet().schema());
     journal = new TranslatedEpochs(stored, types::numbered);
+    List<State> states = context.rulebook().version(1).ruleSet().states();
     settler =
         new Settler(
             self,
             journal,
             cache.digestSecret(),
             cache.pastEpochs(),
-            journal.checkpoint().orElse(null),
+            journal
+                .checkpoint()
+                .map(
+                    saved ->
+                        OldStates.translate(saved, states, cache.digestSecret(), journal.first()))
+                .orElse(null),
             context.limits().ofSettler());
     fingerprints = new Fingerprints(context.fingerprintBits());
     sessions = new Sessions(context.layout(), self, wire, new Host(), fingerprints);
@@ -109,6 +118,11 @@ public final class NodeMonitor implements Monitor {
     }
     if (owner == null && producer.leased()) {
       transport.open(producer.fencingToken(), nowMs);
+      plans.inherit(
+          OldInstances.read(
+              producer.checkpoint(),
+              journal.checkpoint().filter(_ -> durability.isReplicated()),
+              plans.rulebook()));
       durable = newDurablePath();
       owner =
           new EventOwner(
@@ -154,12 +168,22 @@ public final class NodeMonitor implements Monitor {
             ? started
             : context.throttle().allow(started, journal.next());
     isLeft |= leased.step(end, nowMs);
-    release.step(() -> Math.min(leased.lowWatermark(), lasting.lowWatermark()), nowMs);
+    release.step(() -> lowWatermark(leased, lasting), nowMs);
     tellTheHub();
     if (!isLeft) {
       sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
     }
     return isLeft ? nowMs : dueMs;
+  }
+
+  /** Any release would replace the old core's checkpoint, so none comes while that is needed. */
+  private long lowWatermark(EventOwner leased, DurablePath lasting) {
+    long first = Math.min(leased.lowWatermark(), lasting.lowWatermark());
+    if (first < plans.inherited().end()) {
+      return 0;
+    }
+    plans.inherited().forget();
+    return first;
   }
 
   private void tellTheHub() {

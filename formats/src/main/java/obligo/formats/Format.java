@@ -156,6 +156,11 @@ public enum Format {
     return require(in.readVarint());
   }
 
+  /** Whether these bytes begin as any version of this format does. */
+  public boolean isFormatOf(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == tag;
+  }
+
   /** A reader of what follows the header of these bytes. Throws as {@link #readHeader} does. */
   public ByteReader open(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);

@@ -58,7 +58,7 @@ final class Catalogue {
     QueryName name = new Naming("state").with(state.name()).fields(state.fromKey()).name();
     Query query = query(name, id -> new Query.States(id, name, state));
     var none = new Parameters(Projection.of(trigger, Stream.empty()), false);
-    return new Request(nameOf(state.name(), atom), query, tests.keyParts(), none, tests.entry());
+    return new Request(nameOf(atom), query, tests.keyParts(), none, tests.entry());
   }
 
   private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Report reported) {
@@ -74,8 +74,7 @@ final class Catalogue {
             id ->
                 new Query.Events(
                     id, name, index, new Filter(tests.filter(), parameters), reported));
-    return new Request(
-        nameOf(atom.type().name(), atom), query, tests.keyParts(), parameters, tests.entry());
+    return new Request(nameOf(atom), query, tests.keyParts(), parameters, tests.entry());
   }
 
   private Index index(EventType type, List<Field> key) {
@@ -85,7 +84,12 @@ final class Catalogue {
   }
 
   /** By the text of the atom alone, so that it outlives any change in how keys are chosen. */
-  private static QueryName nameOf(String subject, Atom atom) {
+  static QueryName nameOf(Atom atom) {
+    String subject =
+        switch (atom) {
+          case EventAtom events -> events.type().name();
+          case StateAtom state -> state.state().name();
+        };
     return new Naming("atom").with(subject).tests(atom.tests()).with(atom.place()).name();
   }
 }

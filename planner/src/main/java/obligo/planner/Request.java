@@ -9,6 +9,13 @@ import obligo.model.Epochs;
 /** A {@link Lookup} before it is known how the formula uses it. */
 record Request(
     QueryName name, Query query, List<KeyPart> key, Parameters parameters, Glossary.Entry entry) {
+  /** The request behind a lookup that is no later step. */
+  static Request of(Lookup lookup) {
+    var entry = new Glossary.Entry(List.of(), List.of(), lookup.place(), List.of(), List.of());
+    return new Request(
+        lookup.name(), lookup.query(), lookup.keyParts(), lookup.parameters(), entry);
+  }
+
   boolean isLaterStep() {
     return !entry.follows().isEmpty();
   }

@@ -1,12 +1,16 @@
 package obligo.planner;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.language.Formula.Atom;
 import obligo.language.Rule;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
 import obligo.logic.Glossary;
 import obligo.logic.Occurrence;
+import obligo.logic.SlotUse;
 import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,26 @@ public record RulePlan(
    */
   public RulePlan following(Facts facts) {
     return steps.isEmpty() ? this : steps.extend(this, facts);
+  }
+
+  /** The slot of one of the rule's atoms, or -1 if its formula turned out not to need it. */
+  public int slotOf(Atom atom) {
+    return slotNames().indexOf(Catalogue.nameOf(atom));
+  }
+
+  /**
+   * A plan for another formula over the same slots, which asks only for what that one reads. It is
+   * an error if this plan has later steps, or if the formula names a fixed epoch.
+   */
+  public RulePlan proving(Formula other) {
+    var uses = SlotUse.of(other, 0, 0).stream().collect(groupingBy(SlotUse::slot));
+    List<Lookup> narrowed =
+        lookups.stream()
+            .map(
+                each ->
+                    Request.of(each).lookup(each.slot(), uses.getOrDefault(each.slot(), List.of())))
+            .toList();
+    return new RulePlan(number, source, other, narrowed, glossary, steps);
   }
 
   RulePlan of(int otherNumber, Rule other) {

@@ -28,6 +28,7 @@ class LayeringTest {
           "sources",
           "verdicts",
           "transport",
+          "migration",
           "engine",
           "monitor",
           "storage",
@@ -38,6 +39,7 @@ class LayeringTest {
           "kafka",
           "testbed");
   private static final String[] CORE = {
+    "obligo.migration..",
     "obligo.engine..",
     "obligo.logic..",
     "obligo.planner..",

@@ -1,5 +1,7 @@
 package obligo.engine.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -242,7 +244,7 @@ public final class EventOwner {
     if (instances != null && areAllDurable(instances)) {
       pending.pack(instances);
     } else if (instances != null) {
-      recovering = new Owed(instances, read(nextToRecover).events(), 0);
+      recovering = new Owed(instances, eventsIfKept(nextToRecover), 0);
       work += recovering.events.size();
     }
     nextToRecover = pending.firstPendingFrom(nextToRecover + 1);
@@ -256,13 +258,14 @@ public final class EventOwner {
     }
     paths.jobs.noteReturn();
     EpochInstances instances = pending.epochInstances(resumed.epoch);
-    List<Event> events = read(resumed.epoch).events();
+    List<Event> events = eventsIfKept(resumed.epoch);
     for (int i = 0; instances != null && i < resumed.entriesAndRules.size(); i += 2) {
       int entry = resumed.entriesAndRules.getInt(i);
       int rule = resumed.entriesAndRules.getInt(i + 1);
       if (instances.isOpen(entry) && !isDurable(resumed.epoch, rule)) {
         int index = instances.index(entry);
-        paths.jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, events.get(index)));
+        Event trigger = requireNonNull(triggerAt(resumed.epoch, index, events));
+        paths.jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, trigger));
       }
     }
     return 1L + events.size() + resumed.entriesAndRules.size() / 2;
@@ -290,14 +293,37 @@ public final class EventOwner {
     return journal.closed() || epoch < journal.next();
   }
 
+  /** The old core let journals drop the epochs of the instances that it left. */
+  private List<Event> eventsIfKept(long epoch) {
+    return epoch < Math.min(journal.first(), plans.inherited().end())
+        ? List.of()
+        : read(epoch).events();
+  }
+
+  /** Null if the epoch has been sent again with fewer events. */
+  private @Nullable Event triggerAt(long epoch, int index, List<Event> events) {
+    Event inherited = plans.inherited().trigger(epoch, index);
+    if (inherited != null) {
+      return inherited;
+    } else if (index < events.size()) {
+      return events.get(index);
+    }
+    requireKept(epoch);
+    return null;
+  }
+
   private Batch read(long epoch) {
+    requireKept(epoch);
+    return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
+  }
+
+  private void requireKept(long epoch) {
     if (epoch < journal.first()) {
       throw new BadInput(
           "the journal no longer has epoch "
               + epoch
               + ", whose verdicts the log lacks. Restore every process from the same copy");
     }
-    return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
   }
 
   private long openLive(Owed owed, int budget) {
@@ -348,16 +374,15 @@ public final class EventOwner {
         continue;
       }
       int index = instances.index(entry);
+      Event trigger = triggerAt(owed.epoch, index, owed.events);
       boolean isLost =
-          checksTriggers
-              && (index >= owed.events.size()
-                  || !pending.triggers(instances, entry, owed.events.get(index)));
+          checksTriggers && trigger != null && !pending.triggers(instances, entry, trigger);
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++, work++) {
         int rule = instances.rule(entry, slot);
         if (!instances.isOpen(entry, slot) || isDurable(owed.epoch, rule)) {
           continue;
         }
-        if (isLost) {
+        if (trigger == null || isLost) {
           pending.decide(
               instances,
               entry,
@@ -365,7 +390,7 @@ public final class EventOwner {
               Verdict.UNDECIDED,
               new Evidence(null, PendingInstances.TRIGGER_LOST));
         } else {
-          paths.jobs.add(new OpenInstance(owed.epoch, entry, index, rule, owed.events.get(index)));
+          paths.jobs.add(new OpenInstance(owed.epoch, entry, index, rule, trigger));
         }
       }
     }

@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -92,7 +93,10 @@ final class Job implements SlowLanes.Holder {
     open++;
     firstEpoch = Math.min(firstEpoch, instance.epoch());
     firstUnoffered = Math.min(firstUnoffered, instance.epoch());
-    wake(rows.add(instance, plan.rule(instance.rule())));
+    RulePlan rule = plan.rule(instance.rule());
+    Optional<RulePlan> remainder =
+        owner.plans().inherited().remainderOf(instance.epoch(), instance.index(), rule);
+    wake(rows.add(instance, remainder.orElse(rule)));
   }
 
   void wake(int row) {

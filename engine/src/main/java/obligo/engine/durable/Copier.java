@@ -66,10 +66,11 @@ final class Copier {
       if (open.isOpen(entry, slot) && rules.isLasting(next, open.rule(entry, slot))) {
         int index = open.index(entry);
         int rule = open.rule(entry, slot);
+        Event trigger = context.plans().inherited().trigger(next, index);
+        trigger = trigger == null && index < events().size() ? events().get(index) : trigger;
         // Only an earlier monitor can have seen another event there.
-        if (next >= firstOwnEpoch
-            || (index < events().size() && pending.triggers(next, rule, events().get(index)))) {
-          owner.adopt(new InstanceId(next, entry, rule), events().get(index), index);
+        if (trigger != null && (next >= firstOwnEpoch || pending.triggers(next, rule, trigger))) {
+          owner.adopt(new InstanceId(next, entry, rule), trigger, index);
         } else {
           pending.decide(
               open,

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import obligo.engine.owner.Waits;
+import obligo.logic.Residual;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.planner.Lookup;
@@ -62,6 +63,11 @@ final class DurableOwner {
   /** Takes an open instance, for which it has had no answer. */
   void adopt(InstanceId id, Event trigger, int index) {
     StoredInstance instance = instances.create(id, trigger, index);
+    context
+        .plans()
+        .inherited()
+        .remainderOf(id.epoch(), index, instance.rule)
+        .ifPresent(rest -> instance.residual = new Residual(rest.formula(), id.epoch()));
     nodes.introduce(instance);
     if (staysOpen(instance)) {
       instances.put(instance);

@@ -2,6 +2,7 @@ package obligo.engine.durable;
 
 import java.util.List;
 import obligo.engine.store.Tables;
+import obligo.migration.OldInstances;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recopier {
   private final SavedEpochs journal;
+  private final OldInstances inherited;
   private final Tables tables;
   private final VerdictProducer producer;
   private final DurableOwner owner;
@@ -32,6 +34,7 @@ final class Recopier {
   /** The store has the open instances of the epochs before {@code copied}. */
   Recopier(DurableContext context, VerdictProducer producer, DurableOwner owner, long copied) {
     journal = context.journal();
+    inherited = context.plans().inherited();
     tables = context.tables();
     this.producer = producer;
     this.owner = owner;
@@ -68,9 +71,10 @@ final class Recopier {
 
   private void copy(ShelfKey key, int index) {
     List<Event> all = eventsOf(key.epoch());
-    if (index < all.size()
-        && producer.pending().triggers(key.epoch(), key.rule(), all.get(index))) {
-      owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), all.get(index), index);
+    Event trigger = inherited.trigger(key.epoch(), index);
+    trigger = trigger == null && index < all.size() ? all.get(index) : trigger;
+    if (trigger != null && producer.pending().triggers(key.epoch(), key.rule(), trigger)) {
+      owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index);
     } else {
       producer
           .shelved()

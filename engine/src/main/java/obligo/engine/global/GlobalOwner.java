@@ -14,7 +14,9 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
+import obligo.logic.Formula;
 import obligo.logic.Residual;
+import obligo.migration.OldResiduals;
 import obligo.model.Layout;
 import obligo.planner.Plan;
 import obligo.planner.ResidualCodec;
@@ -197,6 +199,19 @@ public final class GlobalOwner {
       Residual residual = ResidualCodec.read(in, plans.version(name.version()).rule(name.number()));
       if (rules.get(name) instanceof StartRule start) {
         start.resume(residual);
+      }
+    }
+  }
+
+  /** The same for a checkpoint of the old core, which differs only in the form of its residuals. */
+  public void inherit(ByteReader in) {
+    var residuals = new OldResiduals(plans.rulebook());
+    while (in.hasMore()) {
+      var name = new Name(in.readInt(), in.readInt());
+      Formula rest =
+          residuals.read(in, name.version(), plans.version(name.version()).rule(name.number()));
+      if (rules.get(name) instanceof StartRule start) {
+        start.resume(new Residual(rest, start.newestEpoch()));
       }
     }
   }

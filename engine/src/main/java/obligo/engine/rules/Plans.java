@@ -11,6 +11,7 @@ import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.LookBacks;
 import obligo.language.Rulebook;
+import obligo.migration.OldInstances;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
@@ -27,12 +28,14 @@ public final class Plans {
   private final List<Plan> plans = new ArrayList<>();
   private final LongArrayList lookBacks = new LongArrayList();
   private Rulebook rulebook;
+  private OldInstances inherited;
 
   /** The listener gets the plan of each version, beginning with those of this rulebook. */
   public Plans(Rulebook rulebook, PlanCache cache, Consumer<Plan> listener) {
     this.rulebook = rulebook;
     this.cache = cache;
     this.listener = listener;
+    inherited = new OldInstances(rulebook);
     abandonments = new Abandonments(rulebook);
     follow(rulebook);
   }
@@ -63,6 +66,15 @@ public final class Plans {
       lookBacks.add(Arrays.stream(lookBacksOf(plan)).max().orElse(0));
       listener.accept(plan);
     }
+  }
+
+  /** Takes the instances that the old core left, each of which has a plan of its own. */
+  public void inherit(OldInstances instances) {
+    inherited = instances;
+  }
+
+  public OldInstances inherited() {
+    return inherited;
   }
 
   public PlanCache cache() {

@@ -62,6 +62,7 @@ final class Commands implements AutoCloseable {
       List<ProcessHandle> children = process.descendants().toList();
       process.destroyForcibly().onExit().join();
       children.forEach(ProcessHandle::destroyForcibly);
+      children.forEach(child -> child.onExit().join());
     }
   }
 

@@ -29,6 +29,7 @@ import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,8 +62,70 @@ class StoredClustersTest {
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {
+    unpack(name);
+    goOn(journal, core);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"level-1/replicated, replicated, true", "level-1/operands, replicated, false"})
+  void theNewCoreTakesOverAClusterOfTheOld(String name, String journal, boolean isKilled)
+      throws Exception {
+    unpack(name);
+    switchToTheNewCore();
+    if (isKilled) {
+      killInTheMiddle(journal);
+    }
+    goOn(journal, "new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "level-1/local, local, true",
+    "level-1/postponed, local, false",
+    "level-2/replicated, replicated, false"
+  })
+  @EnabledIfSystemProperty(
+      named = "stored.all",
+      matches = "true",
+      disabledReason = "it takes a minute")
+  void theNewCoreTakesOverTheOtherSamples(String name, String journal, boolean isKilled)
+      throws Exception {
+    theNewCoreTakesOverAClusterOfTheOld(name, journal, isKilled);
+  }
+
+  /** Kills every process once it has half of the rest of the trace, and has given a new verdict. */
+  private void killInTheMiddle(String journal) throws Exception {
+    List<String> rest = Files.readAllLines(sample.resolve("rest.jsonl"));
+    long logged = Files.readAllLines(sample.resolve("logged.jsonl")).size();
+    try (var commands = new Commands(sample)) {
+      commands.up(data().resolve("workload"), data(), "--journal", journal, "--core", "new");
+      for (List<String> batches : byNode(rest)) {
+        send(batches.subList(0, batches.size() / 2));
+      }
+      while (get("/v1/verdicts").count() <= logged) {
+        Thread.sleep(200);
+      }
+    }
+    Files.delete(data().resolve("processes.json"));
+  }
+
+  private void unpack(String name) throws IOException {
     unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
     moveToFreePorts();
+  }
+
+  /** No command does this. A process writes its label anew if it has none. */
+  private void switchToTheNewCore() throws IOException {
+    Path file = data().resolve("deployment.json");
+    JsonNode deployment = JsonMapper.shared().readTree(file);
+    ((ObjectNode) deployment.get("settings")).put("core", "new");
+    JsonMapper.shared().writeValue(file, deployment);
+    for (JsonNode process : deployment.get("processes")) {
+      Files.delete(data().resolve("data/" + process.get("name").asString() + "/owner"));
+    }
+  }
+
+  private void goOn(String journal, String core) throws Exception {
     List<String> logged = Files.readAllLines(sample.resolve("logged.jsonl"));
     Set<String> old = Set.copyOf(logged.stream().map(StoredClustersTest::outcome).toList());
     List<String> expected =
@@ -117,12 +180,19 @@ class StoredClustersTest {
   }
 
   private void sendTheRest() throws IOException, InterruptedException {
-    var byNode =
-        Files.readAllLines(sample.resolve("rest.jsonl")).stream()
-            .collect(groupingBy(batch -> Json.parse(batch).get("node").text()));
-    for (List<String> batches : byNode.values()) {
-      ask("POST", "/v1/batches", String.join("\n", batches)).close();
+    for (List<String> batches : byNode(Files.readAllLines(sample.resolve("rest.jsonl")))) {
+      send(batches);
     }
+  }
+
+  private static Collection<List<String>> byNode(List<String> batches) {
+    return batches.stream()
+        .collect(groupingBy(batch -> Json.parse(batch).get("node").text()))
+        .values();
+  }
+
+  private void send(List<String> batches) throws IOException, InterruptedException {
+    ask("POST", "/v1/batches", String.join("\n", batches)).close();
   }
 
   /** Names only the first few differences, since a sample may have a million verdicts. */
