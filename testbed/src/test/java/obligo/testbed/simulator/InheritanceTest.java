@@ -1,0 +1,115 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.monitor.Tuning;
+import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
+
+/** What the new core makes of a checkpoint of the old one, with replicated journals. */
+class InheritanceTest {
+  private static final String RULES =
+      """
+      event pay(k: int)
+      event refund(k: int)
+      event use(k: int)
+      event freeze(k: int)
+      event thaw(k: int)
+      state frozen(k) from freeze to thaw
+      rule final on t: pay at till expect always (not (refund(k == t.k) at bank))
+      rule usable on t: use at till expect not (frozen(k == t.k) at bank)
+      """;
+  private static final int TILL = 0;
+  private static final int BANK = 1;
+
+  private final Layout layout = new Layout(List.of(0, 0), 1);
+  private final RuleSet rules =
+      Rules.compile(RULES, new Topology(List.of("till", "bank"), Map.of()));
+  private final List<String> verdicts = new ArrayList<>();
+  private final VirtualCluster cluster =
+      new VirtualCluster(
+          new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 1, false),
+          new VirtualTime(),
+          new Conditions() {
+            @Override
+            public void carry(Address from, Address to, byte[] packet, LongConsumer afterMs) {
+              afterMs.accept(5);
+            }
+          },
+          (_, _, epoch, index, verdict, _) -> verdicts.add(epoch + "/" + index + " " + verdict));
+  private long next;
+
+  @Test
+  void anInstanceWithNoDeadlineMovesToTheStoreAndHoldsNoJournalBack() {
+    cluster.start();
+    seal(List.of(event("pay", 1), event("pay", 2)), List.of());
+    idleUntil(2_000);
+    assertThat(cluster.journal(TILL).first()).as("trimmed by the old core").isPositive();
+
+    restartOnTheNewCore(1);
+    idleUntil(4_000);
+    assertThat(cluster.journal(TILL).first()).isGreaterThan(2_000);
+    assertThat(cluster.journal(BANK).first()).isGreaterThan(2_000);
+
+    restartOnTheNewCore(2);
+    seal(List.of(), List.of(event("refund", 2)));
+    idleUntil(4_100);
+    assertThat(verdicts).containsExactly("0/1 " + Verdict.BROKEN);
+  }
+
+  @Test
+  void aKeyThatIsSetAgainInTheEpochOfARestateStaysOn() {
+    cluster.start();
+    cluster.save(BANK, new Batch(0, 0, List.of(), Batch.End.GAP, 0, false, false));
+    cluster.save(TILL, Batch.sealed(next++, List.of()));
+    seal(List.of(), List.of(event("freeze", 1), event("freeze", 2)));
+    cluster.save(
+        BANK, new Batch(2, 0, List.of(event("freeze", 1)), Batch.End.SEAL, 2, true, false));
+    cluster.save(TILL, Batch.sealed(next++, List.of()));
+    idleUntil(400);
+
+    restartOnTheNewCore(1);
+    seal(List.of(event("use", 1), event("use", 2)), List.of());
+    idleUntil(500);
+    assertThat(verdicts)
+        .containsExactlyInAnyOrder("400/0 " + Verdict.BROKEN, "400/1 " + Verdict.MET);
+  }
+
+  private void restartOnTheNewCore(long term) {
+    cluster.upgrade();
+    for (int participant = 0; participant < layout.participants(); participant++) {
+      cluster.lead(new Address(participant, 0), term);
+    }
+  }
+
+  private void idleUntil(long end) {
+    while (next < end) {
+      seal(List.of(), List.of());
+    }
+  }
+
+  private void seal(List<Event> atTill, List<Event> atBank) {
+    cluster.save(TILL, Batch.sealed(next, atTill));
+    cluster.save(BANK, Batch.sealed(next++, atBank));
+    cluster.runFor(Tuning.DEFAULT.epochMs());
+  }
+
+  private Event event(String type, long key) {
+    return new Event(
+        rules.schema().type(type).orElseThrow().id(), new long[] {key}, Event.NO_TEXTS);
+  }
+}
