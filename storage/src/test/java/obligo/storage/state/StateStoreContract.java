@@ -62,6 +62,7 @@ public abstract class StateStoreContract {
       tables.commit();
       readAndWrite(tables, expected, random);
       await(isSaved);
+      scanAcrossDigests(tables, atTheCut, new Random(round));
       if (random.nextInt(5) == 0) {
         tables = new Tables(open());
         expected = atTheCut;
@@ -143,6 +144,23 @@ public abstract class StateStoreContract {
                   .map(row -> name(table, row.key()) + "=" + HEX.formatHex(row.value())))
           .isEqualTo(
               expected.subMap(name(table, from), name(table, end)).entrySet().stream()
+                  .limit(limit)
+                  .map(Object::toString)
+                  .toList());
+    }
+  }
+
+  /** Only saved rows can be read so, as by the sweep, and by a gap that sets every state. */
+  private static void scanAcrossDigests(
+      Tables tables, NavigableMap<String, String> saved, Random random) {
+    for (Table table : Table.values()) {
+      byte[] from = random.nextBoolean() ? Keys.first() : key(random);
+      int limit = 1 + random.nextInt(40);
+      assertThat(
+              tables.scanSaved(table, from, Keys.end(), limit).stream()
+                  .map(row -> name(table, row.key()) + "=" + HEX.formatHex(row.value())))
+          .isEqualTo(
+              saved.subMap(name(table, from), name(table, Keys.end())).entrySet().stream()
                   .limit(limit)
                   .map(Object::toString)
                   .toList());
