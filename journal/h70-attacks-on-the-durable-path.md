@@ -10,7 +10,9 @@ Retention was 50 epochs and checkpoints came every 40, so journals were trimmed 
 | rules added, changed, removed and abandoned, with backups, two restores, and empty or old disks | 2 | 320,703 | 0. One run's check forgot that a restore undoes a removal, and took 164 verdicts of that rule for extra |
 | `journal: local`, with empty and old disks and stores, a restore, changes of rules, and fingerprints of 4 bits | 2 | 108,060 | 0 |
 | random rules of the whole language with long windows, ledgers up to 1,500 epochs apart, and epochs of a minute | 2 | 12,428 | 0 |
-| odd and long texts as keys and arguments | 1 | 2,273 | 0 |
+| odd and long texts as keys and arguments, once with a restore and an empty disk | 2 | 4,546 | 0 |
+| mixed faults and abandonments, after the fixes below | 1 | 181,323 | 0 |
+| one node's disk wholly full for 28 s, with replicated journals and with local ones | 2 | 77,710 | 0 |
 
 ## What broke
 
