@@ -35,7 +35,7 @@ It does not: the first kept epoch counts as a reset, so every row is then told i
 
 ## What remains
 
-- **H70.** A report's long text is spelt once for each match of an answer, and stored in each instance's row. `DurablePathTest` shows the rows. On real processes the settler dies first.
+- **H70.** A report's long text is stored in each instance's row, as `DurablePathTest` shows. On real processes the settler died first, until a message spelt each long text once. Now the owner and its stand-in do.
   Sharing reports in the store needs users that follow folding, and an instance that loads its matches lazily.
 - A batch of 4,096 instances with as many different large arguments is still in the heap at once. That was not run.
 - While an owner is behind on its own stored instances, `status` says that they wait for the node whose answers it has yet to apply.
