@@ -16,6 +16,8 @@
 - **Small states are kept as far back as the journal.** We had assumed that the checkpoint reaches back as far as the journal. It forgets all before the cluster's low watermark, which may be seconds ago.
   Reading the journal again does not help a key that was set long ago, such as a primary. Keeping ten minutes of a state with a key for each payment would fill the heap. So a history of at most 4,096 values is kept,
   and a larger one is read again from the journal. What neither gives is reported as not kept, and never as `undecided`.
+- **A stored row is the last resort.** It is asked only if the story is `unknown` and the log gave no verdict. A row's matches may be merged, folded away or stop at the first, so they are not listed as if they were all.
+  Rows are keyed by entry and users know the index, so the row is found by bisection. `find` would need an index of triggers by value, or a scan of the store off the monitor's thread.
 - **`find` does not guess at a cut text.** A hit's long texts are cut, so a `like` in a trigger cannot be judged from it.
 
 ## Checks

@@ -8,6 +8,7 @@ import obligo.engine.catchup.EventOwner;
 import obligo.engine.durable.Durability;
 import obligo.engine.durable.DurableContext;
 import obligo.engine.durable.DurablePath;
+import obligo.engine.explain.Recollection;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.UrgentQueries;
@@ -237,6 +238,11 @@ public final class NodeMonitor implements Monitor {
   /** What is open, once it has its lease. */
   public Optional<PendingInstances> pending() {
     return owner == null ? Optional.empty() : Optional.of(producer.pending());
+  }
+
+  /** An open instance's row in the state store, for an explanation. */
+  public Optional<Recollection.Row> recall(String rule, long epoch, int index) {
+    return durable == null ? Optional.empty() : durable.recall(rule, epoch, index);
   }
 
   @Override

@@ -179,6 +179,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/stored:
+    post:
+      operationId: inquireStored
+      tags: [internal]
+      summary: A step of `explain`, for an open instance in its owner's state store. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, rule, epoch, index]}
+            example: {node: a, rule: answered, epoch: 0, index: 1}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [trigger, story]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/matches:
     post:
       operationId: inquireMatches

@@ -8,9 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.engine.explain.InstanceHistory;
 import obligo.formats.Json;
 import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
+import obligo.node.inquiry.Explanation;
+import obligo.node.report.ReportJson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +68,57 @@ class LastingInstancesTest {
                   .toList());
       assertThat(dataOf(cluster, "c").resolve("journal-2/state")).doesNotExist();
     }
+  }
+
+  @Test
+  void oneThatOnlyTheStoreHasIsExplained() throws IOException {
+    try (var cluster =
+        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+      send(cluster, events("capture", 0, 3) + "," + events("hold", 0, HOLDS), "");
+      send(cluster, "", events("capture", 10, 20));
+      Await.until(
+          "the journal has dropped the holds",
+          () ->
+              passTime(cluster, 500)
+                  && !explain(cluster, 3).notes().isEmpty()
+                  && cluster
+                      .get("c", "/v1/instances?node=a&key=77")
+                      .body()
+                      .contains("retention has passed"));
+
+      for (int id : List.of(0, 20, 77, HOLDS - 1)) {
+        Await.until(
+            "a has heard all",
+            () ->
+                explain(cluster, id + 3).steps().stream()
+                    .anyMatch(step -> step.epoch() == next - 1));
+        Explanation told = explain(cluster, id + 3);
+        assertThat(told.outcome()).isEqualTo("open");
+        assertThat(told.trigger()).containsEntry("id", id);
+        assertThat(told.obligations())
+            .containsExactly(
+                new InstanceHistory.Obligation(
+                    "b",
+                    "capture(id == " + id + ")",
+                    0,
+                    100_000L,
+                    next - 1,
+                    null,
+                    List.of(),
+                    List.of()));
+        assertThat(told.steps().getLast().residual())
+            .isEqualTo("eventually[" + next + ",100000] capture(id == h.id) at b");
+        assertThat(told.notes()).singleElement().asString().contains("state store of a");
+      }
+      assertThat(explain(cluster, 15 + 3).logged()).extracting("verdict").isEqualTo("met");
+      assertThat(explain(cluster, 1).outcome()).as("no hold has this index").isEqualTo("unknown");
+    }
+  }
+
+  private static Explanation explain(LocalServers cluster, int index) {
+    var answer = cluster.get("c", "/v1/explain?rule=captured&node=a&epoch=0&index=" + index);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    return ReportJson.read(answer.body(), Explanation.class);
   }
 
   @Test

@@ -2,6 +2,8 @@ package obligo.engine.durable;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
+import obligo.engine.explain.Recollection;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.settler.Settler;
@@ -58,6 +60,7 @@ public final class DurablePath implements Handover {
   private final Copier copier;
   private final Recopier recopier;
   private final DurableOwner owner;
+  private final Recall recall;
   private final EventHistory history;
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
@@ -84,6 +87,7 @@ public final class DurablePath implements Handover {
     rules = new LastingRules(context.plans(), context.durability().ageEpochs());
     var instances = new InstanceTable(tables, context.plans());
     nodes = new AskedNodes(context, instances);
+    recall = new Recall(context, instances, nodes);
     owner = new DurableOwner(context, producer, instances, nodes);
     copier = new Copier(context, pending, rules, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
@@ -92,6 +96,13 @@ public final class DurablePath implements Handover {
     saved = copier.next();
     handedOver = saved;
     lowWatermark = nodes.firstOwedEpoch();
+  }
+
+  /**
+   * An open instance's row, for an explanation. Empty too while news is being put into the rows.
+   */
+  public Optional<Recollection.Row> recall(String rule, long epoch, int index) {
+    return owner.isConsistent() ? recall.rowOf(rule, epoch, index) : Optional.empty();
   }
 
   @Override

@@ -6,12 +6,14 @@ import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
+import obligo.logic.Formula;
 import obligo.logic.Residual;
 import obligo.model.Epochs;
 import obligo.model.Verdict;
@@ -58,10 +60,7 @@ final class Judge {
     }
     long epoch = instance.id.epoch();
     long lastChance = plans.lastChance(instance.version, instance.id.rule());
-    instance.rule.begin(facts, instance.trigger(), owner, epoch, instance.index);
-    awaited.clear();
-    instance.rule.lookups().forEach(lookup -> addCursors(instance, lookup, lastChance));
-    addMatches(instance, lastChance);
+    gatherFacts(instance, lastChance);
     Forecast forecast = evaluator.forecast(instance.formula(), epoch, facts);
     if (forecast.isProved()) {
       return new Decision(forecast.verdict(), reasonOf(instance, forecast.verdict()));
@@ -77,6 +76,25 @@ final class Judge {
       fold(instance);
     }
     return null;
+  }
+
+  /** What is left to prove, unless it is about to get its verdict. This changes no row. */
+  Optional<Formula> leftOf(StoredInstance instance) {
+    if (plans.isAbandoned(instance.version, instance.id.rule())) {
+      return Optional.empty();
+    }
+    long epoch = instance.id.epoch();
+    gatherFacts(instance, plans.lastChance(instance.version, instance.id.rule()));
+    return awaited.isEmpty() || evaluator.forecast(instance.formula(), epoch, facts).isProved()
+        ? Optional.empty()
+        : Optional.of(Residual.of(instance.formula(), epoch, facts).formula());
+  }
+
+  private void gatherFacts(StoredInstance instance, long lastChance) {
+    instance.rule.begin(facts, instance.trigger(), owner, instance.id.epoch(), instance.index);
+    awaited.clear();
+    instance.rule.lookups().forEach(lookup -> addCursors(instance, lookup, lastChance));
+    addMatches(instance, lastChance);
   }
 
   private String reasonOf(StoredInstance instance, Verdict verdict) {

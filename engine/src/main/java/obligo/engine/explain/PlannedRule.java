@@ -11,7 +11,7 @@ import obligo.model.Topology;
 import obligo.planner.RulePlan;
 import obligo.planner.SlotAtoms;
 
-/** One rule of the new core, compiled as if there were no others. */
+/** One rule of the new core. */
 public final class PlannedRule implements ExplainedRule {
   final RulePlan plan;
   final SlotAtoms atoms;
@@ -21,10 +21,14 @@ public final class PlannedRule implements ExplainedRule {
   private final Window reach;
 
   public PlannedRule(RuleSet among, Rule rule) {
-    plan = PlanCache.compile(among.withRules(List.of(rule))).rule(0);
+    this(among.topology(), PlanCache.compile(among.withRules(List.of(rule))).rule(0));
+  }
+
+  PlannedRule(Topology topology, RulePlan plan) {
+    this.plan = plan;
     atoms = new SlotAtoms(plan);
-    topology = among.topology();
-    phrases = new Phrases(topology, rule.trigger());
+    this.topology = topology;
+    phrases = new Phrases(topology, plan.source().trigger());
     List<SlotUse> uses = SlotUse.of(plan.formula(), 0, 0);
     reach =
         new Window(

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Standing;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
@@ -249,6 +250,11 @@ public final class JournalReplica extends Replica {
   /** Waits for the monitor to answer on its own thread. Empty if none runs, or it is too busy. */
   public Optional<Travel> travel(String rule, long epoch, int index) {
     return monitors.ask(_ -> core.travel(rule, epoch, index), PATIENCE).join();
+  }
+
+  /** Empty if no monitor answers in time. */
+  public Optional<Recollection> recall(String rule, long epoch, int index) {
+    return monitors.ask(_ -> core.recall(rule, epoch, index), PATIENCE).join();
   }
 
   public CompletableFuture<Outcome> position() {

@@ -8,6 +8,7 @@ import obligo.engine.Monitor;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
 import obligo.engine.store.StateStore;
 import obligo.model.Batch;
@@ -61,6 +62,14 @@ final class NewNodeCore implements NodeCore {
   @Override
   public Travel travel(String rule, long epoch, int index) {
     return Travel.UNKNOWN;
+  }
+
+  @Override
+  public Recollection recall(String rule, long epoch, int index) {
+    return running()
+        .flatMap(monitor -> monitor.recall(rule, epoch, index))
+        .map(row -> Recollection.of(row, replica.cluster.offset()))
+        .orElse(Recollection.NONE);
   }
 
   private Optional<NodeMonitor> running() {

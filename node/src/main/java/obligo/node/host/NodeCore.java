@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
 import obligo.model.Batch;
 import obligo.model.Position;
@@ -30,4 +31,9 @@ interface NodeCore {
 
   /** Where an instance's subformulas were sent. For the monitor's own thread. */
   Travel travel(String rule, long epoch, int index);
+
+  /** What the state store says of an open instance. For the monitor's own thread. */
+  default Recollection recall(String rule, long epoch, int index) {
+    return Recollection.NONE;
+  }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
@@ -87,6 +88,19 @@ record ClusterSources(
                     request.token(),
                     LateSearch.Result.class));
     return answers.values().stream().flatMap(answer -> answer.notes().stream()).toList();
+  }
+
+  @Override
+  public Recollection stored(int node, Inquiry.Stored inquiry) {
+    return leaders
+        .ask(
+            node,
+            Inquiry.Stored.PATH,
+            inquiry,
+            request.token(),
+            Recollection.class,
+            request::countAnswer)
+        .orElse(Recollection.NONE);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Lookup;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
 import obligo.formats.AddedTypes;
@@ -22,6 +23,7 @@ import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
@@ -141,22 +143,36 @@ final class Records {
   }
 
   void subformulas(Request request) throws IOException {
-
     Inquiry.Subformulas asked = parse(request, Inquiry.Subformulas.class);
+    long epoch = cluster.offset().internal(asked.epoch());
+    fromMonitor(
+        request, asked, Travel.UNKNOWN, it -> it.travel(asked.rule(), epoch, asked.index()));
+  }
+
+  void stored(Request request) throws IOException {
+    Inquiry.Stored asked = parse(request, Inquiry.Stored.class);
+    long epoch = cluster.offset().internal(asked.epoch());
+    if (epoch < 0 || epoch > Epochs.MAX) {
+      throw Problem.badRequest("there is no epoch " + asked.epoch());
+    }
+    fromMonitor(
+        request, asked, Recollection.NONE, it -> it.recall(asked.rule(), epoch, asked.index()));
+  }
+
+  private <I extends Record & Inquiry, A extends Record> void fromMonitor(
+      Request request, I asked, A unknown, Function<JournalReplica, Optional<A>> answer)
+      throws IOException {
     int node = numberOf(cluster, asked.node());
     Optional<JournalReplica> leader = host.journal(node).filter(it -> it.saved().isPresent());
     if (leader.isEmpty()) {
       leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
       return;
     }
-    long epoch = cluster.offset().internal(asked.epoch());
-    Optional<Travel> travel =
-        read(
-            mayGoOn ->
-                mayGoOn.getAsBoolean()
-                    ? leader.get().travel(asked.rule(), epoch, asked.index())
-                    : Optional.empty());
-    request.json(ReportJson.write(travel.orElse(Travel.UNKNOWN)));
+    read(mayGoOn -> {
+          Optional<A> told = mayGoOn.getAsBoolean() ? answer.apply(leader.get()) : Optional.empty();
+          return request.prepareJson(ReportJson.write(told.orElse(unknown)));
+        })
+        .send();
   }
 
   void instances(Request request) throws IOException {

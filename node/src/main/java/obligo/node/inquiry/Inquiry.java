@@ -45,6 +45,14 @@ public sealed interface Inquiry {
   }
 
   /**
+   * To the node's monitor, for an instance's row in its state store. The answer is a {@link
+   * obligo.engine.explain.Recollection}.
+   */
+  record Stored(String node, String rule, long epoch, int index) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/stored";
+  }
+
+  /**
    * To the node's partition, for what an event triggers. The answer is a {@link Findings.Event}.
    */
   record Instances(String node, Search.Hit hit) implements Inquiry {

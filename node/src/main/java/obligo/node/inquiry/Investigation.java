@@ -14,6 +14,7 @@ import obligo.engine.explain.ExplainedRule;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.InstanceHistory;
 import obligo.engine.explain.PlannedRule;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
 import obligo.formats.EventJson;
@@ -91,6 +92,22 @@ public final class Investigation {
   }
 
   public Explanation explain() {
+    Explanation told = fromTheJournals();
+    boolean mayBeStored =
+        sources.core() == Core.NEW && wanted.node != NONE && told.logged() == null;
+    return mayBeStored && told.outcome().equals("unknown") ? fromTheStore().orElse(told) : told;
+  }
+
+  private Optional<Explanation> fromTheStore() {
+    var inquiry = new Inquiry.Stored(sources.nameOf(wanted.node), wanted.rule, epoch, wanted.index);
+    Recollection stored = sources.stored(wanted.node, inquiry);
+    return stored.story() == null || stored.trigger() == null
+        ? Optional.empty()
+        : Optional.of(
+            explanation(events.of(stored.trigger()), stored.story(), travel(), null, List.of()));
+  }
+
+  private Explanation fromTheJournals() {
     if (wanted.node == NONE) {
       return tell(Event.UNDECLARED);
     }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import obligo.engine.explain.JournalAnswer;
+import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
 import obligo.formats.Vocabulary;
@@ -43,6 +44,11 @@ public interface Sources {
   }
 
   Travel travel(int node, Inquiry.Subformulas inquiry);
+
+  /** A backtest has whole journals, and needs no store. */
+  default Recollection stored(int node, Inquiry.Stored inquiry) {
+    return Recollection.NONE;
+  }
 
   /**
    * An instance's verdict, if the log has it.
