@@ -249,7 +249,13 @@ class LostJournalTest {
           cluster
               .request(seat, "/v1/accepted-loss", cluster.token)
               .POST(BodyPublishers.ofString("{}"));
-      Await.until(seat + " has accepted", () -> cluster.send(request).statusCode() == 200);
+      Await.until(
+          seat + " has accepted",
+          () -> {
+            int status = cluster.send(request).statusCode();
+            assertThat(status).isIn(200, 503);
+            return status == 200;
+          });
     }
   }
 
