@@ -52,7 +52,7 @@ public final class FrameCodec {
   private final Odds answeredSteps = new Odds();
   private final Odds silentCounts = new Odds();
   private final Odds firstSilentSteps = new Odds();
-  private final Odds silentSteps = new Odds();
+  private final Contexts silentSteps = new Contexts(3);
   private final Odds endedSteps = new Odds();
   private MessageWriter out = new MessageWriter();
   private boolean hasBegun;
@@ -151,8 +151,19 @@ public final class FrameCodec {
     out.signed(firstSilentSteps, batches.getLong(0) - silent);
     silent = batches.getLong(0);
     for (int i = 1; i < batches.size(); i++) {
-      out.number(silentSteps, batches.getLong(i) - batches.getLong(i - 1) - 1);
+      out.number(silentStepsAt(batches, i), batches.getLong(i) - batches.getLong(i - 1) - 1);
     }
+  }
+
+  /** Batches that are silent together come in runs, which the two steps before tell of. */
+  private Odds silentStepsAt(LongList batches, int at) {
+    int run = 0;
+    while (run < 2
+        && at - run >= 2
+        && batches.getLong(at - run - 1) - batches.getLong(at - run - 2) == 1) {
+      run++;
+    }
+    return silentSteps.get(run);
   }
 
   /** About the size of the next message; 0 if it has no frame. */
@@ -200,7 +211,7 @@ public final class FrameCodec {
     var batches = new LongArrayList((int) more + 1);
     batches.add(silent);
     for (; more > 0; more--) {
-      batches.add(batches.topLong() + 1 + in.number(silentSteps));
+      batches.add(batches.topLong() + 1 + in.number(silentStepsAt(batches, batches.size())));
     }
     return new Frame.Silence(batches, coverage);
   }

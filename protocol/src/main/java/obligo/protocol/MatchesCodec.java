@@ -27,13 +27,18 @@ final class MatchesCodec {
   /** A reader makes room for no more rows than this before it has read them. */
   private static final int MOST_RESERVED = 1 << 12;
 
+  /** Counts of matches fall into so many classes, by their length. More matches lie closer. */
+  private static final int SIZES = 7;
+
   private final int nodes;
   private final KeyCodec keys;
   private final ValuesCodec reports = new ValuesCodec();
-  private final Odds counts = new Odds();
+
+  /** By the class of the count before. Answers to batches of one age have about as many matches. */
+  private final Contexts counts = new Contexts(SIZES);
+
   private final Odds feeds = new Odds();
-  private final Odds firstObligations = new Odds();
-  private final Odds[] steps = {new Odds(), new Odds(), new Odds()};
+  private final Contexts steps = new Contexts(3 * SIZES);
   private final Odds[] traits = {new Odds(), new Odds(), new Odds(), new Odds()};
   private final Odds otherNodes = new Odds();
   private final Odds epochSteps = new Odds();
@@ -43,6 +48,7 @@ final class MatchesCodec {
   private long layout = ValuesCodec.EMPTY;
   private int form = KeyCodec.SPELT;
   private int lastTraits;
+  private int size;
 
   MatchesCodec(int nodes, KeyCodec keys) {
     this.nodes = nodes;
@@ -50,14 +56,15 @@ final class MatchesCodec {
   }
 
   void write(MessageWriter out, Matches matches) {
-    out.number(counts, matches.size());
+    out.number(counts.get(size), matches.size());
+    size = classOf(matches.size());
     boolean isFeed = matches.size() > 0 && out.flag(feeds, matches.hasKeys());
     long step = -1;
     for (int row = 0; row < matches.size(); row++) {
       if (isFeed) {
         form = keys.write(out, matches.keyHigh(row), matches.keyLow(row), form, 0);
       } else if (row == 0) {
-        out.number(firstObligations, matches.obligation(row));
+        out.number(stepsAfter(step), matches.obligation(row));
       } else {
         Odds odds = stepsAfter(step);
         step = (long) matches.obligation(row) - matches.obligation(row - 1);
@@ -109,7 +116,8 @@ final class MatchesCodec {
 
   Matches read(MessageReader in) {
     var matches = new Matches();
-    int count = (int) in.within(in.number(counts), 0, Integer.MAX_VALUE);
+    int count = (int) in.within(in.number(counts.get(size)), 0, Integer.MAX_VALUE);
+    size = classOf(count);
     boolean isFeed = count > 0 && in.flag(feeds);
     matches.reserve(Math.min(count, MOST_RESERVED));
     long step = -1;
@@ -118,7 +126,7 @@ final class MatchesCodec {
       if (isFeed) {
         form = keys.read(in, form, 0);
       } else if (row == 0) {
-        obligation = in.number(firstObligations);
+        obligation = in.number(stepsAfter(step));
       } else {
         step = (int) in.number(stepsAfter(step));
         obligation += step;
@@ -155,7 +163,11 @@ final class MatchesCodec {
 
   /** The rows of one event match together, so short steps come in runs. */
   private Odds stepsAfter(long step) {
-    return steps[step < 0 ? 0 : step <= 2 ? 1 : 2];
+    return steps.get(3 * size + (step < 0 ? 0 : step <= 1 ? 1 : 2));
+  }
+
+  private static int classOf(int count) {
+    return Math.min(SIZES - 1, Integer.SIZE - Integer.numberOfLeadingZeros(count / 2));
   }
 
   private Odds traitsAfter(boolean isFeed, long step) {

@@ -52,7 +52,10 @@ final class ObligationsCodec {
   private final Odds traits = new Odds();
   private final Odds prefixLengths = new Odds();
   private final Odds counts = new Odds();
-  private final Odds marks = new Odds();
+
+  /** By the marks that the row's shape last had. */
+  private final Contexts marks = new Contexts(MARKS + 2);
+
   private final Odds errors = new Odds();
 
   /** What follows a rare shape, or begins a batch. */
@@ -145,7 +148,7 @@ final class ObligationsCodec {
     Odds successors = successors();
     if (!out.guess(successors, shape.number < 0 ? -1 : symbolOf(shape, marked))) {
       shapes.write(out, shape, previous);
-      out.symbol(marks, marked);
+      out.symbol(marks.get(shape.lastMarks + 1), marked);
       learn(successors, shape, marked);
     }
     if (error != 0) {
@@ -185,7 +188,8 @@ final class ObligationsCodec {
     Odds successors = successors();
     int symbol = in.guess(successors);
     Shape shape = symbol == Odds.ESCAPE ? shapes.read(in, previous) : shapeOf(in, symbol);
-    int marked = (symbol == Odds.ESCAPE ? in.symbol(marks) : symbol) & MARKS;
+    int marked =
+        (symbol == Odds.ESCAPE ? in.symbol(marks.get(shape.lastMarks + 1)) : symbol) & MARKS;
     if (symbol == Odds.ESCAPE) {
       learn(successors, shape, marked);
     }
@@ -268,6 +272,7 @@ final class ObligationsCodec {
       shape.successors = new Odds(MOST_SUCCESSORS);
       shape.follower = null;
     }
+    shape.lastMarks = marked;
     previous = shape;
   }
 

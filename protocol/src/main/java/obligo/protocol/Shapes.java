@@ -69,6 +69,10 @@ final class Shapes {
     long offset;
 
     long uses;
+
+    /** -1 until a row has had it. */
+    int lastMarks = -1;
+
     int keyForm = KeyCodec.SPELT;
 
     /** What has followed it, once it is common. */

@@ -1,7 +1,6 @@
 package obligo.protocol;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spells the short texts of one direction of a session. The values of a field tend to begin alike,
@@ -24,7 +23,7 @@ final class TextCodec {
 
   private final String[] lastOfKind;
   private final Odds stems = new Odds();
-  private final @Nullable Odds[] contexts = new Odds[LETTERS + DIGITS];
+  private final Contexts characters = new Contexts(LETTERS + DIGITS);
 
   TextCodec(int kinds) {
     lastOfKind = new String[kinds];
@@ -64,13 +63,7 @@ final class TextCodec {
       digits++;
     }
     int letter = length == 0 ? 0 : text.charAt(length - 1) % LETTERS;
-    int context = digits > 0 ? LETTERS + digits - 1 : letter;
-    Odds known = contexts[context];
-    if (known == null) {
-      known = new Odds();
-      contexts[context] = known;
-    }
-    return known;
+    return characters.get(digits > 0 ? LETTERS + digits - 1 : letter);
   }
 
   private static boolean isDigit(char character) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Event;
 import obligo.planner.Values;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Codes the arguments or the reports of one direction of a session. Values with as many words and
@@ -31,11 +30,13 @@ final class ValuesCodec {
   /** Layouts and places are told apart up to so many words, and as many texts. */
   private static final int FEW = 3;
 
+  private static final int CONTEXTS = FEW * FEW * 2 * FEW;
+
   private final List<String> texts = new ArrayList<>();
   private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
-  private final @Nullable Odds[] odds = new Odds[FEW * FEW * 2 * FEW];
+  private final Contexts odds = new Contexts(CONTEXTS);
   private final Odds signs = new Odds();
-  private final TextCodec spellings = new TextCodec(odds.length);
+  private final TextCodec spellings = new TextCodec(CONTEXTS);
   private final Odds wordRepeats = new Odds();
   private final Odds textRepeats = new Odds();
 
@@ -70,7 +71,7 @@ final class ValuesCodec {
         out.number(wordRepeats, repeat);
       }
       if (repeat == 0) {
-        out.number(oddsOf(contextOf(layout, i, 0)), out.flag(signs, word < 0) ? ~word : word);
+        out.number(odds.get(contextOf(layout, i, 0)), out.flag(signs, word < 0) ? ~word : word);
       }
     }
     for (int i = 0; i < values.texts().length; i++) {
@@ -90,7 +91,7 @@ final class ValuesCodec {
 
   private void write(MessageWriter out, String text, int context) {
     int code = text.length() > TextCodec.LONGEST ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
-    out.number(oddsOf(context), code);
+    out.number(odds.get(context), code);
     if (code == LONG_TEXT) {
       writeLong(out, text);
     } else if (code == NEW_TEXT) {
@@ -127,7 +128,7 @@ final class ValuesCodec {
     for (int i = 0; i < words.length; i++) {
       int repeat = readRepeat(in, wordRepeats, before.words().length);
       words[i] =
-          repeat > 0 ? before.words()[repeat - 1] : readWord(in, oddsOf(contextOf(layout, i, 0)));
+          repeat > 0 ? before.words()[repeat - 1] : readWord(in, odds.get(contextOf(layout, i, 0)));
     }
     int count = textsOf(layout);
     String[] all = count == 0 ? Event.NO_TEXTS : new String[count];
@@ -147,7 +148,7 @@ final class ValuesCodec {
   }
 
   private String readText(MessageReader in, int context) {
-    int code = (int) in.within(in.number(oddsOf(context)), 0, KNOWN_TEXT + texts.size() - 1L);
+    int code = (int) in.within(in.number(odds.get(context)), 0, KNOWN_TEXT + texts.size() - 1L);
     if (code >= KNOWN_TEXT) {
       return texts.get(code - KNOWN_TEXT);
     }
@@ -177,14 +178,5 @@ final class ValuesCodec {
   private static int contextOf(long layout, int place, int firstPlace) {
     int kind = Math.min(wordsOf(layout), FEW - 1) * FEW + Math.min(textsOf(layout), FEW - 1);
     return kind * 2 * FEW + firstPlace + Math.min(place, FEW - 1);
-  }
-
-  private Odds oddsOf(int context) {
-    Odds known = odds[context];
-    if (known == null) {
-      known = new Odds();
-      odds[context] = known;
-    }
-    return known;
   }
 }

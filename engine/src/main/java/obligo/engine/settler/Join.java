@@ -151,6 +151,8 @@ final class Join {
     }
     List<Member> woken = awake;
     awake = new ArrayList<>();
+    // In the order in which they were asked, answers name their batches in fewer bits.
+    woken.sort(Comparator.comparingLong(member -> member.serial));
     for (Member member : woken) {
       member.isAwake = false;
       OpenBatch batch = member.batch;
