@@ -32,7 +32,7 @@ Neither the live path nor catch-up saves anything. The log has what is open, and
 
 In the order in which we would build it:
 
-1. **Opening a stored cluster of `647c8a0b`.** Pending sets are shared, but the old checkpoints, with their states and residuals, are not read.
+1. **A switch for stored clusters of the old core.** [Their checkpoints are read](taking-over-a-cluster-of-the-old-core.md), but a folder's label still refuses the new core.
 2. **A bound on the heap.** Backlogs and absences are bounded by counts of instances. Nothing bounds young instances, the matches of one obligation, or what a settler has accepted.
 3. **The gate's time.** The monitors take about as long as the old core's, and must take half. [The next step](the-live-path.md#the-floor-and-what-is-left) is one obligation for each event, key and place.
 4. **Fairness at settlers.** A rule that is costly at its owner is late alone. One that is costly at a settler or a hub is not named, and may delay others there.

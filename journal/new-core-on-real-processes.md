@@ -47,6 +47,6 @@ The times include starting 15 cold JVMs, so they say little about the monitors. 
 
 ## Left to do
 
-- A store on followers, a limit on the heap, the metrics of obligations, and taking over a cluster of the old core.
+- A store on followers, a limit on the heap, the metrics of obligations, and a switch for [clusters of the old core](taking-over-a-cluster-of-the-old-core.md).
 - A node compiles a new version of the rules on its monitor's thread.
 - `node.deployment.Core` and `backtest.Core` should be one type.

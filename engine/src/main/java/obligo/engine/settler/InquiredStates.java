@@ -10,6 +10,7 @@ import java.util.Set;
 import obligo.engine.explain.StateReader;
 import obligo.language.Literal;
 import obligo.language.State;
+import obligo.migration.OldStates;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -37,17 +38,22 @@ public final class InquiredStates implements StateReader {
   private long closedFrom = Epochs.FOREVER;
 
   public static Opener opener(long digestSecret) {
-    return (_, keys, journal, hasPast) -> new InquiredStates(digestSecret, keys, journal, hasPast);
+    return (declared, keys, journal, hasPast) ->
+        new InquiredStates(digestSecret, declared.states(), keys, journal, hasPast);
   }
 
-  private InquiredStates(long secret, List<Key> keys, SavedEpochs journal, boolean hasPast) {
+  private InquiredStates(
+      long secret, List<State> declared, List<Key> keys, SavedEpochs journal, boolean hasPast) {
     digest = new KeyDigest(secret);
     this.keys = keys;
     isTrimmed = journal.first() > 0;
     var saved = new NodeStates(journal, digest, hasPast);
     var none = new NodeStates(journal, digest, hasPast);
     Set<StateKey> chosen = Set.copyOf(keys.stream().map(this::digestOf).toList());
-    journal.checkpoint().ifPresent(bytes -> saved.restore(bytes, chosen::contains));
+    journal
+        .checkpoint()
+        .map(bytes -> OldStates.translate(bytes, declared, secret, journal.first()))
+        .ifPresent(bytes -> saved.restore(bytes, chosen::contains));
     for (Key key : keys.stream().sorted(Comparator.comparingLong(Key::from)).toList()) {
       saved.declare(key.state());
       none.declare(key.state());
