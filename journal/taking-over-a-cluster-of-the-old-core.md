@@ -48,5 +48,5 @@ With the operands of `implies` swapped in `OldLowering`, the sample `operands` h
    - `UpgradeTest` and `InheritanceTest` run the old core, and go with it. First record some of their checkpoints as samples, with a gap, a restate and `has_past`.
 2. **Limits of the new core that old clusters will meet.** An instance that the store does not take, or any with `journal: local`, holds back all journals while it is open. The old core let them go.
    Old instances are all decoded into the heap at once, and with `journal: local` again at every start, because that checkpoint stays in the log.
-3. **Not tested:** a backup of an old cluster that is restored onto the new core; a stand-in for a lost node during the takeover; an upgrade at full size; a checkpoint with an older part of its states, unless a simulated run happened to have one.
+3. **Not tested:** `explain` on an old checkpoint; a backup of an old cluster that is restored onto the new core; a stand-in for a lost node during the takeover; an upgrade at full size; a checkpoint with an older part of its states, unless a simulated run happened to have one.
    An abandoned instance that has neither a residual nor its epoch stops the monitor with "the journal no longer has epoch", where the old core gave it up. We know of no way to get one but a restore of the log alone.
