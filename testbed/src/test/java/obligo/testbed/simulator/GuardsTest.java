@@ -11,6 +11,7 @@ import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.rules.Plans;
+import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -73,6 +74,12 @@ class GuardsTest {
   })
   void aSeedThatNeedsAGuardKeepsEveryPromise(Mode mode, long seed) {
     assertThat(Simulation.run(seed, mode, Core.NEW).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("P56")
+  void aNestedRuleIsOnTimeAmongHealthyNodes() {
+    assertThat(Simulation.run(8119272, Mode.HEALTHY, Core.NEW).violations()).isEmpty();
   }
 
   @ParameterizedTest
