@@ -1,6 +1,6 @@
 # Earlier runs of the fault check
 
-But for [the last five sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last six sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
 Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
@@ -468,3 +468,35 @@ A second judge, written from the contract alone and not kept in the project, the
 [The chores](../faultcheck/README.md#chores) held too, and so did 1,000 simulated runs from seed 604118273.
 The other 49 runs of the suite were not made again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 [docs/faults.md](../docs/faults.md#what-faults-cost) has what the faults cost in these runs.
+
+## Up to 2189a70, 6 January 2027
+
+These 39 were made on 6 January 2027, on one busy machine: 12 at 2189a70, and the others while the last fixes were being merged. Each had a fresh seed and four cores of its own, or five for an attack. None is a second try at one commit.
+They had 11,105,286 events and 10,284,127 instances. 36 held, and those in bold failed by lateness.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated, stuck or missing.** That leaves out what `loss-gap` loses on purpose.
+
+| commit | runs of the suite, with their seeds. Each had its options, and `--crowded` |
+| --- | --- |
+| 2189a70 | **`hubs` 789687**, `closing-counts` 483921, `pause-counts` 889069, `replace-running` 171884, `restore-log` 162321, `log-outage` 615739, `busy-restart` 689909, `log-outage-local` 482943, `return` 362039, `cut-source` 577834, `restore-log-closed` 358593, `far-sites` 210250 |
+| 9f2ddbb | `change-after-burst` 252837, `restore` 488685, `leap` 803415, `restore-log-rules` 436550, `restore-partition` 716718, `crash` 495332, `disk` 869989 |
+| 6cebea9 | `amend` 840066 |
+| 8fbce1b | `restore-log-rules` 995429, `restore-log-closed` 494041, `restore-log` 784036, `restore-partition` 863780, `closing` 161840, `loss-gap` 557074, `loss-random` 89216, `crash` 790439, **`crash-routers` 369276**, `disk` 239047 |
+| 136eede | **`restore-log` 354586**, `restore-partition` 663919 |
+| 1eaef40 | `disk` 259634, `amend` 62788 |
+| fd7e1fc | `hubs` 66715, `amnesia` 228514, `partition-routers` 16321, `storm-routers` 974969, `amend-rivals` 273516 |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `restore-log` | after the cold start, and before any fault, five verdicts of epoch 0 took over 5 s, with 8 processes on full cores. The longest wait after a proof was sent was 5.7 s. All held after the restore | open (P8). Its later runs had other seeds, and do not show that this is fixed |
+| `crash-routers` | after everything was killed, 9,552 verdicts and 1,340 of `undecided` came over 5 s after all was healthy, and the last after 6.1 s. The cores were 93% busy, and the backlog drained steadily | open (P8, H1). It was not run again |
+| `hubs` | after three rounds of kills, 731 verdicts and 10 of `undecided`, all of one node's backlog, came up to 5.4 s after all was healthy. Its 12 processes kept the cores 96% busy | open (P8, H1) |
+
+To see whether the fixes since f3b74da had caused these, the load and seed of each were run before and after those fixes, the first two with no faults. These runs are not counted above.
+With the first, the longest wait after a cold start was 2.0 to 3.1 s at f3b74da, and 1.8 to 2.5 s at 8fbce1b, in three runs of each. The cores were then 86 to 87% busy, against 88 to 91%.
+With the second, f3b74da and 9f2ddbb ran side by side, twice. Once warm, the cores were 84 and 90% busy, against 81 and 90%.
+`hubs` ran whole, side by side, at f3b74da and 2189a70. Both held, with the cores 86 to 97% and 84 to 95% busy after the faults, and waits of up to 3.2 and 0.7 s. So the fixes do not seem to be the cause.
+
+[The chores](../faultcheck/README.md#chores) held at 9f2ddbb. Another 32 runs of the suite last held [at f3b74da](#at-f3b74da-6-january-2027), as did the simulator.
+Not made at any of these commits were `absence`, `quick`, `jabs-routers`, `storm-random`, and 34 runs of `hurried`.
+Nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+The journal has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md).
