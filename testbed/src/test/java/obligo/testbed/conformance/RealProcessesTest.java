@@ -91,7 +91,9 @@ class RealProcessesTest {
     Connection.to(new DataFolder(data)).awaitSettled(() -> {});
     assertThat(instances(commands.run("verdicts", "--data", data)))
         .isEqualTo(instances(Files.readAllLines(folder.resolve("expected.jsonl"))));
-    assertThat(commands.refusal("find", "7", "--data", data)).contains("runs the new core");
+    assertThat(String.join("\n", commands.run("find", "8", "--data", data)))
+        .contains("--node crm --epoch 7 --index 0")
+        .containsPattern("broken +owned");
     up.destroy();
     assertThat(up.waitFor()).isZero();
 
