@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import obligo.engine.Core;
+import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
@@ -15,7 +17,6 @@ import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.Tuning;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
 
@@ -93,7 +94,7 @@ public final class Backtest {
       EpochOffset offset,
       List<? extends Iterator<Batch>> ledgers,
       VerdictSink sink) {
-    run(Core.OLD, rules, offset, ledgers, sink);
+    run(Core.DEFAULT, rules, offset, ledgers, sink);
   }
 
   /** The same with the monitors of either core. */

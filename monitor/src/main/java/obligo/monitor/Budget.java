@@ -2,6 +2,8 @@ package obligo.monitor;
 
 import java.util.function.LongSupplier;
 import obligo.engine.Monitor;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 
 /**
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work

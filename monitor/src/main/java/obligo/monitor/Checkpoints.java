@@ -4,6 +4,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import obligo.engine.Tuning;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.monitor.time.FlushPolicy;

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import obligo.control.ControlLink;
 import obligo.engine.Hub;
 import obligo.engine.MonitorStatus;
+import obligo.engine.Tuning;
+import obligo.engine.heap.HeapShare;
 import obligo.formats.Format;
 import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;

@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.function.LongSupplier;
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;

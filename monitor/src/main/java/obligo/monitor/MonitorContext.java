@@ -3,6 +3,7 @@ package obligo.monitor;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.engine.Throttle;
+import obligo.engine.Tuning;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;

@@ -2,6 +2,7 @@ package obligo.monitor;
 
 import java.util.List;
 import java.util.function.Supplier;
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.protocol.ObligationRoom;
 import obligo.monitor.router.Router;

@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.protocol.ObligationRoom;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.Tuning;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Layout;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import org.junit.jupiter.api.Test;
 
 class HeapShareTest {

@@ -1,6 +1,6 @@
 package obligo.node;
 
-import obligo.node.deployment.Core;
+import obligo.engine.Core;
 
 class ExplainOnOldCoreTest extends ExplainTest {
   ExplainOnOldCoreTest() {

@@ -16,7 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.monitor.Tuning;
+import obligo.engine.Tuning;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterEach;

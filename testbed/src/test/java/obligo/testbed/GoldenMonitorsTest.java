@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Tuning;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.Sha256;
@@ -21,7 +22,6 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Tuning;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 

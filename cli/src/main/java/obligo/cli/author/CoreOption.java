@@ -1,7 +1,7 @@
 package obligo.cli.author;
 
 import java.nio.file.Path;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.engine.rules.PlanCache;
 import obligo.language.WorkloadFolder;
 import picocli.CommandLine.Option;
@@ -17,7 +17,7 @@ public final class CoreOption {
       names = "--core",
       paramLabel = "old|new",
       description = "The new core knows the whole language. Default: old, as in a cluster.")
-  public Core core = Core.OLD;
+  public Core core = Core.DEFAULT;
 
   /** Reads a folder, and refuses it if the chosen core cannot monitor its rules. */
   public WorkloadFolder load(Path path) {

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import obligo.backtest.Backtest;
-import obligo.backtest.Core;
 import obligo.cli.trace.Trace;
+import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Search;
@@ -95,8 +95,8 @@ final class BacktestSources implements Sources {
   }
 
   @Override
-  public obligo.node.deployment.Core core() {
-    return obligo.node.deployment.Core.valueOf(core.name());
+  public Core core() {
+    return core;
   }
 
   @Override

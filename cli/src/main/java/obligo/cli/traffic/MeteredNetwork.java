@@ -10,10 +10,10 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.node.link.WireCosts;
 import obligo.node.report.ObligationCounter;
+import obligo.node.report.ObligationCounts;
 import obligo.transport.Address;
 
 /** A healthy network that counts what crosses it. */

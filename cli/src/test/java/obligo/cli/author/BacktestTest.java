@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;

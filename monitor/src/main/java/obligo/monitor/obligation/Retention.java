@@ -1,6 +1,6 @@
 package obligo.monitor.obligation;
 
-import obligo.monitor.Tuning;
+import obligo.engine.Tuning;
 
 /**
  * How many epochs a settler or a router keeps in memory, beyond what the rules look back. It keeps

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.plan.Subformula;
 

@@ -1,7 +1,7 @@
 package obligo.monitor.router;
 
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 
 /**
  * Bounds the candidates that wait for replies at one router. There is one for each pair of an

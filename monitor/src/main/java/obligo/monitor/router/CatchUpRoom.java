@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntFunction;
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 import obligo.monitor.plan.NodeSet;
 
 /**

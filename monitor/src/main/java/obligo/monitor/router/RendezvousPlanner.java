@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import obligo.monitor.Tuning;
+import obligo.engine.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.ServedIndexes;

@@ -3,9 +3,9 @@ package obligo.monitor.router;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import obligo.engine.Tuning;
+import obligo.engine.heap.HeapShare;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
-import obligo.monitor.Tuning;
 
 /**
  * Keeps the tables of all of one router's rendezvous within their share of the heap, at the cost of

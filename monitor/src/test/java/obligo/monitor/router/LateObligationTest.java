@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.engine.Tuning;
+import obligo.engine.Tuning.Choice;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
-import obligo.monitor.Tuning.Choice;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.SamplePlans;

@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.plan.NodeSet;

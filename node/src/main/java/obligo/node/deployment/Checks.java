@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import obligo.engine.Tuning;
 import obligo.model.BadInput;
 import obligo.model.Names;
-import obligo.monitor.Tuning;
 import obligo.node.deployment.Deployment.Role;
 import obligo.transport.Address;
 

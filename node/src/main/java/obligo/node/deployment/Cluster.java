@@ -6,11 +6,15 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import obligo.control.Proposal;
+import obligo.engine.Core;
 import obligo.engine.explain.StateReader;
+import obligo.engine.rules.Plans;
 import obligo.engine.settler.InquiredStates;
 import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
 import obligo.formats.Vocabulary;
+import obligo.language.Amendment;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
@@ -86,6 +90,22 @@ public record Cluster(
       case OLD -> planCache.prepare(version);
       case NEW -> enginePlans.prepare(version);
     }
+  }
+
+  /** How many epochs before their own the instances of each rule can read. */
+  public long[] lookBacksOf(RuleSet rules) {
+    return switch (core) {
+      case OLD -> obligo.monitor.plan.Plans.lookBacksOf(rules);
+      case NEW -> Plans.lookBacksOf(obligo.engine.rules.PlanCache.compile(rules));
+    };
+  }
+
+  /** A change, with how far back this cluster's plans read on either side of it. */
+  public Proposal propose(Rulebook.Version base, Amendment change) {
+    return switch (core) {
+      case OLD -> obligo.monitor.plan.Plans.propose(base, change);
+      case NEW -> Plans.propose(base, change);
+    };
   }
 
   /** What processes must agree on to talk: the digest, and who holds the control log. */

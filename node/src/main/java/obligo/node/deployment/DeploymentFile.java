@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import obligo.engine.Core;
 import obligo.formats.DurableFiles;
 import obligo.formats.Format;
 import obligo.model.BadInput;

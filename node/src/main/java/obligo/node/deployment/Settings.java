@@ -2,8 +2,9 @@ package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.function.Consumer;
+import obligo.engine.Core;
+import obligo.engine.Tuning;
 import obligo.model.BadInput;
-import obligo.monitor.Tuning;
 import obligo.sources.Sources;
 import obligo.transport.Address;
 
@@ -71,7 +72,7 @@ public record Settings(
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           Tuning.DEFAULT,
-          Core.OLD,
+          Core.DEFAULT,
           "");
 
   /** What "saved" means. */

@@ -10,11 +10,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Standing;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
+import obligo.engine.heap.ProcessHeap;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -23,10 +25,8 @@ import obligo.model.Position;
 import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
-import obligo.monitor.ProcessHeap;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
-import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
@@ -105,10 +105,10 @@ public final class JournalReplica extends Replica {
             : new OldNodeCore(this, wire);
     afterStandIn = new AfterStandIn(this, journal, lost, transport);
     monitors.start(
-        (term, inbox, budget) -> {
+        (term, inbox, account) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
-          return core.start(term, inbox, budget, cluster.offset().internal(saved));
+          return core.start(term, inbox, account, cluster.offset().internal(saved));
         });
     source =
         cluster

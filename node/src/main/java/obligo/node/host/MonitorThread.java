@@ -9,15 +9,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import obligo.engine.CannotResume;
 import obligo.engine.Fenced;
 import obligo.engine.Monitor;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.StoreClosed;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
-import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
-import obligo.monitor.ProcessHeap;
-import obligo.monitor.owner.CannotResume;
 import obligo.storage.Leadership;
 import obligo.transport.Address;
 import obligo.verdicts.PartitionHalted;
@@ -49,7 +48,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Makes a monitor, on its thread. */
   @FunctionalInterface
   interface Factory {
-    Monitor create(long term, Inbox inbox, Budget budget);
+    Monitor create(long term, Inbox inbox, ProcessHeap.Account heap);
   }
 
   private static final String LOG_IS_FULL =
@@ -295,8 +294,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
     try (ProcessHeap.Account account = heap.open()) {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {
-        Budget budget = Budget.DEFAULT.drawingOn(account).timedBy(System::nanoTime);
-        Monitor monitor = factory.create(ownTerm, inbox, budget);
+
+        Monitor monitor = factory.create(ownTerm, inbox, account);
         running = new Running(monitor, inbox);
         hasBegun = true;
         while (changes == change) {

@@ -10,11 +10,11 @@ import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
+import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.StateStore;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Budget;
 import obligo.transport.Wire;
 import obligo.verdicts.pending.PendingInstances;
 
@@ -32,7 +32,7 @@ final class NewNodeCore implements NodeCore {
   }
 
   @Override
-  public Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal) {
+  public Monitor start(long term, Inbox inbox, ProcessHeap.Account account, SavedEpochs journal) {
     boolean isReplicated = replica.group().seats().size() > 1;
     var durability = new Durability(stores.apply(inbox), isReplicated, Durability.USUAL_AGE_EPOCHS);
     var made =

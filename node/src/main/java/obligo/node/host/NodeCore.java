@@ -6,10 +6,10 @@ import obligo.engine.Monitor;
 import obligo.engine.Standing;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
+import obligo.engine.heap.ProcessHeap;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Budget;
 import obligo.verdicts.pending.PendingInstances;
 
 /**
@@ -18,7 +18,7 @@ import obligo.verdicts.pending.PendingInstances;
  */
 interface NodeCore {
   /** See {@link MonitorThread.Factory}. */
-  Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal);
+  Monitor start(long term, Inbox inbox, ProcessHeap.Account account, SavedEpochs journal);
 
   /** Empty until the monitor has heard from the verdict log. */
   Optional<Standing> standing();

@@ -5,10 +5,10 @@ import java.util.Optional;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
 import obligo.engine.explain.Travel;
+import obligo.engine.heap.ProcessHeap;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.explain.SentParts;
@@ -35,9 +35,9 @@ final class OldNodeCore implements NodeCore {
   }
 
   @Override
-  public Monitor start(long term, Inbox inbox, Budget budget, SavedEpochs journal) {
+  public Monitor start(long term, Inbox inbox, ProcessHeap.Account account, SavedEpochs journal) {
     return new NodeMonitor(
-        replica.context(term, replica.cluster.rulebook(), budget), journal, wire);
+        replica.context(term, replica.cluster.rulebook(), account), journal, wire);
   }
 
   @Override

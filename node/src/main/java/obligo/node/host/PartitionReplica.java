@@ -8,12 +8,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.control.ControlLink;
 import obligo.engine.Hub;
 import obligo.engine.Monitor;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
-import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 import obligo.monitor.HubMonitor;
-import obligo.monitor.ProcessHeap;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
@@ -61,7 +60,7 @@ public final class PartitionReplica extends Replica {
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
     monitors.start(
-        (term, inbox, budget) -> {
+        (term, inbox, account) -> {
           tally.resume();
           Partition proposer = log.proposer(term);
           Partition onOwnThread =
@@ -72,15 +71,15 @@ public final class PartitionReplica extends Replica {
                         inbox.execute(() -> onReply.accept(reply));
                         tally.stamp();
                       });
-          return newHub(term, budget, onOwnThread, control.linkFor(inbox), wire);
+          return newHub(term, account, onOwnThread, control.linkFor(inbox), wire);
         });
   }
 
   private Monitor newHub(
-      long term, Budget budget, Partition partition, ControlLink link, Wire wire) {
+      long term, ProcessHeap.Account account, Partition partition, ControlLink link, Wire wire) {
     Hub hub =
         switch (cluster.core()) {
-          case OLD -> new HubMonitor(context(term, log.rulebook(), budget), partition, link, wire);
+          case OLD -> new HubMonitor(context(term, log.rulebook(), account), partition, link, wire);
           case NEW ->
               new obligo.engine.HubMonitor(
                   engineContext(term, log.rulebook()), partition, link, wire);

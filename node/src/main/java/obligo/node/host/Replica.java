@@ -7,14 +7,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import obligo.engine.MonitorStatus;
+import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
+import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.monitor.Budget;
 import obligo.monitor.MonitorContext;
-import obligo.monitor.ProcessHeap;
-import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ObligationCounter;
 import obligo.node.report.ProcessReport;
@@ -153,7 +153,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     return term;
   }
 
-  MonitorContext context(long term, Rulebook rulebook, Budget budget) {
+  MonitorContext context(long term, Rulebook rulebook, ProcessHeap.Account account) {
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
     return new MonitorContext(
         cluster.layout(),
@@ -164,7 +164,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         rulebook,
         cluster.planCache(),
         tuning,
-        budget,
+        Budget.DEFAULT.drawingOn(account).timedBy(System::nanoTime),
         task -> Spare.compileSoon(rulesCompiled(), task),
         RouterThreads::runAll,
         newThrottle(),

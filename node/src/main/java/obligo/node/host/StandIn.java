@@ -3,13 +3,13 @@ package obligo.node.host;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import obligo.engine.Core;
 import obligo.engine.Standing;
+import obligo.engine.Tuning;
+import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.MemoryStateStore;
 import obligo.language.Rulebook;
 import obligo.model.Position;
-import obligo.monitor.ProcessHeap;
-import obligo.monitor.Tuning;
-import obligo.node.deployment.Core;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
@@ -46,10 +46,10 @@ final class StandIn extends Replica {
             ? new NewNodeCore(this, thread -> new MemoryStateStore().open(thread::execute), wire)
             : new OldNodeCore(this, wire);
     monitors.start(
-        (term, inbox, budget) -> {
+        (term, inbox, account) -> {
           var gap = new GapJournal(cluster.offset().firstEpoch(), inbox);
           journal = gap;
-          return core.start(term, inbox, budget, cluster.offset().internal(gap));
+          return core.start(term, inbox, account, cluster.offset().internal(gap));
         });
     monitors.gained(0);
   }

@@ -31,7 +31,7 @@ record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
     if (doubtful.isEmpty()) {
       return;
     }
-    long[] lookBacks = cluster.core().lookBacksOf(change.next());
+    long[] lookBacks = cluster.lookBacksOf(change.next());
     List<ClusterStatus.Node> nodes = status.get().nodes();
     // The change cannot start at an epoch whose instances a node has begun under other rules.
     long start =

@@ -1,7 +1,7 @@
 package obligo.node.http;
 
 import java.time.Duration;
-import obligo.monitor.HeapShare;
+import obligo.engine.heap.HeapShare;
 
 /**
  * What clients may hold of an HTTP port, and for how long. A connection is anonymous unless its

@@ -153,7 +153,7 @@ final class Rulebooks {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
     Proposal proposal =
-        host.cluster().core().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+        host.cluster().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
       new AddedEvents(host.cluster(), () -> status.glance(token))

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import obligo.engine.Core;
 import obligo.engine.explain.ExplainedInstance;
 import obligo.engine.explain.ExplainedRule;
 import obligo.engine.explain.InstanceExplainer;
@@ -31,7 +32,6 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.monitor.explain.SingleRulePlan;
-import obligo.node.deployment.Core;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the explanation of one instance. */

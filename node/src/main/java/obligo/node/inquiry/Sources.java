@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
@@ -14,7 +15,6 @@ import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.node.deployment.Cluster;
-import obligo.node.deployment.Core;
 
 /** What an {@link Investigation} reads: a running cluster, or a backtest. */
 public interface Sources {

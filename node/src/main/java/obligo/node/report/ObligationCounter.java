@@ -2,7 +2,6 @@ package obligo.node.report;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Position;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.link.Traffic;
 import obligo.sources.SourceStatus;
 import org.jspecify.annotations.Nullable;

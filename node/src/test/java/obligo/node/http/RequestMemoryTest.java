@@ -3,7 +3,7 @@ package obligo.node.http;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import obligo.monitor.HeapShare;
+import obligo.engine.heap.HeapShare;
 import org.junit.jupiter.api.Test;
 
 class RequestMemoryTest {

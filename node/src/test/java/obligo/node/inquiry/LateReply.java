@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import obligo.engine.Core;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Search;
@@ -21,7 +22,6 @@ import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
 import obligo.monitor.explain.OldStateReader;
-import obligo.node.deployment.Core;
 import obligo.storage.LogPartition;
 
 /** Node b asks eight times in epoch 1, and node a replies in a much later one. */

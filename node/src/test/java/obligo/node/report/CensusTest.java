@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.link.Traffic;

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.Cursor;
 import obligo.formats.LogPosition;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
 import obligo.node.report.Counts;
+import obligo.node.report.ObligationCounts;
 import obligo.node.report.ProcessReport;
 import org.junit.jupiter.api.Test;
 

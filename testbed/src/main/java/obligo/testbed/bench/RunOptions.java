@@ -1,8 +1,8 @@
 package obligo.testbed.bench;
 
+import obligo.engine.Core;
+import obligo.engine.Tuning;
 import obligo.model.BadInput;
-import obligo.monitor.Tuning;
-import obligo.node.deployment.Core;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.testbed.bench.plan.Phases;

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import obligo.backtest.Core;
 import obligo.cli.Subcommand;
+import obligo.engine.Core;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +24,7 @@ public final class ConformCommand implements Subcommand {
   List<Path> folders = List.of();
 
   @Option(names = "--core", description = "old or new. With new, the oracle is left out.")
-  Core core = Core.OLD;
+  Core core = Core.DEFAULT;
 
   @Option(
       names = "--faults",

@@ -11,20 +11,20 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
-import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.MeteredNetwork;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
+import obligo.node.report.ObligationCounts;
 import obligo.verdicts.VerdictStateMachine;
 
 /** One workload on one {@link VirtualCluster}. Its totals leave out the warm-up. */

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 import obligo.cli.traffic.MeteredNetwork.Flow;
 import obligo.cli.traffic.MeteredNetwork.Tally;
 import obligo.model.Layout;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.baseline.Baseline;
+import obligo.node.report.ObligationCounts;
 
 /**
  * What was measured in a {@link LoadRun}. It does not keep the cluster alive, so that the oracle

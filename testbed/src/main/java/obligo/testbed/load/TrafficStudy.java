@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.backtest.Capacity;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -21,7 +21,7 @@ public record TrafficStudy(
     Settings settings, Capacity capacity, Optional<Disturbance> disturbance, Core core) {
 
   public TrafficStudy(Settings settings, Capacity capacity, Optional<Disturbance> disturbance) {
-    this(settings, capacity, disturbance, Core.OLD);
+    this(settings, capacity, disturbance, Core.DEFAULT);
   }
 
   /** The seconds of the sizing come after a warm-up. */

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 
 /** Runs many seeds, on all cores, and keeps the score. */
 public final class Campaign {
@@ -48,7 +48,7 @@ public final class Campaign {
 
   /** With no mode, each seed picks its own. Failures are told one at a time. */
   public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
-    this(Core.OLD, mode, onFailure);
+    this(Core.DEFAULT, mode, onFailure);
   }
 
   public Campaign(Core core, Optional<Mode> mode, Consumer<Failure> onFailure) {

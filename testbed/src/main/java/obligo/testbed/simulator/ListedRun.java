@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;

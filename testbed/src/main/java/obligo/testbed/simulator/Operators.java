@@ -3,10 +3,10 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.backtest.Core;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
+import obligo.engine.Core;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -31,7 +31,7 @@ final class Operators {
   private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Operator> operators = new ArrayList<>();
-  private Core core = Core.OLD;
+  private Core core = Core.DEFAULT;
 
   Operators(VirtualTime time, VirtualCluster cluster) {
     this.time = time;

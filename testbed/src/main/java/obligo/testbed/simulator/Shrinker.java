@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
-import obligo.monitor.Tuning;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;
 

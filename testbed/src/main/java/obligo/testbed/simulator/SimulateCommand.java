@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import obligo.backtest.Core;
 import obligo.cli.Subcommand;
+import obligo.engine.Core;
+import obligo.engine.Tuning;
 import obligo.model.BadInput;
-import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
 import obligo.testbed.load.StudyOptions;
 import obligo.testbed.workload.SizingOptions;
@@ -67,7 +67,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--core",
       paramLabel = "old|new",
       description = "Whose monitors run. Default: old.")
-  Core core = Core.OLD;
+  Core core = Core.DEFAULT;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
   boolean healthy;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Position;

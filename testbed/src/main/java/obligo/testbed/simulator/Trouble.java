@@ -11,9 +11,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Tuning;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
 import obligo.testbed.oracle.Dice;
 
 /** How a cluster is deployed, and all that goes wrong with it. */

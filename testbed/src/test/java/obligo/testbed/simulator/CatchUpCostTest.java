@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.model.Verdict;

@@ -8,6 +8,8 @@ import java.util.Map;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Tuning;
+import obligo.engine.Tuning.Choice;
 import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -15,8 +17,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Tuning;
-import obligo.monitor.Tuning.Choice;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 

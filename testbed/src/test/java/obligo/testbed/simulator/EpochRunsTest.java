@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.engine.Monitor;
+import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 

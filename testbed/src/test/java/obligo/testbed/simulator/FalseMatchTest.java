@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
+import obligo.engine.Tuning;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** An owner stops catching up while it counts too many of its obligations as deferred. */

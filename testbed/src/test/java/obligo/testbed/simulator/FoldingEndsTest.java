@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import obligo.backtest.Core;
+import obligo.engine.Core;
 import org.junit.jupiter.api.Test;
 
 class FoldingEndsTest {

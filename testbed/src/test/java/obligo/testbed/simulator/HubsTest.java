@@ -10,13 +10,13 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Topology;
-import obligo.monitor.Tuning;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
-import obligo.monitor.ProcessHeap;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 

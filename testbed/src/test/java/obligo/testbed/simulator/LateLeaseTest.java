@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** All processes of a node with a local journal ask for the lease in the same term. */

@@ -9,14 +9,14 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Monitor;
+import obligo.engine.Tuning;
+import obligo.engine.Tuning.Choice;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
-import obligo.monitor.Tuning.Choice;
 import org.junit.jupiter.api.Test;
 
 /** A settler that has next to no time for a hot key's subformulas, so that they pile up. */

@@ -10,6 +10,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Tuning;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -17,7 +18,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 

@@ -8,12 +8,12 @@ import java.util.Map;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Tuning;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** The reason of a verdict says that an event was absent only where the owner knows that it was. */

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
-import obligo.backtest.Core;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Core;
+import obligo.engine.Tuning;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
-import obligo.monitor.Tuning;
 import obligo.testbed.oracle.RandomCase;
 import org.junit.jupiter.api.Test;
 

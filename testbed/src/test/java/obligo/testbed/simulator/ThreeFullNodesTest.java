@@ -9,11 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
-import obligo.monitor.ProcessHeap;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 

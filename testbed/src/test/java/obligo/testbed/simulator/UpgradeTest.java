@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import obligo.monitor.Tuning;
+import obligo.engine.Tuning;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Trace;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.Tuning;
 import org.junit.jupiter.api.Test;
 
 /** An instance that reads a group node by node is judged when its last watermark comes. */

@@ -2,8 +2,8 @@ package obligo.testbed.bench.gauge;
 
 import java.util.Map;
 import obligo.cli.report.Traffic;
-import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
+import obligo.node.report.ObligationCounts;
 
 /**
  * What one process used, summed over its restarts.

@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.engine.heap;
 
 /**
  * How a process's heap is divided among the things that input can make grow. A process holds either
@@ -47,7 +47,7 @@ public enum HeapShare {
   SUBSCRIBERS(5, Holder.ANY, Division.EQUAL);
 
   /** The kind of process that has a share. */
-  enum Holder {
+  public enum Holder {
     NODE,
     LOG,
     ANY
@@ -57,11 +57,11 @@ public enum HeapShare {
   enum Division {
     /** Each has the same part, whether it leads or not. */
     EQUAL,
-    /** A monitor has what the others leave, and {@linkplain Budget#charge says} what it holds. */
+    /** A monitor has what the others leave, and says what it holds. */
     POOLED
   }
 
-  final Holder holder;
+  public final Holder holder;
   final Division division;
   private final int percent;
 

@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.engine;
 
 /**
  * Settings that trade bytes, memory and delay. None of them can change a verdict.

@@ -1,4 +1,4 @@
-package obligo.monitor;
+package obligo.engine.heap;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,22 +73,22 @@ public final class ProcessHeap {
       }
     }
 
-    long heapBytes() {
+    public long heapBytes() {
       return bytes;
     }
 
-    int seats() {
+    public int seats() {
       return seats;
     }
 
-    void charge(HeapShare share, long total) {
+    public void charge(HeapShare share, long total) {
       synchronized (ProcessHeap.this) {
         held[share.ordinal()] = total;
       }
     }
 
     /** What it may hold of a share, if it must also leave so many bytes of that free. */
-    long roomIn(HeapShare share, long less) {
+    public long roomIn(HeapShare share, long less) {
       if (share.division == HeapShare.Division.EQUAL) {
         return partOf(share) - less;
       }
@@ -97,17 +97,17 @@ public final class ProcessHeap {
       return Math.max(left / seats / RESERVED_PART, left - heldByOthers(share));
     }
 
-    long held(HeapShare share) {
+    public long held(HeapShare share) {
       synchronized (ProcessHeap.this) {
         return held[share.ordinal()];
       }
     }
 
-    long heldByAll(HeapShare share) {
+    public long heldByAll(HeapShare share) {
       return held(share) + heldByOthers(share);
     }
 
-    long heldByOthers(HeapShare share) {
+    public long heldByOthers(HeapShare share) {
       synchronized (ProcessHeap.this) {
         long sum = 0;
         for (Account each : accounts) {

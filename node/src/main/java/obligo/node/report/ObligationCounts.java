@@ -1,4 +1,4 @@
-package obligo.monitor.metrics;
+package obligo.node.report;
 
 import java.util.Locale;
 

@@ -1,4 +1,4 @@
-package obligo.monitor.owner;
+package obligo.engine;
 
 import java.util.List;
 import obligo.model.BadInput;
