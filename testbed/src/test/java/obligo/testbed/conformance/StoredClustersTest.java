@@ -58,7 +58,9 @@ class StoredClustersTest {
     "level-1/operands, replicated, old",
     "level-1/postponed, local, old",
     "level-2/replicated, replicated, old",
-    "level-2/new-core, replicated, new"
+    "level-2/new-core, replicated, new",
+    "level-3/replicated, replicated, old",
+    "level-3/stored, replicated, new"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {
