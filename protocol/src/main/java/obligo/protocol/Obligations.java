@@ -49,6 +49,7 @@ public final class Obligations {
   private long lastEpoch = -1;
   private boolean isPaced;
   private boolean isUrgent;
+  private boolean isOverdue;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
@@ -186,6 +187,15 @@ public final class Obligations {
 
   public boolean isUrgent() {
     return isUrgent;
+  }
+
+  /** Keeps the batch and its first answer from waiting, since its obligations have waited once. */
+  public void setOverdue() {
+    isOverdue = true;
+  }
+
+  public boolean isOverdue() {
+    return isOverdue;
   }
 
   public boolean isPaced() {

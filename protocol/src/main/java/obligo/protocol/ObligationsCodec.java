@@ -27,6 +27,7 @@ final class ObligationsCodec {
   private static final int PREFIXES = 1 << 3;
   private static final int SAME_PLACE = 1 << 4;
   private static final int URGENT = 1 << 5;
+  private static final int OVERDUE = 1 << 6;
 
   // The marks of a row.
   private static final int SAME_KEY = 1;
@@ -123,6 +124,7 @@ final class ObligationsCodec {
   private void writeHead(MessageWriter out, Obligations batch, Asked[] asked, int prefixBits) {
     int of = batch.isMixed() ? MIXED : Arrays.equals(batch.nodes(), lastPlace) ? SAME_PLACE : 0;
     of |= batch.isUrgent() ? URGENT : 0;
+    of |= batch.isOverdue() ? OVERDUE : 0;
     of |= batch.isPaced() ? PACED : 0;
     of |= rowsImplyQuestions(batch) ? 0 : LISTS_QUESTIONS;
     of |= prefixBits > 0 ? PREFIXES : 0;
@@ -166,6 +168,9 @@ final class ObligationsCodec {
     var batch = (of & MIXED) != 0 ? new Obligations() : new Obligations(lastPlace);
     if ((of & URGENT) != 0) {
       batch.setUrgent();
+    }
+    if ((of & OVERDUE) != 0) {
+      batch.setOverdue();
     }
     if ((of & PACED) != 0) {
       batch.setPaced();

@@ -63,6 +63,9 @@ public final class EventOwner {
   /** Earlier monitors declared the epochs before this one, or began to. */
   private final long firstOwnEpoch;
 
+  /** How far the others should be. A leap over empty epochs counts once something follows it. */
+  private long present;
+
   private long nextToRecover;
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
@@ -99,6 +102,7 @@ public final class EventOwner {
             limits);
     paths = new Paths(context, durable);
     firstOwnEpoch = pending.next();
+    present = firstOwnEpoch;
     nextToRecover = pending.firstPendingFrom(0);
   }
 
@@ -111,7 +115,7 @@ public final class EventOwner {
     int budget = limits.workAStep();
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
-    paths.beginStep(oldBefore, nowMs);
+    paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
     workDone += paths.judgeDeferred();
@@ -208,6 +212,7 @@ public final class EventOwner {
     owe(
         epoch,
         () -> pending.declare(epoch.epoch(), epoch.events(), limits.instancesASlice(), selection));
+    present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch() && selection instanceof Selection.All) {
       pending.declare(through, List.of());

@@ -31,6 +31,7 @@ final class Paths {
   private final CatchUpLimits limits;
   private int versionSeen;
   private long reviewAtMs = Long.MIN_VALUE;
+  private long turn;
   private long handedOverBefore;
   private long nowMs;
 
@@ -56,13 +57,21 @@ final class Paths {
     versionSeen = plans.rulebook().version();
   }
 
-  /** Makes the moves that are due. A window that ended before {@code overdueBefore} is overdue. */
-  void beginStep(long overdueBefore, long timeMs) {
+  /**
+   * Makes the moves that are due. A move asks again, and drops the answer that is on its way. So it
+   * waits for the node's next turn with the hubs, when none is.
+   *
+   * @param overdueBefore a window that ended before this epoch is overdue
+   * @param nextEpoch the first that the journal lacks
+   */
+  void beginStep(long overdueBefore, long nextEpoch, long timeMs) {
     nowMs = timeMs;
     jobs.tick(nowMs);
     lanes.beginStep();
     held.review();
-    if (nowMs >= reviewAtMs) {
+    boolean beginsATurn = nextEpoch / 2 > turn;
+    turn = nextEpoch / 2;
+    if (nowMs >= reviewAtMs + (beginsATurn ? 0 : limits.reviewEveryMs())) {
       reviewAtMs = nowMs + limits.reviewEveryMs();
       live.park(nowMs - jobs.patienceMs(), overdueBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects a job's new obligations into one batch for each place and whoever answers for it. */
 final class Routes {
 
+  /** A job with older instances has had them from elsewhere, where they have waited already. */
+  private static final int FRESH_EPOCHS = 2;
+
   private final Job job;
   private final OwnerContext owner;
   private final Int2ObjectMap<JobBatch> toNodes = new Int2ObjectLinkedOpenHashMap<>();
@@ -36,11 +39,15 @@ final class Routes {
   }
 
   void send() {
-    toNodes.values().forEach(batch -> batch.send(owner.peers()));
-    toHubs.values().stream()
-        .flatMap(Stream::of)
-        .filter(Objects::nonNull)
-        .forEach(batch -> batch.send(owner.peers()));
+    toNodes.values().forEach(this::send);
+    toHubs.values().stream().flatMap(Stream::of).filter(Objects::nonNull).forEach(this::send);
+  }
+
+  private void send(JobBatch batch) {
+    if (job.firstEpoch() < owner.pending().next() - FRESH_EPOCHS) {
+      batch.asked.obligations().setOverdue();
+    }
+    batch.send(owner.peers());
   }
 
   private JobBatch toNode(int node) {

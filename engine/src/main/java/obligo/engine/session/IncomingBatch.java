@@ -72,6 +72,10 @@ final class IncomingBatch implements Answerer.Reply {
     whenCancelled = action;
   }
 
+  boolean isOverdue() {
+    return obligations.isOverdue();
+  }
+
   void cancel() {
     isCancelled = true;
     silence = null;

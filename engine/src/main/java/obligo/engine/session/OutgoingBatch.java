@@ -52,6 +52,7 @@ final class OutgoingBatch {
   void renumber(long newId) {
     id = newId;
     wantsWholeKeys = true;
+    obligations.setOverdue();
     hasLeft = false;
     isCancelled = false;
   }

@@ -207,8 +207,8 @@ public final class Sessions implements Peers {
       if (!layout.isHub(self)) {
         flows.count(batch, nowMs);
       }
-      sendWithin(
-          participant, waitMs(participant, batch), batch.size(), session -> session.ask(asked));
+      int waitMs = batch.isOverdue() ? 0 : waitMs(participant, batch);
+      sendWithin(participant, waitMs, batch.size(), session -> session.ask(asked));
     }
     return () -> cancel(asked);
   }
@@ -276,7 +276,9 @@ public final class Sessions implements Peers {
   /** Sends an answer. {@code told} is how far the batch's last went, or null if it is the first. */
   void answer(Session session, IncomingBatch batch, Answers answers, @Nullable Coverage told) {
     boolean isAwaited =
-        layout.isHub(session.peer) && (told == null || told.through() < turns.lastEpoch());
+        layout.isHub(session.peer)
+            ? told == null || told.through() < turns.lastEpoch()
+            : told == null && batch.isOverdue();
     int waitMs = isAwaited ? 0 : batch.waitMs;
     if (session.peer == self) {
       toSelf.add(new Frame.Answer(batch.id, answers));

@@ -12,7 +12,6 @@ import obligo.backtest.VirtualTime;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.rules.Plans;
-import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -77,7 +76,6 @@ class GuardsTest {
   }
 
   @Test
-  @KnownBug("P56")
   void aNestedRuleIsOnTimeAmongHealthyNodes() {
     assertThat(Simulation.run(8119272, Mode.HEALTHY, Core.NEW).violations()).isEmpty();
   }
