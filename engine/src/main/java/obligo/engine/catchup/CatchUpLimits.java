@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import java.util.function.LongSupplier;
 import obligo.engine.settler.SettlerLimits;
 
 /**
@@ -14,6 +15,7 @@ import obligo.engine.settler.SettlerLimits;
  *     Asking again costs as small a part of the job's work, and frees the rest of its memory
  * @param foldEvery an instance is folded each time that it has been judged so often
  * @param opensLive false leaves every instance to catch-up, which tests compare the live path with
+ * @param instanceBytes the heap for open instances, with their triggers and answers
  */
 public record CatchUpLimits(
     int workAStep,
@@ -23,12 +25,14 @@ public record CatchUpLimits(
     int graceMs,
     int handBackBelow,
     int foldEvery,
-    boolean opensLive) {
+    boolean opensLive,
+    LongSupplier instanceBytes) {
   public static final CatchUpLimits USUAL =
-      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128, true);
+      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128, true, () -> 1L << 30);
 
   /** Makes the rare paths common, for the simulator. */
-  public static final CatchUpLimits TINY = new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true);
+  public static final CatchUpLimits TINY =
+      new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true, () -> 200_000);
 
   /** A settler's are tiny when these are. */
   public SettlerLimits ofSettler() {
@@ -44,7 +48,21 @@ public record CatchUpLimits(
         graceMs,
         handBackBelow,
         foldEvery,
-        false);
+        false,
+        instanceBytes);
+  }
+
+  public CatchUpLimits withInstanceBytes(LongSupplier bytes) {
+    return new CatchUpLimits(
+        workAStep,
+        instancesASlice,
+        mostBacklog,
+        absentEpochs,
+        graceMs,
+        handBackBelow,
+        foldEvery,
+        opensLive,
+        bytes);
   }
 
   int reviewEveryMs() {

@@ -2,10 +2,13 @@ package obligo.engine.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -96,6 +99,7 @@ public final class EventOwner {
             plans,
             pending,
             new SlowLanes(limits.workAStep()),
+            new InstanceRoom(limits.instanceBytes()),
             new KeyDigest(cache.digestSecret()),
             new Facts(cache.pastEpochs()),
             new Evaluator(),
@@ -130,7 +134,7 @@ public final class EventOwner {
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
       isLeft |= repeat(budget / 2, this::resumeParked);
-      isLeft |= repeat(budget / 2, this::releaseHeld);
+      isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
     }
     workDone += paths.judgeSome(2 * budget);
     return isLeft || paths.hasNews() || paths.hasDeferred();
@@ -185,10 +189,7 @@ public final class EventOwner {
 
   private long declareSome(long end, int budget, long nowMs) {
     if (declared != null) {
-      long work =
-          limits.opensLive()
-              ? openLive(declared, budget)
-              : open(declared, budget, /* checksTriggers= */ false);
+      long work = open(declared, budget, /* checksTriggers= */ false);
       declared = declared.next < declared.end ? declared : null;
       return work;
     }
@@ -262,18 +263,42 @@ public final class EventOwner {
       return 0;
     }
     paths.jobs.noteReturn();
-    EpochInstances instances = pending.epochInstances(resumed.epoch);
-    List<Event> events = eventsIfKept(resumed.epoch);
-    for (int i = 0; instances != null && i < resumed.entriesAndRules.size(); i += 2) {
-      int entry = resumed.entriesAndRules.getInt(i);
-      int rule = resumed.entriesAndRules.getInt(i + 1);
-      if (instances.isOpen(entry) && !isDurable(resumed.epoch, rule)) {
-        int index = instances.index(entry);
-        Event trigger = requireNonNull(triggerAt(resumed.epoch, index, events));
-        paths.jobs.add(new OpenInstance(resumed.epoch, entry, index, rule, trigger));
+    return reopen(resumed.epoch, resumed.entriesAndRules, /* areAdmitted= */ false);
+  }
+
+  private long releaseHeld(int budget) {
+    HeldRules.Released released = paths.held.release(budget);
+    return released == null
+        ? 0
+        : reopen(released.epoch(), released.entriesAndRules(), /* areAdmitted= */ true);
+  }
+
+  /** Opens instances that have waited in the journal. */
+  private long reopen(long epoch, IntList entriesAndRules, boolean areAdmitted) {
+    EpochInstances instances = pending.epochInstances(epoch);
+    if (instances == null) {
+      return 1;
+    }
+    var chosen = new IntArrayList();
+    for (int i = 0; i < entriesAndRules.size(); i += 2) {
+      int entry = entriesAndRules.getInt(i);
+      int rule = entriesAndRules.getInt(i + 1);
+      int slot = instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
+      if (slot >= 0
+          && instances.isOpen(entry, slot)
+          && !isDurable(epoch, rule)
+          && (areAdmitted || paths.held.admit(versionAt(epoch), rule, epoch, entry))) {
+        chosen.add(entry);
+        chosen.add(slot);
       }
     }
-    return 1L + events.size() + resumed.entriesAndRules.size() / 2;
+    List<Event> events = chosen.isEmpty() ? List.of() : eventsIfKept(epoch);
+    open(instances, events, chosen, areAdmitted && epoch >= firstOwnEpoch);
+    return 1L + events.size() + entriesAndRules.size() / 2;
+  }
+
+  private int versionAt(long epoch) {
+    return plans.rulebook().inForceAt(epoch).number();
   }
 
   /** If so, the journal may have dropped their epoch. */
@@ -331,47 +356,10 @@ public final class EventOwner {
     }
   }
 
-  private long openLive(Owed owed, int budget) {
-    EpochInstances instances = pending.epochInstances(owed.epoch);
-    int first = owed.next;
-    long work = 1;
-    for (; owed.next < owed.end && work < budget; owed.next++) {
-      work += instances != null && instances.isOpen(owed.next) ? instances.slots(owed.next) : 0;
-    }
-    if (instances != null) {
-      long epoch = owed.epoch;
-      int end = owed.next;
-      int version = plans.rulebook().inForceAt(epoch).number();
-      boolean mayBeDurable = epoch < durable.before();
-      paths.open(
-          instances,
-          owed.events,
-          first,
-          end,
-          rule ->
-              !(mayBeDurable && isDurable(epoch, rule))
-                  && !paths.held.holds(version, rule, epoch, first, end));
-    }
-    return work;
-  }
-
-  private long releaseHeld() {
-    HeldRules.Range range = paths.held.release();
-    if (range == null) {
-      return 0;
-    }
-    EpochInstances instances = pending.epochInstances(range.epoch);
-    int number = range.rule.number();
-    if (instances == null || isDurable(range.epoch, number)) {
-      return 1;
-    }
-    List<Event> events = read(range.epoch).events();
-    paths.open(instances, events, range.first, range.end, rule -> rule == number);
-    return 1L + events.size();
-  }
-
   private long open(Owed owed, int budget, boolean checksTriggers) {
     EpochInstances instances = pending.epochInstances(owed.epoch);
+    int version = versionAt(owed.epoch);
+    var chosen = new IntArrayList();
     long work = 1;
     for (; owed.next < owed.end && work < budget; owed.next++) {
       int entry = owed.next;
@@ -394,11 +382,33 @@ public final class EventOwner {
               slot,
               Verdict.UNDECIDED,
               new Evidence(null, PendingInstances.TRIGGER_LOST));
-        } else {
-          paths.jobs.add(new OpenInstance(owed.epoch, entry, index, rule, trigger));
+        } else if (paths.held.admit(version, rule, owed.epoch, entry)) {
+          chosen.add(entry);
+          chosen.add(slot);
         }
       }
     }
+    if (instances != null) {
+      open(instances, owed.events, chosen, !checksTriggers);
+    }
     return work;
+  }
+
+  /** {@code chosen} has an entry and then a slot for each instance. */
+  private void open(
+      EpochInstances instances, List<Event> events, IntList chosen, boolean mayBeLive) {
+    if (mayBeLive && limits.opensLive()) {
+      paths.open(instances, events, chosen);
+      return;
+    }
+    long epoch = instances.epoch();
+    for (int at = 0; at < chosen.size(); at += 2) {
+      int entry = chosen.getInt(at);
+      int index = instances.index(entry);
+      int rule = instances.rule(entry, chosen.getInt(at + 1));
+      paths.jobs.add(
+          new OpenInstance(
+              epoch, entry, index, rule, requireNonNull(triggerAt(epoch, index, events))));
+    }
   }
 }

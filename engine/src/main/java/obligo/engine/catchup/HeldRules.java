@@ -1,95 +1,157 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.SlowLanes.Rule;
 import obligo.model.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The new instances of rules that cannot keep up with those that they have. They are declared, but
- * are opened only once their rule's lane is empty. So they wait in the journal and the pending set,
- * and ask nothing of anybody.
+ * The instances of rules that have no time or no room for more. They are declared, but are opened
+ * only once their rule's lane is empty and it has room. So they wait in the journal and the pending
+ * set, take four bytes each here, and ask nothing of anybody.
  */
 final class HeldRules {
-  /** Some entries of an epoch, which hold so many instances of the rule. */
-  static final class Range {
-    final Rule rule;
-    final long epoch;
-    final int first;
-    final int end;
-    private long instances;
+  /** Instances of one epoch that may be opened. Each has its entry above its rule. */
+  record Released(long epoch, LongArrayList instances) {
+    IntList entriesAndRules() {
+      return IntArrayList.toList(
+          instances
+              .longStream()
+              .sorted()
+              .boxed()
+              .flatMapToInt(each -> IntStream.of((int) (each >>> Integer.SIZE), each.intValue())));
+    }
+  }
 
-    private Range(Rule rule, long epoch, int first, int end) {
-      this.rule = rule;
-      this.epoch = epoch;
-      this.first = first;
-      this.end = end;
+  private record Run(long epoch, IntArrayFIFOQueue entries) {}
+
+  private static final class Queue {
+    final ArrayDeque<Run> runs = new ArrayDeque<>();
+
+    /** When it began, or last released an instance. */
+    long movedAtMs;
+
+    Queue(long nowMs) {
+      movedAtMs = nowMs;
     }
   }
 
   private final SlowLanes lanes;
+  private final InstanceRoom room;
 
-  /** Oldest first. A rule whose lane is overdue is here even if it has none yet. */
-  private final Map<Rule, ArrayDeque<Range>> ranges = new LinkedHashMap<>();
+  /** The next to have a turn is first. A rule whose lane is overdue is here even if it has none. */
+  private final SequencedMap<Rule, Queue> queues = new LinkedHashMap<>();
 
-  HeldRules(SlowLanes lanes) {
+  private long nowMs;
+
+  HeldRules(SlowLanes lanes, InstanceRoom room) {
     this.lanes = lanes;
+    this.room = room;
   }
 
   /** Begins to hold the rules whose lanes are overdue, and lets go of those that have caught up. */
-  void review() {
-    if (!lanes.isEmpty() || !ranges.isEmpty()) {
-      ranges.values().removeIf(ArrayDeque::isEmpty);
-      lanes.forEachOverdue((rule, _) -> ranges.computeIfAbsent(rule, _ -> new ArrayDeque<>()));
+  void review(long timeMs) {
+    nowMs = timeMs;
+    if (!lanes.isEmpty() || !queues.isEmpty()) {
+      queues.values().removeIf(queue -> queue.runs.isEmpty());
+      lanes.forEachOverdue((rule, _) -> queues.computeIfAbsent(rule, _ -> new Queue(nowMs)));
     }
   }
 
-  /** Takes an instance of these entries and returns true, if its rule is held. */
-  boolean holds(int version, int number, long epoch, int first, int end) {
-    if (ranges.isEmpty()) {
-      return false;
-    }
-    var rule = new Rule(version, number);
-    ArrayDeque<Range> held = ranges.get(rule);
-    if (held == null) {
-      return false;
-    }
-    if (held.isEmpty() || held.getLast().epoch != epoch || held.getLast().first != first) {
-      held.add(new Range(rule, epoch, first, end));
-    }
-    held.getLast().instances++;
-    return true;
+  boolean isEmpty() {
+    return queues.isEmpty();
   }
 
-  /** The oldest entries of a rule whose lane is empty, if there is one. Rules take turns. */
-  @Nullable Range release() {
-    for (var each : ranges.entrySet()) {
-      Rule rule = each.getKey();
-      ArrayDeque<Range> held = each.getValue();
-      if (!held.isEmpty() && !lanes.isWaiting(rule)) {
-        ranges.remove(rule);
-        ranges.put(rule, held);
-        return held.removeFirst();
-      }
+  boolean has(Rule rule) {
+    return queues.containsKey(rule);
+  }
+
+  /** Whether a rule has had instances waiting since then, and has opened none of them. */
+  boolean isStuckSince(Rule rule, long timeMs) {
+    Queue queue = queues.get(rule);
+    return queue != null && queue.movedAtMs <= timeMs && !lanes.isWaiting(rule);
+  }
+
+  /** Returns true if an instance may be opened now. Otherwise it keeps it. */
+  boolean admit(int version, int rule, long epoch, int entry) {
+    if ((queues.isEmpty() || !has(new Rule(version, rule))) && room.admit(version, rule)) {
+      return true;
     }
-    return null;
+    hold(new Rule(version, rule), epoch, entry);
+    return false;
+  }
+
+  void hold(Rule rule, long epoch, int entry) {
+    ArrayDeque<Run> runs = queues.computeIfAbsent(rule, _ -> new Queue(nowMs)).runs;
+    if (runs.isEmpty() || runs.getLast().epoch != epoch) {
+      runs.add(new Run(epoch, new IntArrayFIFOQueue()));
+    }
+    runs.getLast().entries.enqueue(entry);
+  }
+
+  /**
+   * Up to so many instances, of the first epoch of the rule whose turn it is. Other rules that wait
+   * at that epoch come along, so that it is read once.
+   */
+  @Nullable Released release(int most) {
+    Rule first =
+        queues.isEmpty()
+            ? null
+            : queues.keySet().stream().filter(this::isReady).findFirst().orElse(null);
+    if (first == null) {
+      return null;
+    }
+    var released = new Released(queueOf(first).runs.getFirst().epoch, new LongArrayList());
+    queues.keySet().stream().filter(this::isReady).forEach(rule -> release(rule, released, most));
+    queues.putLast(first, queueOf(first));
+
+    return released;
+  }
+
+  private void release(Rule rule, Released released, int most) {
+    Queue queue = queueOf(rule);
+    Run run = queue.runs.getFirst();
+    while (run.epoch == released.epoch
+        && !run.entries.isEmpty()
+        && released.instances.size() < most
+        && room.admit(rule.version(), rule.number())) {
+      released.instances.add((long) run.entries.dequeueInt() << Integer.SIZE | rule.number());
+      queue.movedAtMs = nowMs;
+    }
+    if (run.entries.isEmpty()) {
+      queue.runs.removeFirst();
+    }
+  }
+
+  private boolean isReady(Rule rule) {
+    return !queueOf(rule).runs.isEmpty() && !lanes.isWaiting(rule) && room.hasPlentyFor(rule);
+  }
+
+  private Queue queueOf(Rule rule) {
+    return Objects.requireNonNull(queues.get(rule));
   }
 
   long firstEpoch() {
-    return ranges.values().stream()
-        .flatMap(ArrayDeque::stream)
-        .mapToLong(range -> range.epoch)
+    return queues.values().stream()
+        .flatMap(queue -> queue.runs.stream())
+        .mapToLong(Run::epoch)
         .min()
         .orElse(Epochs.FOREVER);
   }
 
   void forEach(ObjLongConsumer<Rule> visitor) {
-    ranges
-        .values()
-        .forEach(held -> held.forEach(each -> visitor.accept(each.rule, each.instances)));
+    queues.forEach(
+        (rule, queue) -> queue.runs.forEach(run -> visitor.accept(rule, run.entries.size())));
   }
 }

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceHolder;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
@@ -28,7 +30,7 @@ import obligo.planner.RulePlan;
  * is judged when it is added, and then only when it has news: a match, a gap, or the silence that
  * its forecast waits for.
  */
-final class Job implements SlowLanes.Holder {
+final class Job implements SlowLanes.Holder, InstanceHolder {
   /** Reading so many facts counts as one unit of work. */
   private static final int FACTS_A_UNIT = 16;
 
@@ -47,6 +49,7 @@ final class Job implements SlowLanes.Holder {
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
   private int open;
+  private long triggerBytes;
 
   /** No instance can be parked until this epoch is overdue. */
   private long firstWindowEnd = -1;
@@ -65,7 +68,8 @@ final class Job implements SlowLanes.Holder {
   }
 
   /** When it had its first turn. */
-  long startedMs() {
+  @Override
+  public long startedMs() {
     return startedMs;
   }
 
@@ -73,15 +77,18 @@ final class Job implements SlowLanes.Holder {
     return firstEpoch;
   }
 
-  int size() {
+  @Override
+  public int size() {
     return rows.size();
   }
 
-  int open() {
+  @Override
+  public int open() {
     return open;
   }
 
-  int version() {
+  @Override
+  public int version() {
     return version;
   }
 
@@ -91,12 +98,38 @@ final class Job implements SlowLanes.Holder {
 
   void add(OpenInstance instance) {
     open++;
+    long bytes = InstanceRoom.bytesOf(instance.trigger().words(), instance.trigger().texts());
+    triggerBytes += bytes;
+    grow(bytes);
     firstEpoch = Math.min(firstEpoch, instance.epoch());
     firstUnoffered = Math.min(firstUnoffered, instance.epoch());
     RulePlan rule = plan.rule(instance.rule());
     Optional<RulePlan> remainder =
         owner.plans().inherited().remainderOf(instance.epoch(), instance.index(), rule);
     wake(rows.add(instance, remainder.orElse(rule)));
+  }
+
+  void grow(long bytes) {
+    owner.room().grow(bytes);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) InstanceRoom.INSTANCE_BYTES / 2 * size() + triggerBytes + lookups.bytes();
+  }
+
+  @Override
+  public void forEachOpen(Visitor visitor) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.isOpen(row)) {
+        visitor.visit(rows.rule[row].number(), lookups.matchesOf(row));
+      }
+    }
+  }
+
+  @Override
+  public void evict(Consumer<OpenInstance> taker) {
+    handBack(_ -> true, taker);
   }
 
   void wake(int row) {

@@ -88,7 +88,9 @@ final class JobBatch implements Peers.Listener {
   @Override
   public void answered(Answers answers) {
     Coverage before = asked.coverage();
+    long bytes = asked.bytes();
     asked.answered(answers);
+    job.grow(asked.bytes() - bytes);
     var touched = new BitSet();
     for (int i = 0; i < answers.matches().size(); i++) {
       touched.set(answers.matches().obligation(i));

@@ -39,6 +39,21 @@ final class JobLookups {
     return factsRead;
   }
 
+  /** The heap that its batches take, by estimate. */
+  long bytes() {
+    return readings.bytes();
+  }
+
+  int matchesOf(int row) {
+    int matches = 0;
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      int reading = rows.firstReading[row] + slot;
+      JobBatch batch = readings.batch(reading);
+      matches += batch == null ? 0 : batch.asked.matchesOf(readings.row(reading));
+    }
+    return matches;
+  }
+
   /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
   RulePlan gatherFacts(int row, long lastChance, Routes routes) {
     RulePlan rule = rows.rule[row];

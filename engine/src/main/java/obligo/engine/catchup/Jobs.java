@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -90,6 +91,10 @@ final class Jobs {
 
   private boolean isYoung(Job job) {
     return nowMs < job.startedMs() + owner.limits().graceMs();
+  }
+
+  Collection<Job> all() {
+    return all;
   }
 
   boolean hasNews() {

@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
@@ -22,6 +23,7 @@ record OwnerContext(
     Plans plans,
     PendingInstances pending,
     SlowLanes lanes,
+    InstanceRoom room,
     KeyDigest key,
     Facts facts,
     Evaluator evaluator,

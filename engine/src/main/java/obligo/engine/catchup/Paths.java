@@ -1,7 +1,8 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.live.CatchUp;
@@ -9,6 +10,8 @@ import obligo.engine.live.LiveContext;
 import obligo.engine.live.LivePath;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceHolder;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
@@ -21,11 +24,15 @@ import obligo.verdicts.pending.EpochInstances;
  * for their rule's sake. It moves them from one to another, and on to the durable path.
  */
 final class Paths {
+  /** Turns grow to so many times their first length, in case answers take longer than one. */
+  private static final int LONGEST_TURN = 16;
+
   final Jobs jobs;
   final ParkedInstances parked;
   final HeldRules held;
   private final LivePath live;
   private final SlowLanes lanes;
+  private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
   private final CatchUpLimits limits;
@@ -35,6 +42,9 @@ final class Paths {
   private long handedOverBefore;
   private long nowMs;
 
+  /** How often turns have ended since nothing was held. */
+  private int turnsEnded;
+
   Paths(OwnerContext owner, Handover durable) {
     this.durable = durable;
     plans = owner.plans();
@@ -42,7 +52,8 @@ final class Paths {
     lanes = owner.lanes();
     jobs = new Jobs(owner);
     parked = new ParkedInstances(owner.peers(), limits.instancesASlice());
-    held = new HeldRules(lanes);
+    room = owner.room();
+    held = new HeldRules(lanes, room);
     var shared =
         new LiveContext(
             owner.layout(),
@@ -51,6 +62,7 @@ final class Paths {
             plans,
             owner.pending(),
             lanes,
+            room,
             owner.facts(),
             owner.evaluator());
     live = new LivePath(shared, new FromLive(), limits.foldEvery());
@@ -68,7 +80,10 @@ final class Paths {
     nowMs = timeMs;
     jobs.tick(nowMs);
     lanes.beginStep();
-    held.review();
+    if (room.needsReview()) {
+      room.review(holders(), nowMs, limits.graceMs(), held::has, this::hold);
+    }
+    held.review(nowMs);
     boolean beginsATurn = nextEpoch / 2 > turn;
     turn = nextEpoch / 2;
     if (nowMs >= reviewAtMs + (beginsATurn ? 0 : limits.reviewEveryMs())) {
@@ -76,6 +91,7 @@ final class Paths {
       live.park(nowMs - jobs.patienceMs(), overdueBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
       jobs.review(overdueBefore, parked);
+      endTurns();
     }
     if (versionSeen < plans.rulebook().version()) {
       versionSeen = plans.rulebook().version();
@@ -90,9 +106,47 @@ final class Paths {
     }
   }
 
-  /** Opens the instances of some entries that this monitor has declared, for the wanted rules. */
-  void open(EpochInstances declared, List<Event> events, int first, int end, IntPredicate rules) {
-    live.open(declared, events, first, end, rules, nowMs);
+  private List<InstanceHolder> holders() {
+    return Stream.<InstanceHolder>concat(live.holders().stream(), jobs.all().stream())
+        .filter(holder -> holder.open() > 0)
+        .toList();
+  }
+
+  private void hold(OpenInstance instance) {
+    int version = plans.rulebook().inForceAt(instance.epoch()).number();
+    held.hold(new SlowLanes.Rule(version, instance.rule()), instance.epoch(), instance.entry());
+  }
+
+  /**
+   * Instances need never end, so those that keep others of their rule waiting take turns with them.
+   */
+  private void endTurns() {
+    if (held.isEmpty()) {
+      turnsEnded = 0;
+      return;
+    }
+    long sinceMs = nowMs - (long) limits.handBackAfterMs() * Math.min(1 + turnsEnded, LONGEST_TURN);
+    boolean anyEnded = false;
+    for (InstanceHolder holder : holders()) {
+      var rules = new BitSet();
+      if (holder.startedMs() <= sinceMs) {
+        holder.forEachOpen((rule, _) -> rules.set(rule));
+      }
+      if (rules.stream()
+          .anyMatch(
+              rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs))) {
+        holder.evict(this::hold);
+        anyEnded = true;
+      }
+    }
+    turnsEnded += anyEnded ? 1 : 0;
+  }
+
+  /** See {@link LivePath#open}. */
+  void open(EpochInstances declared, List<Event> events, IntList chosen) {
+    if (!chosen.isEmpty()) {
+      live.open(declared, events, chosen, nowMs);
+    }
   }
 
   /** Gives the live path and the jobs up to about so much work each, and returns the work done. */

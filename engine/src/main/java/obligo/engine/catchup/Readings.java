@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** For each lookup of each instance of a job, the obligation whose answers it reads. */
@@ -12,6 +13,14 @@ final class Readings {
 
   int size() {
     return rows.size();
+  }
+
+  long bytes() {
+    return batches.stream()
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(batch -> batch.asked.bytes())
+        .sum();
   }
 
   void add(@Nullable JobBatch batch, int row) {

@@ -47,6 +47,11 @@ public final class ProcessHeap {
     return bytes / 100 * SOURCES_PERCENT / Math.max(1, accounts.size());
   }
 
+  /** What each monitor that runs now may hold of a share. Followers hold nothing. */
+  public synchronized long roomOfAMonitor(HeapShare share) {
+    return share.of(bytes) / Math.max(1, accounts.size());
+  }
+
   /** For a monitor that is about to start. Close it when that has stopped. */
   public synchronized Account open() {
     accounts.add(new Account());

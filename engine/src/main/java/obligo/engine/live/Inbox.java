@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.engine.owner.InstanceRoom;
 import obligo.model.Prefetch;
 import obligo.protocol.Matches;
 
@@ -16,6 +17,7 @@ final class Inbox {
   /** Room for more matches than this is given back after use. */
   private static final int KEPT_ROOM = 1 << 15;
 
+  private final InstanceRoom room;
   private List<SlabBatch> batches = new ArrayList<>();
   private final List<SlabBatch> ringing = new ArrayList<>();
   private final int[] found = new int[Prefetch.BUNCH];
@@ -23,6 +25,10 @@ final class Inbox {
 
   /** Whether the last match woke all its readers for the evaluator, so the next need not. */
   private boolean areAllWoken;
+
+  Inbox(InstanceRoom room) {
+    this.room = room;
+  }
 
   void add(SlabBatch batch, Matches news) {
     for (int i = 0; i < news.size(); i++) {
@@ -51,7 +57,7 @@ final class Inbox {
         if (!areAllWoken || batch != batches.get(at - 1) || !isOfTheRowBefore(at)) {
           tellReaders(batch, at);
         } else {
-          batch.keep(matches, at);
+          keep(batch, at);
         }
       }
     }
@@ -117,7 +123,13 @@ final class Inbox {
     }
     areAllWoken = isNeeded && !anyHasAnOutlook;
     if (isNeeded) {
-      batch.keep(matches, at);
+      keep(batch, at);
     }
+  }
+
+  private void keep(SlabBatch batch, int at) {
+    long before = batch.bytes();
+    batch.keep(matches, at);
+    room.grow(batch.bytes() - before);
   }
 }

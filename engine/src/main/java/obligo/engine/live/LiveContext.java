@@ -1,5 +1,6 @@
 package obligo.engine.live;
 
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
 import obligo.logic.Evaluator;
@@ -20,5 +21,6 @@ public record LiveContext(
     Plans plans,
     PendingInstances pending,
     SlowLanes lanes,
+    InstanceRoom room,
     Facts facts,
     Evaluator evaluator) {}

@@ -1,7 +1,9 @@
 package obligo.engine.live;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -9,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
+import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
@@ -25,7 +28,7 @@ public final class LivePath {
   private final LiveContext context;
   private final CatchUp catchUp;
   private final Places places;
-  private final Inbox inbox = new Inbox();
+  private final Inbox inbox;
   private final SlabOpener opener;
   private final SlabJudge judge;
 
@@ -44,38 +47,27 @@ public final class LivePath {
     this.context = context;
     this.catchUp = catchUp;
     places = new Places(context.layout().nodes());
+    inbox = new Inbox(context.room());
     opener = new SlabOpener(context, places, inbox);
     judge = new SlabJudge(context, catchUp, mostEvaluations);
   }
 
   /**
-   * Opens the instances of some entries that have just been declared, and asks their obligations.
-   * Those of rules that it does not take go to catch-up.
+   * Opens some instances of one epoch, and asks their obligations. Those of rules that it does not
+   * take go to catch-up.
    *
-   * @param isWanted says by its rule whether an instance is this owner's to open
-   * @param end the entry after the last
+   * @param chosen for each instance its entry and then its slot. Those of an entry are together
    */
-  public void open(
-      EpochInstances declared,
-      List<Event> events,
-      int first,
-      int end,
-      IntPredicate isWanted,
-      long nowMs) {
+  public void open(EpochInstances declared, List<Event> events, IntList chosen, long nowMs) {
     long epoch = declared.epoch();
     Shapes shapes = shapesAt(epoch);
-    Slab slab = newSlab(declared, first, end, shapes, nowMs);
-    for (int entry = first; entry < end; entry++) {
-      if (!declared.isOpen(entry)) {
-        continue;
-      }
+    Slab slab = newSlab(declared, chosen, shapes, nowMs);
+    for (int at = 0; at < chosen.size(); ) {
+      int entry = chosen.getInt(at);
       int index = declared.index(entry);
-      int slots = declared.slots(entry);
-      for (int slot = 0; slot < slots; slot++) {
+      for (; at < chosen.size() && chosen.getInt(at) == entry; at += 2) {
+        int slot = chosen.getInt(at + 1);
         int rule = declared.rule(entry, slot);
-        if (!declared.isOpen(entry, slot) || !isWanted.test(rule)) {
-          continue;
-        }
         Shape shape = shapes.of(rule);
         if (shape == null) {
           catchUp.take(new OpenInstance(epoch, entry, index, rule, events.get(index)));
@@ -87,23 +79,24 @@ public final class LivePath {
     }
     opener.send();
     slabs.add(slab);
+    context.room().grow(slab.triggerBytes());
   }
 
-  /** One that has room for the entries. Counting them also brings their shapes into the cache. */
-  private Slab newSlab(EpochInstances declared, int first, int end, Shapes shapes, long nowMs) {
-    int instances = 0;
+  /** One that has room for the instances. Counting them also brings their shapes into the cache. */
+  private Slab newSlab(EpochInstances declared, IntList chosen, Shapes shapes, long nowMs) {
     int lookups = 0;
     long sum = 0;
-    for (int entry = first; entry < end; entry++) {
-      for (int slot = declared.isOpen(entry) ? declared.slots(entry) : 0; --slot >= 0; ) {
-        Shape shape = shapes.of(declared.rule(entry, slot));
-        instances++;
-        lookups += shape == null ? 0 : shape.lookups.length;
-        sum += shape == null ? 0 : shape.prefetch();
-      }
+    for (int at = 0; at < chosen.size(); at += 2) {
+      Shape shape = shapes.of(declared.rule(chosen.getInt(at), chosen.getInt(at + 1)));
+      lookups += shape == null ? 0 : shape.lookups.length;
+      sum += shape == null ? 0 : shape.prefetch();
     }
     Prefetch.keep(sum);
-    return new Slab(declared.epoch(), nowMs, shapes, instances, lookups, withNews::add);
+    return new Slab(declared.epoch(), nowMs, shapes, chosen.size() / 2, lookups, withNews::add);
+  }
+
+  public Collection<? extends InstanceHolder> holders() {
+    return slabs;
   }
 
   private Shapes shapesAt(long epoch) {

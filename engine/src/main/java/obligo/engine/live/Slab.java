@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import obligo.engine.owner.Awaited;
+import obligo.engine.owner.InstanceHolder;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.model.Epochs;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * lookups, which names the obligation that it reads. An instance that has an {@link Outlook} is
  * judged by that, and any other by the evaluator.
  */
-final class Slab {
+final class Slab implements InstanceHolder {
   static final int NONE = -1;
 
   /** An alarm must be able to name each. */
@@ -40,6 +42,9 @@ final class Slab {
   private static final int LINK_WIDTH = 4;
 
   private static final int USUAL_BATCHES = 32;
+
+  /** To weigh a trigger reads all its texts, so one in so many stands for the rest. */
+  private static final int WEIGHED_EVERY = 17;
 
   final long epoch;
   final long startedMs;
@@ -73,6 +78,7 @@ final class Slab {
   private int batchCount;
   private int open;
   private int woken;
+  private long weighedBytes;
 
   Slab(
       long epoch, long nowMs, Shapes shapes, int instances, int lookups, Consumer<Slab> whenWoken) {
@@ -91,12 +97,66 @@ final class Slab {
     readers = new int[batches.length];
   }
 
-  int size() {
+  @Override
+  public int size() {
     return size;
   }
 
-  int open() {
+  @Override
+  public int open() {
     return open;
+  }
+
+  @Override
+  public long startedMs() {
+    return startedMs;
+  }
+
+  @Override
+  public int version() {
+    return shapes.version;
+  }
+
+  @Override
+  public long bytes() {
+    long bytes =
+        (long) Integer.BYTES * (rows.length + links.length + 3L * shape.length) + triggerBytes();
+    for (SlabBatch batch : batches) {
+      bytes += batch == null ? 0 : batch.bytes();
+    }
+    return bytes;
+  }
+
+  long triggerBytes() {
+    return weighedBytes * open / Math.max(1, Math.ceilDiv(size, WEIGHED_EVERY));
+  }
+
+  @Override
+  public void forEachOpen(Visitor visitor) {
+    for (int instance = 0; instance < size; instance++) {
+      if (isOpen(instance)) {
+        int matches = 0;
+        for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
+          SlabBatch batch = batchOf(link);
+          matches += batch == null ? 0 : batch.matchesOf(obligationOf(link));
+        }
+        visitor.visit(rule(instance), matches);
+      }
+    }
+  }
+
+  @Override
+  public void evict(Consumer<OpenInstance> taker) {
+    for (int instance = 0; instance < size; instance++) {
+      if (isOpen(instance)) {
+        taker.accept(instance(instance));
+        leave(instance, InstanceState.CATCH_UP);
+      }
+    }
+  }
+
+  private int endOfLinks(int instance) {
+    return instance + 1 < size ? firstLink(instance + 1) : linkCount;
   }
 
   /** Adds an instance, whose links must be added next, and returns its number. */
@@ -109,6 +169,9 @@ final class Slab {
     rows[at + FIRST_LINK] = linkCount;
     shape[size] = ofRule;
     triggers[size] = trigger;
+    if (size % WEIGHED_EVERY == 0) {
+      weighedBytes += InstanceRoom.bytesOf(trigger.words(), trigger.texts());
+    }
     bits[2 * (size >>> 6)] |= 1L << size;
     open++;
     return size++;
@@ -312,7 +375,7 @@ final class Slab {
     bits[2 * (instance >>> 6)] &= ~(1L << instance);
     triggers[instance] = null;
     open--;
-    int end = instance + 1 < size ? firstLink(instance + 1) : linkCount;
+    int end = endOfLinks(instance);
     for (int link = firstLink(instance); link < end; link++) {
       int batch = links[link * LINK_WIDTH + BATCH];
       if (batch != NONE && --readers[batch] == 0) {

@@ -9,6 +9,7 @@ import obligo.logic.Facts;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.Query;
+import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** A batch of obligations with all that has been answered, in a form that instances can read. */
 public class AskedBatch implements Peers.Listener {
   private static final int NONE = -1;
+  private static final int EMPTY_BYTES = 400;
+  private static final int ROW_BYTES = 64;
+  private static final int MATCH_BYTES = 48;
 
   private final Obligations obligations;
   private List<Gap> gaps = List.of();
@@ -33,7 +37,9 @@ public class AskedBatch implements Peers.Listener {
   private @Nullable Kept kept;
 
   /** Each obligation's matches are chained from the newest back. */
-  private record Kept(Matches matches, int[] newest, IntArrayList earlier) {}
+  private record Kept(Matches matches, int[] newest, int[] counts, IntArrayList earlier) {}
+
+  private long keptBytes;
 
   public AskedBatch(Obligations obligations) {
     this.obligations = obligations;
@@ -63,13 +69,31 @@ public class AskedBatch implements Peers.Listener {
   /** Takes one match of an answer. It is an error to read a row that has had one left out. */
   public void keep(Matches news, int at) {
     if (kept == null) {
-      kept = new Kept(new Matches(), new int[obligations.size()], new IntArrayList());
+      kept =
+          new Kept(
+              new Matches(),
+              new int[obligations.size()],
+              new int[obligations.size()],
+              new IntArrayList());
       Arrays.fill(kept.newest, NONE);
     }
     int row = news.obligation(at);
+    Values report = news.report(at);
+    keptBytes +=
+        MATCH_BYTES + (report.isEmpty() ? 0 : InstanceRoom.bytesOf(report.words(), report.texts()));
+    kept.counts[row]++;
     kept.earlier.add(kept.newest[row]);
     kept.newest[row] = kept.matches.size();
     kept.matches.add(row, news.node(at), news.epoch(at), news.value(at), news.report(at));
+  }
+
+  public int matchesOf(int row) {
+    return kept == null ? 0 : kept.counts[row];
+  }
+
+  /** The heap that it takes, by estimate. */
+  public long bytes() {
+    return EMPTY_BYTES + (long) ROW_BYTES * obligations.size() + keptBytes;
   }
 
   /** Takes all of an answer but its matches. */
@@ -88,6 +112,7 @@ public class AskedBatch implements Peers.Listener {
   public void voided() {
     gaps = List.of();
     kept = null;
+    keptBytes = 0;
     through = Coverage.NOTHING.through();
     late = List.of();
   }

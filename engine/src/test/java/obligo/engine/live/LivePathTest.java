@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import obligo.engine.owner.Awaited;
+import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.PlanCache;
@@ -55,7 +57,17 @@ class LivePathTest {
       pending = new PendingInstances(LAYOUT, 0, book);
       var lanes = new SlowLanes(1_000);
       var facts = new Facts(UNSEEN_EPOCHS);
-      var context = new LiveContext(LAYOUT, 0, this, plans, pending, lanes, facts, new Evaluator());
+      var context =
+          new LiveContext(
+              LAYOUT,
+              0,
+              this,
+              plans,
+              pending,
+              lanes,
+              new InstanceRoom(() -> 1L << 30),
+              facts,
+              new Evaluator());
       live = new LivePath(context, this, 128);
     }
 
@@ -63,7 +75,14 @@ class LivePathTest {
       List<Event> events =
           LongStream.of(keys).mapToObj(k -> new Event(0, new long[] {k}, Event.NO_TEXTS)).toList();
       var declared = Objects.requireNonNull(pending.declare(epoch, events));
-      live.open(declared, events, 0, declared.size(), _ -> true, 0);
+      var all = new IntArrayList();
+      for (int entry = 0; entry < declared.size(); entry++) {
+        for (int slot = 0; slot < declared.slots(entry); slot++) {
+          all.add(entry);
+          all.add(slot);
+        }
+      }
+      live.open(declared, events, all, 0);
     }
 
     /** Answers for a participant's first row, with a match at b in each of these epochs. */

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
+import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
@@ -45,11 +46,14 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
 
+  private final CatchUpLimits limits;
+
   Replica(Cluster cluster, Address address, Tuning tuning, Store store, ProcessHeap heap) {
     this.store = store;
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
+    limits = CatchUpLimits.USUAL.withInstanceBytes(() -> heap.roomOfAMonitor(HeapShare.INSTANCES));
     this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);
   }
 
@@ -183,7 +187,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         tuning.epochMs(),
         tuning.checkpointEpochs(),
         tuning.fingerprintBits(),
-        CatchUpLimits.USUAL);
+        limits);
   }
 
   private ClockThrottle newThrottle() {

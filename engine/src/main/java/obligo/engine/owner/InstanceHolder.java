@@ -1,0 +1,28 @@
+package obligo.engine.owner;
+
+import java.util.function.Consumer;
+
+/** A slab or a job, as the {@link InstanceRoom} sees it. It frees its heap only as a whole. */
+public interface InstanceHolder {
+  /** Takes an open instance's rule, and how many of the kept matches it reads. */
+  interface Visitor {
+    void visit(int rule, int matches);
+  }
+
+  long startedMs();
+
+  int version();
+
+  /** How many instances it has had. */
+  int size();
+
+  int open();
+
+  /** The heap that it takes with its triggers and answers, by estimate. */
+  long bytes();
+
+  void forEachOpen(Visitor visitor);
+
+  /** Gives up all its open instances, and forgets their answers. */
+  void evict(Consumer<OpenInstance> taker);
+}

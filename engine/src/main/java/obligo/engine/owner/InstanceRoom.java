@@ -1,0 +1,198 @@
+package obligo.engine.owner;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import obligo.engine.owner.SlowLanes.Rule;
+
+/**
+ * Keeps a node's open instances, with their triggers and answers, within a number of bytes. A rule
+ * may open an instance while it holds less than is still free. So however many rules are greedy,
+ * some is left for the others.
+ *
+ * <p>No rule can be refused while under a third is taken. Until then only a running total is kept.
+ */
+public final class InstanceRoom {
+  /** An instance with a few obligations, without its trigger's fields and its matches. */
+  public static final int INSTANCE_BYTES = 256;
+
+  /** A rule that holds much, or mostly old instances, must leave one part in so many to others. */
+  private static final int RESERVED_PART = 4;
+
+  /** All is counted again once one part in so many has changed. */
+  private static final int STALE_PART = 16;
+
+  private static final class Use {
+    long instances;
+    long oldInstances;
+    long bytes;
+
+    /** What each took when the room last overflowed. It is expected of the next ones too. */
+    long bytesEach = INSTANCE_BYTES;
+  }
+
+  private final LongSupplier share;
+  private long limit;
+  private Map<Rule, Use> uses = new HashMap<>();
+
+  /** Those of the last count, and all that has been added since. */
+  private long bytes;
+
+  private long instances;
+  private long countedBytes;
+  private long countedAtMs;
+
+  /** Its share may change, as when the process comes to lead another node. */
+  public InstanceRoom(LongSupplier share) {
+    this.share = share;
+    limit = share.getAsLong();
+  }
+
+  /** Whether a {@link #review} could change anything. */
+  public boolean needsReview() {
+    return isShort() || limit != share.getAsLong();
+  }
+
+  /** By estimate, of a trigger or of what a match reports. */
+  public static long bytesOf(long[] words, String[] texts) {
+    long bytes = 48 + (long) Long.BYTES * words.length;
+    for (String text : texts) {
+      bytes += text == null ? 4 : 40L + text.length();
+    }
+    return bytes;
+  }
+
+  /** Notes heap that open instances have taken. */
+  public void grow(long more) {
+    bytes += more;
+  }
+
+  /** Whether some rule may have to wait. */
+  private boolean isShort() {
+    return bytes > limit / 3 || !uses.isEmpty();
+  }
+
+  /** Takes room for one instance and returns true, if its rule may have that. */
+  public boolean admit(int version, int rule) {
+    long more = INSTANCE_BYTES;
+    if (isShort()) {
+      Use use = uses.computeIfAbsent(new Rule(version, rule), _ -> new Use());
+      if (use.instances > 0 && use.bytes >= freeFor(use)) {
+        return false;
+      }
+      more = use.bytesEach;
+      use.instances++;
+      use.bytes += more;
+    }
+    instances++;
+    bytes += more;
+    return true;
+  }
+
+  /** Whether a rule may open enough instances to be worth reading their epoch for. */
+  public boolean hasPlentyFor(Rule rule) {
+    Use use = uses.get(rule);
+    return use == null || use.instances == 0 || use.bytes + use.bytes / 2 < freeFor(use);
+  }
+
+  private long freeFor(Use use) {
+    return limit - bytes - (isHeavy(use) ? limit / RESERVED_PART : 0);
+  }
+
+  private boolean isHeavy(Use use) {
+    return use.bytes > limit / RESERVED_PART / 2 || 2 * use.oldInstances > use.instances;
+  }
+
+  /**
+   * Counts what the holders take if that has changed much, and empties the largest while they take
+   * more than the room.
+   *
+   * @param ageMs holders are old after so long, and so is the last count
+   * @param isHeld whether a rule has instances that wait to be opened
+   */
+  public void review(
+      List<InstanceHolder> holders,
+      long nowMs,
+      long ageMs,
+      Predicate<Rule> isHeld,
+      Consumer<OpenInstance> evicted) {
+    long left = instances - holders.stream().mapToLong(InstanceHolder::open).sum();
+    long oldByMs = nowMs - ageMs;
+    long fewLeft = countedAtMs <= oldByMs ? 0 : instances / STALE_PART;
+    if (limit == share.getAsLong()
+        && left <= fewLeft
+        && bytes - countedBytes <= limit / STALE_PART) {
+      return;
+    }
+    limit = share.getAsLong();
+    long taken = holders.stream().mapToLong(InstanceHolder::bytes).sum();
+    if (taken > limit / RESERVED_PART || uses.keySet().stream().anyMatch(isHeld)) {
+      count(holders, oldByMs);
+      long ofHeavyRules =
+          uses.values().stream().filter(this::isHeavy).mapToLong(use -> use.bytes).sum();
+      if (taken > limit || Math.min(taken, ofHeavyRules) > limit - limit / RESERVED_PART / 2) {
+        evict(holders, taken, evicted);
+        count(holders, oldByMs);
+      }
+    } else {
+      uses.clear();
+      instances = holders.stream().mapToLong(InstanceHolder::open).sum();
+      bytes = taken;
+    }
+    countedBytes = bytes;
+    countedAtMs = nowMs;
+  }
+
+  private void evict(List<InstanceHolder> holders, long taken, Consumer<OpenInstance> evicted) {
+    for (Use use : uses.values()) {
+      use.bytesEach = Math.max(use.bytesEach, use.bytes / Math.max(1, use.instances));
+      // Those that are evicted have not ended.
+      use.instances = 0;
+    }
+    long excess = taken - (limit - limit / RESERVED_PART);
+    for (InstanceHolder largest :
+        holders.stream()
+            .sorted(Comparator.comparingLong(InstanceHolder::bytes).reversed())
+            .toList()) {
+      if (excess > 0 && largest.size() > 1) {
+        excess -= largest.bytes();
+        largest.evict(evicted);
+      }
+    }
+  }
+
+  private void count(List<InstanceHolder> holders, long oldByMs) {
+    Map<Rule, Use> before = uses;
+    uses = new HashMap<>();
+    holders.forEach(holder -> count(holder, holder.startedMs() <= oldByMs));
+    before.forEach(
+        (rule, was) -> {
+          // Each instance that has ended makes it likelier that the next ones are smaller.
+          Use use = uses.computeIfAbsent(rule, _ -> new Use());
+          long ended = Math.max(0, was.instances - use.instances);
+          long relief = was.bytesEach * ended / (4 * Math.max(1, was.instances));
+          use.bytesEach = Math.max(INSTANCE_BYTES, was.bytesEach - relief);
+          use.bytes = Math.max(use.bytes, use.instances * use.bytesEach);
+        });
+    instances = uses.values().stream().mapToLong(use -> use.instances).sum();
+    bytes = uses.values().stream().mapToLong(use -> use.bytes).sum();
+  }
+
+  /** Its bytes are shared out among its open instances, by the matches that they read. */
+  private void count(InstanceHolder holder, boolean isOld) {
+    long[] parts = {0};
+    holder.forEachOpen((_, matches) -> parts[0] += 1L + matches);
+    double bytesAPart = (double) holder.bytes() / (double) Math.max(1, parts[0]);
+    holder.forEachOpen(
+        (rule, matches) -> {
+          Use use = uses.computeIfAbsent(new Rule(holder.version(), rule), _ -> new Use());
+          use.instances++;
+          use.oldInstances += isOld ? 1 : 0;
+          use.bytes += (long) (bytesAPart * (1.0 + matches));
+        });
+  }
+}

@@ -1,0 +1,160 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.engine.Core;
+import obligo.engine.MonitorStatus;
+import obligo.engine.Tuning;
+import obligo.engine.catchup.CatchUpLimits;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.testbed.load.Scales;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** On the new core, instances that do not fit wait in the journal, and other rules stay on time. */
+class InstanceRoomTest {
+
+  private static final long ROOM = 1 << 20;
+
+  /** The pending set, the sessions and the rules come on top of the room. */
+  private static final long MOST_HEAP = 4 * ROOM;
+
+  private static final String CANARY =
+      """
+      event req(k: int)
+      event ack(k: int)
+      event ping(k: int)
+      event pong(k: int)
+      rule canary on p: ping at a expect eventually[0,2] pong(k == p.k) at c
+      """;
+
+  private final int[] verdicts = new int[Verdict.values().length];
+  private final List<Long> lateness = new ArrayList<>();
+  private long now;
+  private long mostHeap;
+
+  @Test
+  void aHugeEpochWaitsForASilentPeerInTheJournal() {
+    VirtualCluster cluster = start("eventually[0,200] ack(k == r.k) at b");
+    run(cluster, 20, epoch -> events(0, 0, epoch == 0 ? 40_000 : 0), null);
+    assertThat(statusOf(cluster).costly()).containsOnlyKeys("big");
+    cluster.save(1, new Batch(0, 0, events(1, 0, 40_000), Batch.End.SEAL, now - 1, false, false));
+    run(cluster, 190, _ -> List.of(), _ -> List.of());
+    check(cluster, Verdict.MET, 40_000);
+  }
+
+  @Test
+  void instancesWhoseMatchesOutgrowTheRoomAreOpenedAFewAtATime() {
+    VirtualCluster cluster = start("always[0,99] ack(k == r.k) at b");
+    run(
+        cluster,
+        250,
+        epoch -> events(0, 0, epoch == 0 ? 1_000 : 0),
+        epoch -> events(1, 0, epoch < 100 ? 1_000 : 0));
+    check(cluster, Verdict.MET, 1_000);
+  }
+
+  @Test
+  void instancesThatNeverEndTakeTurnsWithThoseBehindThem() {
+    // It has two steps, so the durable path does not take it.
+    VirtualCluster cluster =
+        start("every[0,0] x: req(k == r.k) at a then always not ack(k == x.k + 1) at b");
+    run(
+        cluster,
+        50,
+        epoch -> events(0, 0, epoch == 0 ? 6_000 : 0),
+        epoch -> events(1, 5_990, epoch == 5 ? 6_000 : 0));
+    assertThat(verdicts).containsOnly(0);
+    // Some hundreds fit at once, and twenty turns take 1,600 s.
+    while (now < 16_000 && verdicts[Verdict.BROKEN.ordinal()] < 10) {
+      run(cluster, 10, _ -> List.of(), _ -> List.of());
+    }
+    assertThat(mostHeap).isLessThan(MOST_HEAP);
+    assertThat(verdicts[Verdict.BROKEN.ordinal()]).isEqualTo(10);
+    assertThat(statusOf(cluster).costly()).containsOnlyKeys("big");
+    assertThat(lateness).allMatch(epochs -> epochs <= 5);
+  }
+
+  private void check(VirtualCluster cluster, Verdict verdict, int count) {
+    assertThat(mostHeap).isLessThan(MOST_HEAP);
+    assertThat(verdicts[verdict.ordinal()]).isEqualTo(count);
+    assertThat(lateness).hasSizeGreaterThan((int) now - 5).allMatch(epochs -> epochs <= 5);
+    assertThat(statusOf(cluster).costly()).isEmpty();
+  }
+
+  /** Node b is silent if it has no events to give. */
+  private void run(
+      VirtualCluster cluster,
+      int epochs,
+      LongFunction<List<Event>> atA,
+      @Nullable LongFunction<List<Event>> atB) {
+    for (long end = now + epochs; now < end; now++) {
+      List<Event> own = new ArrayList<>(events(2, now, now + 1));
+      own.addAll(0, atA.apply(now));
+      cluster.save(0, Batch.sealed(now, own));
+      if (atB != null) {
+        cluster.save(1, Batch.sealed(now, atB.apply(now)));
+      }
+      cluster.save(2, Batch.sealed(now, events(3, now, now + 1)));
+      cluster.runFor(100);
+      if (now % (now < 300 ? 10 : 500) == 9) {
+        mostHeap =
+            Math.max(mostHeap, Scales.bytesReachedFrom(cluster.leader(0).orElseThrow().monitor()));
+      }
+    }
+  }
+
+  private VirtualCluster start(String formula) {
+    var smallRoom =
+        new Conditions() {
+          @Override
+          public CatchUpLimits catchUpLimits() {
+            return CatchUpLimits.USUAL.withInstanceBytes(() -> ROOM);
+          }
+        };
+    var rules =
+        Rules.compile(
+            CANARY + "rule big on r: req at a expect " + formula,
+            new Topology(List.of("a", "b", "c"), Map.of()));
+    var cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(
+                rules, new Layout(List.of(0, 0, 0), 1), Tuning.DEFAULT, 0, false),
+            new VirtualTime(),
+            smallRoom,
+            (number, _, epoch, _, verdict, _) -> {
+              if (number == 0) {
+                lateness.add(now - epoch);
+              } else {
+                verdicts[verdict.ordinal()]++;
+              }
+            });
+    cluster.use(Core.NEW);
+    cluster.start();
+    cluster.runFor(1_000);
+    return cluster;
+  }
+
+  private static List<Event> events(int type, long firstKey, long endKey) {
+    return LongStream.range(firstKey, endKey)
+        .mapToObj(key -> new Event(type, new long[] {key}, Event.NO_TEXTS))
+        .toList();
+  }
+
+  private static MonitorStatus statusOf(VirtualCluster cluster) {
+    return cluster.leader(0).orElseThrow().monitor().status();
+  }
+}
