@@ -30,6 +30,13 @@ public final class Matches {
   public static final int ON = 1;
   public static final int UNKNOWN = 2;
 
+  /**
+   * The value of a row by which a settler gives up an obligation that costs too much. Coverage no
+   * longer speaks for that obligation, so its readers must ask again in a {@linkplain
+   * Obligations#isPatient patient} batch.
+   */
+  public static final long DECLINED = 1L << 40;
+
   /** The {@link #witness} of a row whose obligation had its whole key. */
   public static final long NO_WITNESS = 0;
 
@@ -207,6 +214,10 @@ public final class Matches {
 
   public long value(int row) {
     return words[row * WIDTH + 2];
+  }
+
+  public boolean isDeclined(int row) {
+    return value(row) == DECLINED;
   }
 
   public Values report(int row) {

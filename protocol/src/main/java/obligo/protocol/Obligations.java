@@ -50,6 +50,8 @@ public final class Obligations {
   private boolean isPaced;
   private boolean isUrgent;
   private boolean isOverdue;
+  private boolean isPatient;
+  private boolean isDeclinable;
 
   /** A mixed batch. Each of its rows must be {@linkplain #setPlace given a place}. */
   public Obligations() {
@@ -196,6 +198,27 @@ public final class Obligations {
 
   public boolean isOverdue() {
     return isOverdue;
+  }
+
+  public void setPatient() {
+    isPatient = true;
+  }
+
+  /**
+   * Whether it serves one costly rule. A settler answers it in its spare time and {@linkplain
+   * Matches#DECLINED declines} nothing, and a hub keeps it apart from other rules' batches.
+   */
+  public boolean isPatient() {
+    return isPatient;
+  }
+
+  public void setDeclinable() {
+    isDeclinable = true;
+  }
+
+  /** Whether its asker can take a {@linkplain Matches#DECLINED declined} row. */
+  public boolean isDeclinable() {
+    return isDeclinable;
   }
 
   public boolean isPaced() {

@@ -28,6 +28,8 @@ final class ObligationsCodec {
   private static final int SAME_PLACE = 1 << 4;
   private static final int URGENT = 1 << 5;
   private static final int OVERDUE = 1 << 6;
+  private static final int PATIENT = 1 << 8;
+  private static final int DECLINABLE = 1 << 7;
 
   // The marks of a row.
   private static final int SAME_KEY = 1;
@@ -126,6 +128,8 @@ final class ObligationsCodec {
     of |= batch.isUrgent() ? URGENT : 0;
     of |= batch.isOverdue() ? OVERDUE : 0;
     of |= batch.isPaced() ? PACED : 0;
+    of |= batch.isDeclinable() ? DECLINABLE : 0;
+    of |= batch.isPatient() ? PATIENT : 0;
     of |= rowsImplyQuestions(batch) ? 0 : LISTS_QUESTIONS;
     of |= prefixBits > 0 ? PREFIXES : 0;
     out.symbol(traits, of);
@@ -171,6 +175,12 @@ final class ObligationsCodec {
     }
     if ((of & OVERDUE) != 0) {
       batch.setOverdue();
+    }
+    if ((of & PATIENT) != 0) {
+      batch.setPatient();
+    }
+    if ((of & DECLINABLE) != 0) {
+      batch.setDeclinable();
     }
     if ((of & PACED) != 0) {
       batch.setPaced();

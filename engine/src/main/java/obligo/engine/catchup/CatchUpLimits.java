@@ -1,6 +1,7 @@
 package obligo.engine.catchup;
 
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import obligo.engine.settler.SettlerLimits;
 
 /**
@@ -26,18 +27,24 @@ public record CatchUpLimits(
     int handBackBelow,
     int foldEvery,
     boolean opensLive,
-    LongSupplier instanceBytes) {
+    LongSupplier instanceBytes,
+    Supplier<SettlerLimits> ofSettler) {
   public static final CatchUpLimits USUAL =
-      new CatchUpLimits(1 << 14, 1 << 16, 1 << 18, 64, 2_000, 16, 128, true, () -> 1L << 30);
+      new CatchUpLimits(
+          1 << 14,
+          1 << 16,
+          1 << 18,
+          64,
+          2_000,
+          16,
+          128,
+          true,
+          () -> 1L << 30,
+          () -> SettlerLimits.USUAL);
 
   /** Makes the rare paths common, for the simulator. */
   public static final CatchUpLimits TINY =
-      new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true, () -> 200_000);
-
-  /** A settler's are tiny when these are. */
-  public SettlerLimits ofSettler() {
-    return workAStep == TINY.workAStep ? SettlerLimits.TINY : SettlerLimits.USUAL;
-  }
+      new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true, () -> 200_000, () -> SettlerLimits.TINY);
 
   public CatchUpLimits withoutLivePath() {
     return new CatchUpLimits(
@@ -49,10 +56,15 @@ public record CatchUpLimits(
         handBackBelow,
         foldEvery,
         false,
-        instanceBytes);
+        instanceBytes,
+        ofSettler);
   }
 
   public CatchUpLimits withInstanceBytes(LongSupplier bytes) {
+    return withRooms(bytes, ofSettler);
+  }
+
+  public CatchUpLimits withRooms(LongSupplier bytes, Supplier<SettlerLimits> settler) {
     return new CatchUpLimits(
         workAStep,
         instancesASlice,
@@ -62,7 +74,8 @@ public record CatchUpLimits(
         handBackBelow,
         foldEvery,
         opensLive,
-        bytes);
+        bytes,
+        settler);
   }
 
   int reviewEveryMs() {

@@ -46,6 +46,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** The instances that have news, and wait in their rule's lane. */
   private final BitSet deferred = new BitSet();
 
+  /** The instances that a settler has declined. They ask only in patient batches. */
+  private final BitSet patient = new BitSet(0);
+
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
   private int open;
@@ -141,6 +144,24 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     }
   }
 
+  /** Has an instance ask again, since a settler has declined one of its obligations. */
+  void askPatiently(int row) {
+    if (rows.isOpen(row) && !patient.get(row)) {
+      patient.set(row);
+      lookups.forgetAnswers(row);
+      wake(row);
+    }
+  }
+
+  /** Gives the rule of each patient instance that has not been answered through this epoch. */
+  void forEachLateAtASettler(long epoch, Consumer<SlowLanes.Rule> visitor) {
+    for (int row = patient.nextSetBit(0); row >= 0; row = patient.nextSetBit(row + 1)) {
+      if (lookups.awaitsAnyThrough(row, epoch)) {
+        visitor.accept(new SlowLanes.Rule(version, rows.rule[row].number()));
+      }
+    }
+  }
+
   void ring(long alarm) {
     int row = (int) (alarm >>> Integer.SIZE);
     if (alarm == alarmOf(row)) {
@@ -223,7 +244,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     }
     firstWindowEnd = Epochs.FOREVER;
     for (int row = 0; row < rows.size(); row++) {
-      if (!rows.isOpen(row)) {
+      if (!rows.isOpen(row) || patient.get(row)) {
         continue;
       }
       List<Awaited> awaited = lookups.awaited(row);
@@ -278,7 +299,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     }
     long lastChance = owner.plans().lastChance(version, number);
     rows.judged[row]++;
-    RulePlan rule = lookups.gatherFacts(row, lastChance, routes);
+    RulePlan rule =
+        lookups.gatherFacts(row, lastChance, patient.get(row) ? routes.patient(number) : routes);
     long epoch = rows.epoch[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
@@ -343,6 +365,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   private void leave(int row, InstanceState next) {
     rows.leave(row, next);
+    patient.clear(row);
     woken.clear(row);
     open--;
     lookups.release(row);

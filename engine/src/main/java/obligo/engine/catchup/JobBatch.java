@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.SharedRows;
@@ -37,11 +38,16 @@ final class JobBatch implements Peers.Listener {
   private Peers.Inquiry inquiry = () -> {};
   private int openReaders;
 
-  JobBatch(Job job, int participant, int[] nodes) {
+  JobBatch(Job job, int participant, int[] nodes, boolean isPatient) {
     this.job = job;
     this.participant = participant;
     asked = new AskedBatch(new Obligations(nodes));
     unsent = new SharedRows(asked.obligations(), 0);
+    if (isPatient) {
+      asked.obligations().setPatient();
+    } else {
+      asked.obligations().setDeclinable();
+    }
   }
 
   /** Returns the row that the instance is to read. It is an error to call this once it is sent. */
@@ -94,6 +100,9 @@ final class JobBatch implements Peers.Listener {
     var touched = new BitSet();
     for (int i = 0; i < answers.matches().size(); i++) {
       touched.set(answers.matches().obligation(i));
+      if (answers.matches().isDeclined(i)) {
+        forEachReader(answers.matches().obligation(i), job::askPatiently);
+      }
     }
     if (!answers.gaps().isEmpty()) {
       long from = answers.gaps().stream().mapToLong(Gap::from).min().orElseThrow();
@@ -104,11 +113,15 @@ final class JobBatch implements Peers.Listener {
           .forEach(touched::set);
     }
     for (int row = touched.nextSetBit(0); row >= 0; row = touched.nextSetBit(row + 1)) {
-      for (int at = newestReader.getInt(row); at != NONE; at = earlierReader.getInt(at)) {
-        job.wake(readers.getInt(at));
-      }
+      forEachReader(row, job::wake);
     }
     alarms.ring(before, answers.coverage(), job::ring);
+  }
+
+  private void forEachReader(int row, IntConsumer action) {
+    for (int at = newestReader.getInt(row); at != NONE; at = earlierReader.getInt(at)) {
+      action.accept(readers.getInt(at));
+    }
   }
 
   @Override

@@ -124,9 +124,14 @@ final class JobLookups {
       return false;
     }
     folded.put(row, new Folded(residual.formula(), LongList.of(keepFrom)));
+    forgetAnswers(row);
+    return true;
+  }
+
+  /** Has an instance ask everything again at its next turn. */
+  void forgetAnswers(int row) {
     readings.release(rows.firstReading[row], rows.readings[row]);
     rows.readings[row] = 0;
-    return true;
   }
 
   Formula formulaOf(int row) {
@@ -150,6 +155,20 @@ final class JobLookups {
       }
     }
     return all;
+  }
+
+  /** Whether it lacks an answer about this epoch or an earlier one. */
+  boolean awaitsAnyThrough(int row, long epoch) {
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = awaited(row, slot);
+      if (batch != null
+          && batch.asked.coverage().least() < epoch
+          && Math.max(rows.epoch[row], firstRead(row, rows.rule[row].lookups().get(slot)))
+              <= epoch) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** If so, that node's further silence may decide the instance while another node is late. */

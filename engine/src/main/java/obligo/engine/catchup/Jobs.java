@@ -5,13 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
@@ -160,6 +163,13 @@ final class Jobs {
 
   List<String> auditSleepers() {
     return all.stream().flatMap(Job::oversleepers).toList();
+  }
+
+  /** By rule, how many declined instances have not been answered through this epoch. */
+  Map<SlowLanes.Rule, Long> lateAtSettlers(long epoch) {
+    Map<SlowLanes.Rule, Long> late = new LinkedHashMap<>();
+    all.forEach(job -> job.forEachLateAtASettler(epoch, rule -> late.merge(rule, 1L, Long::sum)));
+    return late;
   }
 
   void countWaits(long epoch, Waits waits) {

@@ -187,6 +187,7 @@ final class Paths {
     durable.countWaits(epoch, waits);
     parked.countWaits(plans, waits);
     lanes.forEachOverdue((rule, count) -> waits.addCostly(nameOf(rule), count));
+    jobs.lateAtSettlers(epoch).forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
     held.forEach((rule, count) -> waits.addCostly(nameOf(rule), count));
   }
 

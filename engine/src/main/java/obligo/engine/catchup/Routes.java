@@ -23,9 +23,22 @@ final class Routes {
   private final Int2ObjectMap<JobBatch> toNodes = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<Place.Named, @Nullable JobBatch[]> toHubs = new LinkedHashMap<>();
 
+  private final boolean isPatient;
+  private final Int2ObjectMap<Routes> patientByRule = new Int2ObjectLinkedOpenHashMap<>(0);
+
   Routes(Job job, OwnerContext owner) {
+    this(job, owner, false);
+  }
+
+  private Routes(Job job, OwnerContext owner, boolean isPatient) {
+    this.isPatient = isPatient;
     this.job = job;
     this.owner = owner;
+  }
+
+  /** Routes to patient batches that one rule has to itself. They are sent with these. */
+  Routes patient(int rule) {
+    return patientByRule.computeIfAbsent(rule, _ -> new Routes(job, owner, true));
   }
 
   JobBatch batchFor(Place place, Event trigger, KeyDigest key) {
@@ -39,6 +52,7 @@ final class Routes {
   }
 
   void send() {
+    patientByRule.values().forEach(Routes::send);
     toNodes.values().forEach(this::send);
     toHubs.values().stream().flatMap(Stream::of).filter(Objects::nonNull).forEach(this::send);
   }
@@ -51,7 +65,7 @@ final class Routes {
   }
 
   private JobBatch toNode(int node) {
-    return toNodes.computeIfAbsent(node, _ -> new JobBatch(job, node, new int[] {node}));
+    return toNodes.computeIfAbsent(node, _ -> new JobBatch(job, node, new int[] {node}, isPatient));
   }
 
   /** All owners ask the same hub about a key, so that it can ask the members once. */
@@ -63,7 +77,10 @@ final class Routes {
     if (batch == null) {
       batch =
           new JobBatch(
-              job, owner.layout().hub(partition), new IntArrayList(group.members()).toIntArray());
+              job,
+              owner.layout().hub(partition),
+              new IntArrayList(group.members()).toIntArray(),
+              isPatient);
       batches[partition] = batch;
     }
     return batch;

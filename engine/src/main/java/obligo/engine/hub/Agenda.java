@@ -8,16 +8,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import obligo.model.Epochs;
+import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.protocol.Question;
+import org.jspecify.annotations.Nullable;
 
 /** What a router's next round must ask of nodes, and pass on to owners. */
 final class Agenda {
-  /** Only batches of one era are merged, lest an old or a long one delay the others. */
-  record Era(long number, boolean lastsLong, boolean isUrgent) {
+  /**
+   * Only batches of one era are merged, lest an old, a long or a costly one delay the others.
+   *
+   * @param costly the first question of a patient batch
+   */
+  record Era(
+      long number,
+      boolean lastsLong,
+      boolean isUrgent,
+      boolean isDeclinable,
+      @Nullable Question costly) {
     private static final int EPOCHS = 256;
 
-    static Era of(long firstEpoch, long lastEpoch, boolean isUrgent) {
-      return new Era(firstEpoch / EPOCHS, lastEpoch - firstEpoch > EPOCHS, isUrgent);
+    static Era of(Obligations batch) {
+      return new Era(
+          batch.firstEpoch() / EPOCHS,
+          batch.lastEpoch() - batch.firstEpoch() > EPOCHS,
+          batch.isUrgent(),
+          batch.isDeclinable(),
+          batch.isPatient() && batch.size() > 0 ? batch.questions().getFirst() : null);
     }
   }
 

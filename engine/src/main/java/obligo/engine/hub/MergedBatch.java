@@ -49,6 +49,12 @@ final class MergedBatch {
   }
 
   void add(Obligations rows, int row, int reader) {
+    if (rows.isPatient()) {
+      merged.setPatient();
+    }
+    if (rows.isDeclinable()) {
+      merged.setDeclinable();
+    }
     if (rows.isUrgent()) {
       merged.setUrgent();
     }
@@ -82,7 +88,7 @@ final class MergedBatch {
   boolean isSatisfiedBy(Answers answers) {
     for (int match = 0; match < answers.matches().size(); match++) {
       int row = answers.matches().obligation(match);
-      satisfied.set(row, merged.need(row) == Need.ANY);
+      satisfied.set(row, merged.need(row) == Need.ANY || answers.matches().isDeclined(match));
     }
     return answers.isLast() && satisfied.cardinality() == merged.size();
   }

@@ -53,7 +53,7 @@ final class RoutedBatch {
     this.rows = rows;
     this.reply = reply;
     findings = new Findings(rows);
-    era = Agenda.Era.of(findings.firstEpoch(), findings.lastEpoch(), rows.isUrgent());
+    era = Agenda.Era.of(rows);
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
   }

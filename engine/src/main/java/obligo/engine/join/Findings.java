@@ -25,6 +25,7 @@ public final class Findings {
   private final boolean[] satisfied;
 
   private int unsatisfied;
+  private long tests;
   private Matches matches = NO_MATCHES;
   private final List<Gap> gaps = new ArrayList<>();
 
@@ -64,12 +65,17 @@ public final class Findings {
     return epoch >= lastEpoch || unsatisfied == 0;
   }
 
+  /** A running count of the events that it has tested. */
+  public long tests() {
+    return tests;
+  }
+
   public int size() {
     return matches.size() + gaps.size();
   }
 
   /** Finds the events that a run has for one row, from an epoch on. */
-  public void search(int row, Query.Events query, Run run, long fromEpoch) {
+  public void search(int row, Query.Events query, Run run, long fromEpoch, long mostTests) {
     long from = Math.max(rows.from(row), fromEpoch);
     if (from > run.span().to() || rows.to(row) < run.span().from()) {
       return;
@@ -78,7 +84,7 @@ public final class Findings {
     if (rows.prefixBits(row) == 0) {
       int start = run.find(high, Run.filedLow(rows.keyLow(row), query.index()), from);
       if (start >= 0) {
-        searchKey(row, query, run, start, from);
+        searchKey(row, query, run, start, from, mostTests);
       }
       return;
     }
@@ -86,12 +92,14 @@ public final class Findings {
     for (int at = run.firstFrom(high & ~rest);
         at < run.size() && ((run.high(at) ^ high) & ~rest) == 0;
         at = run.endOfKey(at)) {
-      searchKey(row, query, run, at, from);
+      searchKey(row, query, run, at, from, mostTests);
     }
   }
 
   /** The same, for the key of one of the run's rows and from there on, if the key fits. */
-  public void searchKey(int row, Query.Events query, Run run, int at, long fromEpoch) {
+  public void searchKey(
+      int row, Query.Events query, Run run, int at, long fromEpoch, long mostTests) {
+    long before = tests;
     long high = run.high(at);
     long low = run.low(at);
     boolean isWhole = rows.prefixBits(row) == 0;
@@ -103,7 +111,11 @@ public final class Findings {
     while (run.has(start, high, low) && wants(row, run.epoch(start))) {
       int end = run.seek(start + 1, high, low, run.epoch(start) + 1);
       end = run.endOfNode(start, end);
-      if (isAbout(run.node(start))) {
+      if (Run.needsEvents(query) && tests - before + (end - start) > mostTests) {
+        matches().add(row, run.node(start), run.epoch(start), Matches.DECLINED);
+        satisfied[row] = true;
+        unsatisfied--;
+      } else if (isAbout(run.node(start))) {
         int count = Run.needsEvents(query) ? test(row, query, run, start, end) : end - start;
         if (count > 0 && !query.reportsEvents()) {
           // A number that nobody needs would cost a hot key a byte in each epoch.
@@ -137,6 +149,7 @@ public final class Findings {
     int count = 0;
     long epoch = run.epoch(start);
     for (int at = start; at < end; at++) {
+      tests++;
       if (query.matches(
           run.event(at), run.node(at), epoch, run.position(at), rows.arguments(row))) {
         count++;

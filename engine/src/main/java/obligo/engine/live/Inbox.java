@@ -3,6 +3,7 @@ package obligo.engine.live;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.owner.InstanceRoom;
+import obligo.engine.owner.InstanceState;
 import obligo.model.Prefetch;
 import obligo.protocol.Matches;
 
@@ -18,6 +19,7 @@ final class Inbox {
   private static final int KEPT_ROOM = 1 << 15;
 
   private final InstanceRoom room;
+  private final CatchUp catchUp;
   private List<SlabBatch> batches = new ArrayList<>();
   private final List<SlabBatch> ringing = new ArrayList<>();
   private final int[] found = new int[Prefetch.BUNCH];
@@ -26,8 +28,9 @@ final class Inbox {
   /** Whether the last match woke all its readers for the evaluator, so the next need not. */
   private boolean areAllWoken;
 
-  Inbox(InstanceRoom room) {
+  Inbox(InstanceRoom room, CatchUp catchUp) {
     this.room = room;
+    this.catchUp = catchUp;
   }
 
   void add(SlabBatch batch, Matches news) {
@@ -53,10 +56,12 @@ final class Inbox {
       prefetch(from, count);
       for (int at = from; at < from + count; at++) {
         SlabBatch batch = batches.get(at);
-        // Or a hot key would cost its readers times its matches, before any rule is charged.
-        if (!areAllWoken || batch != batches.get(at - 1) || !isOfTheRowBefore(at)) {
+        if (matches.isDeclined(at)) {
+          handOnReaders(batch, matches.obligation(at));
+        } else if (!areAllWoken || batch != batches.get(at - 1) || !isOfTheRowBefore(at)) {
           tellReaders(batch, at);
         } else {
+          // Or a hot key would cost its readers times its matches, before any rule is charged.
           keep(batch, at);
         }
       }
@@ -74,6 +79,17 @@ final class Inbox {
     Prefetch.keep(sum);
     ringing.forEach(SlabBatch::ring);
     ringing.clear();
+  }
+
+  private void handOnReaders(SlabBatch batch, int row) {
+    Slab slab = batch.slab;
+    for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
+      int instance = slab.instanceOf(link);
+      if (slab.isOpen(instance)) {
+        catchUp.take(slab.instance(instance));
+        slab.leave(instance, InstanceState.CATCH_UP);
+      }
+    }
   }
 
   private boolean isOfTheRowBefore(int at) {

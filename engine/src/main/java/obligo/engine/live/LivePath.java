@@ -47,7 +47,7 @@ public final class LivePath {
     this.context = context;
     this.catchUp = catchUp;
     places = new Places(context.layout().nodes());
-    inbox = new Inbox(context.room());
+    inbox = new Inbox(context.room(), catchUp);
     opener = new SlabOpener(context, places, inbox);
     judge = new SlabJudge(context, catchUp, mostEvaluations);
   }

@@ -45,6 +45,7 @@ final class SlabBatch extends AskedBatch {
 
   SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedRows) {
     super(empty);
+    empty.setDeclinable();
     this.slab = slab;
     this.inbox = inbox;
     this.participant = participant;

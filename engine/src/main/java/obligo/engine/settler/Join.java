@@ -215,7 +215,7 @@ final class Join {
     @Override
     public void meet(int row, Run run, int start) {
       var keyed = (KeyedBatch) requireNonNull(batch);
-      if (found < mostMatches) {
+      if (found < mostMatches && !keyed.isPatient()) {
         found -= keyed.findings().size();
         keyed.match(row, run, start);
         found += keyed.findings().size();

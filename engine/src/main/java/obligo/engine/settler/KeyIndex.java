@@ -16,7 +16,7 @@ final class KeyIndex {
   private static final int PARTS = 8;
 
   private final List<Run> runs = new ArrayList<>();
-  private final long mostBytes;
+  private long mostBytes;
   private final long mostReads;
   private long next;
   private long bytes;
@@ -32,6 +32,10 @@ final class KeyIndex {
   /** The first epoch that it holds, or the next to be added if it holds none. */
   long first() {
     return runs.isEmpty() ? next : runs.getFirst().span().from();
+  }
+
+  void resize(long most) {
+    mostBytes = most;
   }
 
   long bytes() {

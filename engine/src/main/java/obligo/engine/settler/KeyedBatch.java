@@ -22,8 +22,11 @@ final class KeyedBatch extends OpenBatch {
   /** In place of where a key begins in a run: wherever any that fits does. */
   static final int ANY_KEY = -1;
 
+  private static final int TESTS_A_TURN = 1 << 14;
+
   private final int node;
   private final Obligations rows;
+  private final Allowances allowances;
 
   /** Each question has an entry in one of these two. */
   private final Query.@Nullable Events[] queries;
@@ -43,10 +46,13 @@ final class KeyedBatch extends OpenBatch {
   private final LongArrayList putOff = new LongArrayList(0);
 
   private @Nullable Run unfinished;
+  private long enoughTests;
 
   /** {@code asked} has the query of each of the batch's questions. */
-  KeyedBatch(int node, Request request, List<Query> asked, NodeStates states) {
+  KeyedBatch(
+      int node, Request request, List<Query> asked, NodeStates states, Allowances allowances) {
     super(request);
+    this.allowances = allowances;
     this.node = node;
     rows = request.batch();
 
@@ -99,6 +105,7 @@ final class KeyedBatch extends OpenBatch {
 
   @Override
   int findEvents(Run run, int mostMatches) {
+    enoughTests = findings().tests() + TESTS_A_TURN;
     if (unfinished != null) {
       return resume(run, mostMatches);
     }
@@ -114,7 +121,7 @@ final class KeyedBatch extends OpenBatch {
       }
       run.prefetch(highs, count);
       for (int i = 0; i < count; i++) {
-        if (findings().size() < mostMatches) {
+        if (mayGoOn(mostMatches)) {
           match(bunch[i], run, ANY_KEY);
         } else {
           putOff(bunch[i], run, ANY_KEY);
@@ -124,13 +131,17 @@ final class KeyedBatch extends OpenBatch {
     return rows.size();
   }
 
+  private boolean mayGoOn(int mostMatches) {
+    return findings().size() < mostMatches && !(isPatient() && findings().tests() >= enoughTests);
+  }
+
   private long firstOf(Run run) {
     return Math.max(through() + 1, run.span().from());
   }
 
   private int resume(Run run, int mostMatches) {
     int work = 0;
-    for (; !putOff.isEmpty() && findings().size() < mostMatches; work++) {
+    for (; !putOff.isEmpty() && mayGoOn(mostMatches); work++) {
       long next = putOff.popLong();
       match((int) (next >>> Integer.SIZE), run, (int) next);
     }
@@ -140,11 +151,15 @@ final class KeyedBatch extends OpenBatch {
 
   /** Finds what a run has for one row, under the key that begins at {@code start}. */
   void match(int row, Run run, int start) {
+    Query.Events query = queryOf(row);
+    long before = findings().tests();
+    long mostTests = rows.isDeclinable() ? allowances.left(query) : Long.MAX_VALUE;
     if (start == ANY_KEY) {
-      findings().search(row, queryOf(row), run, through() + 1);
+      findings().search(row, query, run, through() + 1, mostTests);
     } else {
-      findings().searchKey(row, queryOf(row), run, start, through() + 1);
+      findings().searchKey(row, query, run, start, through() + 1, mostTests);
     }
+    allowances.charge(query, findings().tests() - before, rows.isDeclinable());
   }
 
   /** Leaves that to a later {@link #lookUp} of the run. */

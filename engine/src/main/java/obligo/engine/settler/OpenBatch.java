@@ -17,6 +17,7 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   private final Findings findings;
   private final DueEpochs dueEpochs;
   private final long bytes;
+  private final boolean isPatient;
   private @Nullable Room room;
   private long through;
   private long due;
@@ -24,6 +25,7 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   OpenBatch(Request request) {
     reply = request.reply();
+    isPatient = request.batch().isPatient();
     bytes = Room.bytesOf(request.batch());
     findings = new Findings(request.batch());
     dueEpochs = new DueEpochs(request.batch());
@@ -47,6 +49,10 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   /** Whether all the states that it reads are known through this epoch. */
   abstract boolean hasStatesThrough(long epoch);
+
+  final boolean isPatient() {
+    return isPatient;
+  }
 
   final Findings findings() {
     return findings;

@@ -14,11 +14,11 @@ final class Room {
 
   private static final int OBJECT_BYTES = 48;
 
-  private final long mostBytes;
+  private long mostBytes;
   private long bytes;
 
-  Room(long mostBytes) {
-    this.mostBytes = mostBytes;
+  void resize(long most) {
+    mostBytes = most;
   }
 
   /** The heap that a batch takes while it is open, by estimate. */

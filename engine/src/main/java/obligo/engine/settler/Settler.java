@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import obligo.engine.join.Run;
 import obligo.language.State;
 import obligo.model.Batch;
@@ -64,21 +65,24 @@ public final class Settler implements Answerer {
   private final JournalReader journal;
   private final Filer filer;
   private final NodeStates states;
-  private final SettlerLimits limits;
+  private final Supplier<SettlerLimits> newestLimits;
+  private SettlerLimits limits;
 
   /** For batches that have yet to be looked at, for live ones that end soon, and for scans. */
-  private final Room arrivals;
+  private final Room arrivals = new Room();
 
-  private final Room brief;
-  private final Room past;
-  private final Room others;
+  private final Room brief = new Room();
+  private final Room past = new Room();
+  private final Room others = new Room();
   private final Map<QueryName, Query> queries = new HashMap<>();
   private final List<Request> unplanned = new ArrayList<>();
   private final Deque<OpenBatch> behind = new ArrayDeque<>();
+  private final Deque<OpenBatch> patient = new ArrayDeque<>();
   private final List<OpenBatch> stalled = new ArrayList<>();
   private final List<OpenBatch> unscanned = new ArrayList<>();
   private final Deque<OpenBatch> cancelled = new ArrayDeque<>();
   private final Join live;
+  private final Allowances allowances;
   private KeyIndex index;
   private @Nullable Scan scan;
   private boolean hasPlan;
@@ -93,25 +97,23 @@ public final class Settler implements Answerer {
    */
   public Settler(
       int node, SavedEpochs journal, long secret, long pastEpochs, byte @Nullable [] checkpoint) {
-    this(node, journal, secret, pastEpochs, checkpoint, SettlerLimits.USUAL);
+    this(node, journal, secret, pastEpochs, checkpoint, () -> SettlerLimits.USUAL);
   }
 
-  /** The same, with other bounds on its heap. */
+  /** The same, with other bounds, which it reads again in each epoch. */
   public Settler(
       int node,
       SavedEpochs journal,
       long secret,
       long pastEpochs,
       byte @Nullable [] checkpoint,
-      SettlerLimits limits) {
+      Supplier<SettlerLimits> newestLimits) {
     this.node = node;
     this.saved = journal;
     this.journal = new JournalReader(journal);
-    this.limits = limits;
-    arrivals = new Room(limits.roomBytes());
-    brief = new Room(limits.roomBytes());
-    past = new Room(limits.roomBytes());
-    others = new Room(limits.roomBytes());
+    this.newestLimits = newestLimits;
+    limits = newestLimits.get();
+    allowances = new Allowances(limits.tests());
     var digest = new KeyDigest(secret);
     filer = new Filer(node, digest);
     states = new NodeStates(journal, digest, pastEpochs > 0);
@@ -120,6 +122,16 @@ public final class Settler implements Answerer {
     }
     live = new Join(journal.next() - 1, limits.matches());
     index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS);
+    followLimits();
+  }
+
+  private void followLimits() {
+    limits = newestLimits.get();
+    arrivals.resize(limits.roomBytes());
+    brief.resize(3 * limits.roomBytes());
+    past.resize(limits.roomBytes());
+    others.resize(limits.roomBytes());
+    index.resize(limits.indexBytes());
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -183,11 +195,13 @@ public final class Settler implements Answerer {
     dropCancelled();
     replayStates(live.through() + 1, budget);
     resumeStalled();
-    lookUp(budget);
+    lookUp(behind, budget);
     followJournal(budget);
+    lookUp(patient, budget / 4);
     scan(budget);
     resumeStalled();
     return !behind.isEmpty()
+        || !patient.isEmpty()
         || scan != null
         || states.next() <= live.through()
         || journal.has(live.through() + 1);
@@ -200,7 +214,7 @@ public final class Settler implements Answerer {
 
   /** A running count: about one unit for each event read, key looked up and obligation met. */
   public long workDone() {
-    return workDone;
+    return workDone + allowances.workDone();
   }
 
   /** What askers need to know in order to shorten their keys. */
@@ -258,13 +272,19 @@ public final class Settler implements Answerer {
     workDone += request.batch().size();
     request.reply().onCancel(() -> cancelled.add(batch));
     batch.moveTo(arrivals);
-    behind.add(batch);
+    if (!batch.isPatient() || batch.waitIn(past)) {
+      queueOf(batch).add(batch);
+    }
     return true;
+  }
+
+  private Deque<OpenBatch> queueOf(OpenBatch batch) {
+    return batch.isPatient() ? patient : behind;
   }
 
   private OpenBatch open(Request request, List<Query> asked) {
     if (!Feed.isFeed(request.batch())) {
-      return new KeyedBatch(node, request, asked, states);
+      return new KeyedBatch(node, request, asked, states, allowances);
     }
     Feed feed = Feed.of(request.batch(), asked);
     return switch (asked.getFirst()) {
@@ -298,17 +318,17 @@ public final class Settler implements Answerer {
   }
 
   private void resumeStalled() {
-    stalled.removeIf(batch -> batch.hasEnded() || (canGoOn(batch) && behind.add(batch)));
+    stalled.removeIf(batch -> batch.hasEnded() || (canGoOn(batch) && queueOf(batch).add(batch)));
   }
 
   private boolean canGoOn(OpenBatch batch) {
     return batch.hasCredit() && batch.hasStatesThrough(live.through());
   }
 
-  private void lookUp(int budget) {
-    long limit = workDone + budget;
-    while (workDone < limit && !behind.isEmpty()) {
-      OpenBatch batch = behind.remove();
+  private void lookUp(Deque<OpenBatch> queue, int budget) {
+    long limit = workDone() + budget;
+    while (workDone() < limit && !queue.isEmpty()) {
+      OpenBatch batch = queue.remove();
       if (batch.hasEnded()) {
         continue;
       } else if (!canGoOn(batch)) {
@@ -318,7 +338,7 @@ public final class Settler implements Answerer {
         continue;
       }
       for (Run run = nextRun(batch);
-          run != null && workDone < limit && batch.findings().size() < limits.matches();
+          run != null && workDone() < limit && batch.findings().size() < limits.matches();
           run = nextRun(batch)) {
         workDone += batch.lookUp(run, limits.matches());
       }
@@ -343,9 +363,10 @@ public final class Settler implements Answerer {
 
   private void place(OpenBatch batch) {
     if (nextRun(batch) != null) {
-      behind.add(batch);
+      queueOf(batch).add(batch);
     } else if (batch.through() >= live.through()) {
-      boolean isBrief = batch.findings().lastEpoch() - live.through() <= BRIEF_EPOCHS;
+      boolean isBrief =
+          !batch.isPatient() && batch.findings().lastEpoch() - live.through() <= BRIEF_EPOCHS;
       if (batch.waitIn(isBrief ? brief : others)) {
         live.add(batch);
       }
@@ -360,6 +381,8 @@ public final class Settler implements Answerer {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
       states.follow(epochs);
       Run run = filer.file(epochs);
+      followLimits();
+      allowances.renew(epochs.events().size());
       busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
       crowd = Crowd.of(busiest, states.mostKeys());
       workDone += 1L + epochs.events().size() + live.take(run) + index.add(run) / MOVES_A_UNIT;
@@ -385,9 +408,9 @@ public final class Settler implements Answerer {
 
   private void endScan() {
     if (scan != null) {
-      scan.end(behind::add);
+      scan.end(unscanned::add);
       scan = null;
-      behind.addAll(unscanned);
+      unscanned.forEach(batch -> queueOf(batch).add(batch));
       unscanned.clear();
     }
   }

@@ -1,19 +1,36 @@
 package obligo.engine.settler;
 
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
+
 /**
- * The bounds on a settler's heap. Reaching one costs time, and never an answer.
+ * The bounds on a settler's heap and work. Reaching one costs time, and never an answer.
  *
  * @param indexBytes for the index of recent epochs
- * @param roomBytes for each {@link Room} of batches
+ * @param roomBytes for each {@link Room} of batches, but that of brief ones has three times this
  * @param matches it searches for no further obligation once so many wait to be sent
+ * @param tests a query's least {@linkplain Allowances allowance} for an epoch
  */
-public record SettlerLimits(long indexBytes, long roomBytes, int matches) {
-  public static final SettlerLimits USUAL = new SettlerLimits(64L << 20, 128L << 20, 1 << 16);
+public record SettlerLimits(long indexBytes, long roomBytes, int matches, int tests) {
+  public static final SettlerLimits USUAL =
+      new SettlerLimits(64L << 20, 64L << 20, 1 << 16, 1 << 17);
 
   /** Makes the rare paths common, for the simulator. */
-  public static final SettlerLimits TINY = new SettlerLimits(20_000, 30_000, 2);
+  public static final SettlerLimits TINY = new SettlerLimits(20_000, 30_000, 2, 4);
+
+  /** A match, its copy in order and its coded form, in each of the places where it can be found. */
+  private static final int MATCH_BYTES = 512;
+
+  /** Those of each settler of a process, for as long as that runs as many monitors as now. */
+  public static SettlerLimits of(ProcessHeap heap) {
+    return new SettlerLimits(
+        heap.roomOfAMonitor(HeapShare.HISTORIES),
+        heap.roomOfAMonitor(HeapShare.OBLIGATIONS) / 6,
+        Math.clamp(heap.roomOfAMonitor(HeapShare.PAST_MATCHES) / MATCH_BYTES, 1, USUAL.matches),
+        USUAL.tests);
+  }
 
   public SettlerLimits withIndexBytes(long bytes) {
-    return new SettlerLimits(bytes, roomBytes, matches);
+    return new SettlerLimits(bytes, roomBytes, matches, tests);
   }
 }

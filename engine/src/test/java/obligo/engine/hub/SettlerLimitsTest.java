@@ -83,8 +83,9 @@ class SettlerLimitsTest {
   }
 
   private Settler settler(long indexBytes) {
-    var limits = new SettlerLimits(indexBytes, ROOM_BYTES, MOST_MATCHES);
-    var settler = new Settler(0, journal, TestCluster.SECRET, 0, null, limits);
+    var limits =
+        new SettlerLimits(indexBytes, ROOM_BYTES, MOST_MATCHES, SettlerLimits.USUAL.tests());
+    var settler = new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits);
     settler.addPlan(PLAN);
     return settler;
   }

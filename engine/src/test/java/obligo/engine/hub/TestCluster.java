@@ -107,7 +107,7 @@ final class TestCluster implements Peers {
     Node(int number, TraceJournal journal) {
       this.number = number;
       this.journal = journal;
-      settler = new Settler(number, journal, SECRET, pastEpochs, null, limits);
+      settler = new Settler(number, journal, SECRET, pastEpochs, null, () -> limits);
     }
 
     void learnRules() {
@@ -139,7 +139,7 @@ final class TestCluster implements Peers {
     void restart() {
       inFlight.clear();
       hasLearntRules = false;
-      settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, limits);
+      settler = new Settler(number, journal, SECRET, pastEpochs, checkpoint, () -> limits);
       open.forEach(asked -> asked.reply = asked.send());
     }
   }

@@ -11,6 +11,7 @@ import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
+import obligo.engine.settler.SettlerLimits;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
@@ -53,7 +54,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
-    limits = CatchUpLimits.USUAL.withInstanceBytes(() -> heap.roomOfAMonitor(HeapShare.INSTANCES));
+    limits =
+        CatchUpLimits.USUAL.withRooms(
+            () -> heap.roomOfAMonitor(HeapShare.INSTANCES), () -> SettlerLimits.of(heap));
     this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);
   }
 

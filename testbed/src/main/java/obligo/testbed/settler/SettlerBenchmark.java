@@ -118,7 +118,8 @@ public final class SettlerBenchmark {
 
     Node(long indexBytes) {
       settler =
-          new Settler(0, this, SECRET, 0, null, SettlerLimits.USUAL.withIndexBytes(indexBytes));
+          new Settler(
+              0, this, SECRET, 0, null, () -> SettlerLimits.USUAL.withIndexBytes(indexBytes));
       settler.addPlan(PLAN);
     }
 

@@ -232,7 +232,7 @@ class InstanceExplainerTest {
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
       if (core == Core.NEW) {
         var settler =
-            new obligo.engine.settler.Settler(0, whole, SECRET, 0, null, SettlerLimits.USUAL);
+            new obligo.engine.settler.Settler(0, whole, SECRET, 0, null, () -> SettlerLimits.USUAL);
         settler.addPlan(PlanCache.compile(rules));
         byte[] checkpoint = settler.checkpoint(random.nextLong(first, whole.next() + 1));
         return new ClosedJournal(batches, first, Optional.of(checkpoint));

@@ -93,7 +93,7 @@ class StatesOfAStoryTest {
 
   private static byte[] checkpoint(ClosedJournal journal, long keepFrom) {
     var settler =
-        new Settler(0, journal, 7, 0, journal.checkpoint().orElse(null), SettlerLimits.USUAL);
+        new Settler(0, journal, 7, 0, journal.checkpoint().orElse(null), () -> SettlerLimits.USUAL);
     settler.addPlan(PlanCache.compile(RULES));
     return settler.checkpoint(keepFrom, 10);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
@@ -23,7 +24,7 @@ import obligo.transport.Address;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On the new core, a rule that needs several times its owner's processor is late alone. */
+/** On the new core, a rule that needs several times a processor is late alone. */
 class CostlyRuleTest {
   private static final int EPOCHS = 35;
   private static final int HOT_A_EPOCH = 1_000;
@@ -48,7 +49,7 @@ class CostlyRuleTest {
         "every[0,0] x: ack(k == r.k) at b then always[0,30] count[-30,0](ack(k == x.n) at b) <= 9999"
       })
   void theOthersStayOnTimeAndItIsNamedAndGetsAllItsVerdicts(String costly) {
-    VirtualCluster cluster = start("rule hot on r: req at a expect " + costly);
+    VirtualCluster cluster = start("rule hot on r: req at a expect " + costly, 0);
 
     for (now = 0; now < EPOCHS; now++) {
       cluster.save(
@@ -57,6 +58,10 @@ class CostlyRuleTest {
       cluster.runFor(100);
     }
 
+    assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(cluster);
+  }
+
+  private void assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(VirtualCluster cluster) {
     assertThat(lateness).hasSizeGreaterThan(EPOCHS - 5).allMatch(epochs -> epochs <= 5);
     assertThat(statusOf(cluster).costly()).containsOnlyKeys("hot");
     assertThat(statusOf(cluster).costly().get("hot")).isGreaterThan(10L * HOT_A_EPOCH);
@@ -71,12 +76,35 @@ class CostlyRuleTest {
     assertThat(statusOf(cluster).costly()).isEmpty();
   }
 
-  private VirtualCluster start(String rule) {
-    var slowOwner =
+  /** Every request is compared with every acknowledgement, and none fits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "all"})
+  void oneThatIsCostlyAtASettlerIsLateAloneToo(String place) {
+    VirtualCluster cluster =
+        start(
+            "rule hot on r: req at a expect always[0,10] not ack(k == 7, n > r.k) at " + place, 1);
+    for (now = 0; now < EPOCHS; now++) {
+      List<Event> requests =
+          LongStream.range(0, HOT_A_EPOCH)
+              .mapToObj(k -> new Event(0, new long[] {k}, Event.NO_TEXTS))
+              .toList();
+      cluster.save(0, epochOf(requests, new Event(2, new long[] {now}, Event.NO_TEXTS)));
+      // Only the settler's silence can decide a canary of an odd epoch.
+      long pong = now % 2 == 0 ? now : -1;
+      cluster.save(1, epochOf(hot(1, 400, 7, 0), new Event(3, new long[] {pong}, Event.NO_TEXTS)));
+      cluster.runFor(100);
+    }
+    assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(cluster);
+  }
+
+  private VirtualCluster start(String rule, int slowNode) {
+    var conditions =
         new Conditions() {
           @Override
           public Capacity capacityOf(Address seat) {
-            return seat.participant() == 0 ? Capacity.ONE_CORE.withCores(0.5) : Capacity.UNLIMITED;
+            return seat.participant() == slowNode
+                ? Capacity.ONE_CORE.withCores(0.5)
+                : Capacity.UNLIMITED;
           }
         };
     var rules = Rules.compile(CANARY + rule, new Topology(List.of("a", "b"), Map.of()));
@@ -84,12 +112,13 @@ class CostlyRuleTest {
         new VirtualCluster(
             new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false),
             new VirtualTime(),
-            slowOwner,
+            conditions,
             (number, _, epoch, _, verdict, _) -> {
-              assertThat(verdict).isEqualTo(Verdict.MET);
+              boolean isUnanswered = number == 0 && slowNode == 1 && epoch % 2 == 1;
+              assertThat(verdict).isEqualTo(isUnanswered ? Verdict.BROKEN : Verdict.MET);
               verdicts[number]++;
               if (number == 0) {
-                lateness.add(now - epoch);
+                lateness.add(now - epoch - (isUnanswered ? 2 : 0));
               }
             });
     cluster.use(Core.NEW);
