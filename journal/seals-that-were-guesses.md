@@ -18,9 +18,38 @@ A ledger that is out of bounds is named and not stopped, since the node's own cl
 
 **Packed traces.** The JDK's gzip reader takes anything after the last member for the end. That of Commons Compress fails there.
 
-## What remains
+## The second pass: only a stated time counts
 
-- Replicas on one machine share its clock. Writers that are posting hold the seals back after a leap, since their times then look like a backlog.
-- A disk or a machine that is put back whole keeps its inodes.
-- Two delayed empty posts that arrive over a second apart look like a live writer's.
-- `check` does not point to windows that need order across clocks.
+Three guesses were left: a clock that most replicas share, two delayed empty posts, and disks that are put back whole. The first two are one kind: the node's time of day stood in for the writer's.
+Again the options were weighed by reasoning.
+
+| guess | chosen | not chosen |
+| --- | --- | --- |
+| an empty post was sent after the one before it had been answered. A writer that times out sends the next anyway | it must carry `?until=`, by the writer's clock. That replaces the second row above, and the detector of pauses that guarded it | a longer burst, or three posts: a network can delay any number, at any spacing |
+| under `"any"`, a steady writer has come as far as its last post's arrival | a post that is older than the lateness counts only for its own time. Found while looking for the kind: one delayed post also ended the wait for that writer | |
+| most clocks are right | `WritersClock`: the latest stated time, carried on by the monotonic clock. A successor counts only the part of an outage that its own process lived through with no leap | to halt at a leap: it misses a restart with a wrong hardware clock, and needs an operator. To ask NTP: one more clock to trust. To seal nothing before the first post: one unused member of a group would stop its rules for good |
+| by arrival, a leap is time gone by, so deadlines pass | those epochs are gaps | to go on by the monotonic clock: no writer ever corrects it, and nodes would differ for good after one restart |
+
+The price: after all its replicas were stopped for an hour, a source of `"any"` is an hour late until somebody posts. With busy writers that is at once.
+
+**Wrong on the way.** At first every old record moved the writers' clock back by the drift that was possible since the last. A backlog then left a lag of 300 ms behind it. Now a time counts only if drift can explain all of it.
+
+## What no process can tell
+
+A process acts on its disk, its clocks and its messages. In each pair of runs below all of those are equal, at every process. So no design acts differently in them, and the legal run decides what it must do.
+[The promises](../docs/promises.md#sources-and-kafka) state these as assumptions.
+
+**Whole disks put back.** In one run the power fails at noon, and returns at one. In the other the disks are copied at noon, block by block, a writer's event is acknowledged at half past, and at one the machines start from the copy.
+The writer keeps nothing of an acknowledged event, so from one o'clock it posts the same in both. The first run must leave no gap, since one would leave a 90-day sum undecided for 90 days. So the second seals without the event.
+Something outside those disks must differ:
+
+| witness | used? |
+| --- | --- |
+| a replica that was not put back, or a verdict log with later epochs | yes |
+| the inode, after a copy of files | yes |
+| the operator | yes: `restore`, or `lost_until` |
+| the kernel's boot id, with a gap whenever all three have changed | no. It is equal in the two runs. Every reboot of a one-machine cluster would make a gap, and a file system that is rolled back while mounted would make none |
+| a receipt that each writer hands back in its next post | no. It would be exact for named writers that keep one, but log shippers cannot, and a source by arrival has sealed before it comes |
+
+**All clocks wrong before any writer has spoken.** A run in which all clocks are an hour ahead, and nobody has posted, equals a legal run that begins an hour later. There an idle node must seal.
+Likewise a writer whose clock is as wrong as the nodes' confirms theirs, and a slower writer's events then equal ones that are later than the lateness. Named writers need neither assumption.

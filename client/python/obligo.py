@@ -1,5 +1,6 @@
 """Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
 
+import datetime
 import http.client
 import json
 import ssl
@@ -47,15 +48,16 @@ class Client:
     def post(self, node, records=(), writer=None):
         """Returns, once the records are saved, how many were saved, late, repeated and passed over.
 
-        With no records, it says that the writer is alive. It sends again when it is in doubt, so give
-        the source an `id`.
+        With no records, it says that the writer has sent all that it has until now. It sends again when
+        it is in doubt, so give the source an `id`.
         """
         path = f"/v1/nodes/{urllib.parse.quote(node, safe='')}/events"
         body = "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
+        query = {"writer": writer, "until": None if body else datetime.datetime.now(datetime.timezone.utc)}
         deadline = time.monotonic() + self._patience
         while True:
             try:
-                with self._open(path, {"writer": writer}, body, _POST_TIMEOUT_S) as answer:
+                with self._open(path, query, body, _POST_TIMEOUT_S) as answer:
                     return json.load(answer)
             except (OSError, http.client.HTTPException) as failure:
                 self._move_on(failure, deadline)

@@ -38,11 +38,11 @@ paths:
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}, example: a}
         - {name: writer, in: query, description: Required if the source lists its writers., schema: {type: string}, example: web-1}
+        - {name: until, in: query, description: "A time, by the writer's clock, at which it had nothing more to send. A named writer's empty post must have it.", schema: {type: string, format: date-time}}
         - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-
           At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says.
-          An empty body says that the writer is alive, and has sent all that it has.
         content:
           application/x-ndjson:
             schema: {type: object}

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import obligo.formats.Json;
-import obligo.node.http.Pauses;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.Trouble;
 import org.junit.jupiter.api.AfterAll;
@@ -56,7 +55,9 @@ class EventPostsTest {
         () -> post("log-0", "a/events?writer=w", first).body().contains("\"repeated\":1"));
     Await.until(
         "time moves by empty posts",
-        () -> post("c", "a/events?writer=w", "").statusCode() == 200 && verdicts().count() == 1);
+        () ->
+            post("c", "a/events?writer=w&until=" + Instant.now(), "").statusCode() == 200
+                && verdicts().count() == 1);
     cluster.start("a");
     cluster.awaitFirstSeats();
 
@@ -64,7 +65,9 @@ class EventPostsTest {
         .contains("\"late\":1");
     Await.until(
         "the late event is judged",
-        () -> post("a", "a/events?writer=w", "").statusCode() == 200 && verdicts().count() == 2);
+        () ->
+            post("a", "a/events?writer=w&until=" + Instant.now(), "").statusCode() == 200
+                && verdicts().count() == 2);
     assertThat(verdicts()).allMatch(line -> line.contains("\"broken\""));
     Instant start = Instant.ofEpochMilli(time.toEpochMilli() / 100 * 100);
     assertThat(
@@ -107,12 +110,13 @@ class EventPostsTest {
           """
           a/events          | {}                | 400 | no type at /type
           a/events?writer=x | []                | 400 | writers: w
+          a/events?writer=w | []                | 400 | Add until=
+          b/events?until=3  | []                | 400 | ISO 8601
           b/events?writr=x  | []                | 400 | writr=x
           c/events          | []                | 404 | c takes batches
           d/events          | []                | 404 | no node d
           """)
   void aRefusalSaysWhyAtAnyProcess(String path, String body, int status, String why) {
-    Pauses.feignOne();
     for (String process : List.of("a", "b", "log-1")) {
       HttpResponse<String> answer = post(process, path, body);
       assertThat(answer.statusCode()).as(answer.body()).isEqualTo(status);

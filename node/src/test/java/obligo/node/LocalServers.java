@@ -7,7 +7,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +130,8 @@ final class LocalServers implements AutoCloseable {
         Server.start(ownFile, process, Cluster::of, monotonicMs, System::currentTimeMillis));
   }
 
-  void startWithClockAhead(String process, Duration lead) {
-    LongSupplier ahead = () -> System.currentTimeMillis() + lead.toMillis();
+  void startWithClockAhead(String process, LongSupplier leadMs) {
+    LongSupplier ahead = () -> System.currentTimeMillis() + leadMs.getAsLong();
     running.put(
         process,
         Server.start(file, process, Cluster::of, () -> System.nanoTime() / 1_000_000, ahead));

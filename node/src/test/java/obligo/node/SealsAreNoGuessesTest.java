@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import obligo.client.Endpoints;
 import obligo.client.Ledger;
 import obligo.client.Unavailable;
@@ -56,7 +59,7 @@ class SealsAreNoGuessesTest {
   @Order(4)
   void aLeaderWhoseClockIsAnHourAheadSealsByItsPeersAndIsNamed() {
     cluster.stop("b");
-    cluster.startWithClockAhead("b", Duration.ofHours(1));
+    cluster.startWithClockAhead("b", Duration.ofHours(1)::toMillis);
     cluster.awaitFirstSeats();
 
     awaitSealed(B, Instant.now());
@@ -84,11 +87,31 @@ class SealsAreNoGuessesTest {
   }
 
   @Test
+  @Order(6)
+  void aLeapOfEveryClockSealsNothingEarly() {
+    var leadMs = new AtomicLong();
+    List<String> all = List.of("a", "b", "c", "log-0", "log-1", "log-2");
+    all.parallelStream().forEach(cluster::stop);
+    all.forEach(process -> cluster.startWithClockAhead(process, leadMs::get));
+    cluster.awaitFirstSeats();
+    save("b/events", record("reply", Instant.now()));
+
+    // A leap may be a suspended machine, so seals are first held for twice its length.
+    leadMs.set(2_000);
+    awaitSealed(B, Instant.now().plusSeconds(3));
+    assertThat(sealedUntil(B)).isBefore(Instant.now());
+    assertThat(save("b/events", record("reply", Instant.now()))).contains("\"late\":0");
+  }
+
+  @Test
   @Order(1)
-  void anEmptyPostThatMayHaveBeenDelayedSealsNothing() {
+  void emptyPostsThatWereDelayedSealNothingAfterTheyWereSent() {
     Instant time = Instant.now();
-    awaitSealed(B, time.plusSeconds(1));
-    save("a/events?writer=w", "");
+    for (int delivered = 0; delivered < 2; delivered++) {
+      awaitSealed(B, Instant.now().plusSeconds(1));
+      var _ = post("/v1/nodes/a/events?writer=w", "");
+      var _ = post("/v1/nodes/a/events?writer=w&until=" + time, "");
+    }
     awaitSealed(B, Instant.now().plusMillis(500));
 
     assertThat(save("a/events?writer=w", record("ask", time))).contains("\"late\":0");
@@ -108,6 +131,42 @@ class SealsAreNoGuessesTest {
     Await.until(
         "a verdict", () -> !cluster.get("c", "/v1/verdicts?since=" + time).body().isEmpty());
     assertThat(cluster.get("c", "/v1/verdicts?since=" + time).body()).contains("\"undecided\"");
+  }
+
+  @Test
+  @Order(7)
+  void wholeDisksThatArePutBackLeaveAGapIfTheLogKnowsBetter() throws IOException {
+    cluster.whileAllAreStopped(data -> LocalServers.copy(data, Path.of(data + ".disk")));
+    cluster.awaitFirstSeats();
+    Instant time = Instant.now();
+    save("b/events", record("reply", time));
+    Await.until(
+        "the log has that epoch",
+        () ->
+            Objects.requireNonNullElse(cluster.status("c").nodes().get(B).progressedThrough(), 0L)
+                > time.toEpochMilli() / 100);
+    cluster.whileAllAreStopped(
+        data -> {
+          if (!data.getFileName().toString().startsWith("log")) {
+            Files.move(data, Path.of(data + ".lost"));
+            Files.move(Path.of(data + ".disk"), data);
+            // Without this file, a process cannot tell a copy from its original.
+            Files.delete(data.resolve("origin"));
+          }
+        });
+
+    String verdicts = "/v1/verdicts?rule=answered&since=" + time;
+    save("a/events?writer=w", record("ask", time) + record("tick", Instant.now()));
+    Await.until(
+        "a verdict",
+        () -> {
+          for (String process : List.of("a", "b", "c")) {
+            var accept = cluster.request(process, "/v1/accepted-loss", cluster.token);
+            cluster.send(accept.POST(BodyPublishers.noBody()));
+          }
+          return cluster.get("c", verdicts).body().contains("\"verdict\"");
+        });
+    assertThat(cluster.get("c", verdicts).body()).contains("\"undecided\"");
   }
 
   @Test

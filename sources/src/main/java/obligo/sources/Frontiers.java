@@ -75,6 +75,14 @@ final class Frontiers {
     }
   }
 
+  /** A backlog is waited for no longer because the clock has been set back. */
+  void clockWasSetBack(long ms) {
+    for (int left = backlogs.size(); left > 0; left--) {
+      Backlog backlog = backlogs.removeFirst();
+      backlogs.add(new Backlog(backlog.reachedMs, backlog.untilMs - ms));
+    }
+  }
+
   void advanceTo(long nowMs) {
     while (!backlogs.isEmpty() && backlogs.getFirst().untilMs <= nowMs) {
       backlogs.removeFirst();
@@ -114,7 +122,7 @@ final class Frontiers {
     List<String> silent = silent(nowMs);
     if (!silent.isEmpty()) {
       return Optional.of(
-          "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies"
+          "these writers are silent or behind: %s. One with nothing to say must go on posting empty bodies with ?until="
               .formatted(String.join(", ", silent)));
     }
     return backlogs.isEmpty() ? Optional.empty() : Optional.of("a writer may be catching up");

@@ -73,6 +73,14 @@ final class Hold {
     stampMs += nowMs < idsHeldUntilMs || isOfATopic ? 0 : Math.clamp(elapsedMs, 0, stallMs);
   }
 
+  /** A hold lasts no longer because the clock has been set back. */
+  void clockWasSetBack(long ms) {
+    lastMs -= ms;
+    sealsHeldUntilMs -= ms;
+    idsHeldUntilMs -= ms;
+    refusedMs -= ms;
+  }
+
   void topicIsReadUntil(long timeMs) {
     stampMs = Math.max(stampMs, timeMs);
   }

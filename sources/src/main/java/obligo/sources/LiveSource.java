@@ -17,11 +17,12 @@ import obligo.sources.NoRoomForRecords.Kind;
  *
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
  * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
- * {@code more}, unless that would be empty. Only a topic's source has {@link Offsets}.
+ * {@code more}. Only a topic's source has {@link Offsets}. Journals before version 5 lack the
+ * {@link WritersClock}, and an empty {@code more}.
  *
  * <pre>
- * entry    = (see {@link Batcher}) position
- * seal     = count (epoch index time)* position more?      see {@link LateEvent}
+ * entry    = (see {@link Batcher}) position writersClock
+ * seal     = count (epoch index time)* position more writersClock      see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
  * </pre>
@@ -36,19 +37,20 @@ public final class LiveSource {
   private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
   private static final long LATE_IS_NEWS_FOR_MS = 300_000;
   private static final long MOST_LEAD_OF_A_CLOCK_MS = 1000;
+  private static final long SLIGHT_LEAP_MS = 1000;
   private static final long A_LEAD_IS_NEWS_FOR_MS = 30_000;
 
   /**
    * One request.
    *
-   * @param aliveMs if it has no records, a time by which its writer had nothing more to send
+   * @param untilMs a time, by its writer's clock, at which that had nothing more to send. Or 0
    * @param declaresGap whether events up to its arrival may be lost, of any writer
    */
   public record Post(
       String writer,
       List<SourceRecord> records,
       long arrivedMs,
-      long aliveMs,
+      long untilMs,
       boolean declaresGap) {}
 
   /**
@@ -68,6 +70,7 @@ public final class LiveSource {
   private final Hold hold;
   private final SteadyWriters steady;
   private final KnownTypes knownTypes;
+  private final WritersClock writersClock;
   private final Offsets offsets = new Offsets();
   private RecordCounts counts = RecordCounts.NONE;
   private long positions;
@@ -89,6 +92,7 @@ public final class LiveSource {
     frontiers = new Frontiers(source);
     lateness = new Lateness(source.timing());
     hold = new Hold(source);
+    writersClock = new WritersClock(source);
     steady = new SteadyWriters(source.timing());
     knownTypes = new KnownTypes(context.first().types().size());
   }
@@ -96,18 +100,27 @@ public final class LiveSource {
   public void restore(byte[] entry) {
     var in = new ByteReader(entry);
     batcher.add(in);
-    readPosition(in);
+    if (readPosition(in) && in.hasMore()) {
+      writersClock.read(in);
+    }
   }
 
-  /** Begins to serve, with the position of the journal's last seal if it has one. */
-  public void begin(Optional<byte[]> position, long nowMs) {
+  /**
+   * Begins to serve, with the position of the journal's last seal if it has one.
+   *
+   * @param steadyForMs for how long this process has seen the clock run with no leap
+   */
+  public void begin(Optional<byte[]> position, long steadyForMs, long nowMs) {
     if (position.isPresent()) {
       var in = new ByteReader(position.get());
       var _ = LateEvent.readAll(in);
-      readPosition(in);
+      boolean isNewest = readPosition(in);
       if (in.hasMore()) {
         steady.read(in);
         knownTypes.read(in);
+      }
+      if (isNewest && in.hasMore()) {
+        writersClock.read(in);
       }
     }
     if (source.isOfATopic()) {
@@ -116,6 +129,23 @@ public final class LiveSource {
     lastServedMs = hold.lastMs();
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);
+    writersClock.begin(nowMs - lastServedMs - steadyForMs, nowMs);
+  }
+
+  /**
+   * The clock has moved by so much more than the time that has passed, and now says {@code nowMs}.
+   * Deadlines must not pass for that, so by arrival the epochs that it leapt over are gaps.
+   */
+  public void clockLeapt(long ms, long nowMs) {
+    if (ms < -SLIGHT_LEAP_MS) {
+      hold.clockWasSetBack(-ms);
+      frontiers.clockWasSetBack(-ms);
+    }
+    if (source.takesSilenceForIdleness()) {
+      writersClock.leapt(ms);
+    } else if (source.isByArrival() && ms > SLIGHT_LEAP_MS) {
+      noteLoss(nowMs);
+    }
   }
 
   public boolean isOfATopic() {
@@ -152,6 +182,17 @@ public final class LiveSource {
     var delays = new Delays(post);
     requireRoomForEpochs(post, nowMs);
     Batcher.Placed placed = place(post, records, delays);
+    long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
+    long statedMs = Math.max(newestMs, post.untilMs);
+    if (statedMs > 0 && source.takesSilenceForIdleness()) {
+      writersClock.stated(statedMs, nowMs);
+    }
+    if (source.isByArrival()
+        && placed.counts().saved() > 0
+        && sealedUntilMs() - nowMs > SLIGHT_LEAP_MS) {
+      // The clock has been set back, so this epoch gets the events of a longer time.
+      noteLoss(times.startMs(placed.throughEpoch() + 1));
+    }
     onPlaced.run();
     counts = counts.plus(placed.counts());
     if (placed.counts().late() > 0) {
@@ -167,16 +208,17 @@ public final class LiveSource {
       dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
       moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
       steady.giveUpAll();
-    } else if (records.isEmpty()) {
-      frontiers.isAlive(post.writer, post.aliveMs);
+      writersClock.startAgain();
     }
-    if (source.isByClock() && !post.writer.equals(NO_WRITER)) {
-      steady.posted(post.writer, post.arrivedMs);
+    if (source.isByClock() && statedMs > 0 && !post.writer.equals(NO_WRITER)) {
+      long arrivedMs = writersTimeMs(Math.min(post.arrivedMs, nowMs));
+      boolean isOld = statedMs < arrivedMs - lateness.ms();
+      steady.posted(post.writer, arrivedMs, isOld ? statedMs : arrivedMs);
     }
-    long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
     frontiers.wrote(post.writer, newestMs);
+    frontiers.isAlive(post.writer, post.untilMs);
     noteLead(
-        source.isOfATopic() ? "partition " + post.writer : post.writer, newestMs - nowMs, nowMs);
+        source.isOfATopic() ? "partition " + post.writer : post.writer, statedMs - nowMs, nowMs);
     if (newestMs < post.arrivedMs - lateness.ms()
         && times.epochAt(newestMs) >= batcher.nextEpoch()) {
       frontiers.hasBacklog(newestMs, nowMs);
@@ -195,6 +237,7 @@ public final class LiveSource {
     var entry = new ByteWriter(placed.entry().length + 128);
     entry.writeRaw(placed.entry(), 0, placed.entry().length);
     writePosition(moved, entry);
+    writersClock.write(entry);
     return new Batcher.Placed(
         entry.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
   }
@@ -265,7 +308,7 @@ public final class LiveSource {
   /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
   public void noteSilentReplica(long nowMs) {
     if (!source.isByArrival()) {
-      frontiers.hasBacklog(nowMs - SILENCE_IS_NOTICED_WITHIN_MS, nowMs);
+      frontiers.hasBacklog(writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS, nowMs);
     }
   }
 
@@ -273,7 +316,7 @@ public final class LiveSource {
   public void finishedSaving(long beganMs, long nowMs) {
     advanceTo(nowMs);
     if (hold.isStall(nowMs - beganMs) && !source.isByArrival()) {
-      frontiers.hasBacklog(beganMs, nowMs);
+      frontiers.hasBacklog(writersTimeMs(beganMs), nowMs);
     }
   }
 
@@ -285,12 +328,13 @@ public final class LiveSource {
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
     if (hold.reason().isEmpty()) {
-      steady.advanceTo(nowMs, lostUntilMs);
+      steady.advanceTo(writersTimeMs(nowMs), lostUntilMs);
     }
     knownTypes.note(
         context.newest().get().types().size(), counts.passedOver() == 0 ? 0 : batcher.nextEpoch());
+    long clockMs = writersTimeMs(Math.min(takenUntilMs, nowMs));
     long reachedMs =
-        frontiers.reachedByAll(source.isByArrival() ? nowMs : steady.reachedByAll(takenUntilMs));
+        frontiers.reachedByAll(source.isByArrival() ? nowMs : steady.reachedByAll(clockMs));
     long passed = times.epochAt(reachedMs - lateness.ms());
     if (whyHeld().isEmpty()) {
       dueBefore = Math.max(dueBefore, passed);
@@ -304,10 +348,9 @@ public final class LiveSource {
     var position = new ByteWriter();
     LateEvent.writeAll(batcher.lateEvents(), position);
     writePosition(frontiers.names(), position);
-    if (!steady.isEmpty() || !knownTypes.steps().isEmpty()) {
-      steady.write(position);
-      knownTypes.write(position);
-    }
+    steady.write(position);
+    knownTypes.write(position);
+    writersClock.write(position);
     return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
   }
 
@@ -315,7 +358,7 @@ public final class LiveSource {
   public SourceStatus status(Optional<String> whyNotSealed, long nowMs) {
     advanceTo(nowMs);
     long behindMs = Math.max(0, nowMs - times.startMs(batcher.nextEpoch()));
-    List<String> silent = steady.silent(nowMs);
+    List<String> silent = steady.silent(writersTimeMs(nowMs));
     long patienceMs =
         lateness.ms()
             + source.timing().recoveryMs()
@@ -332,6 +375,7 @@ public final class LiveSource {
         whyNotSealed
             .or(this::whyHeld)
             .or(() -> aboutSilent(silent))
+            .or(this::aboutLag)
             .or(() -> frontiers.whyBehind(nowMs))
             .orElse(null),
         behindMs > patienceMs + times.epochMs(),
@@ -351,6 +395,28 @@ public final class LiveSource {
                 .formatted(
                     String.join(", ", silent), Durations.text(source.timing().maxLatenessMs())))
         .filter(_ -> !silent.isEmpty());
+  }
+
+  Optional<String> aboutLag() {
+    if (writersClock.lagMs() <= Math.max(MOST_LEAD_OF_A_CLOCK_MS, lateness.ms())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "its writers' times are %d s behind the nodes' clocks, which may be wrong, so it seals that much later. If the clocks are right, %s"
+            .formatted(
+                writersClock.lagMs() / 1000,
+                isOfATopic()
+                    ? "write a record of any type with the present time"
+                    : "post an empty body with ?until= and the present time"));
+  }
+
+  /** What the writers' clocks had reached when the nodes' said so. */
+  long writersTimeMs(long clockMs) {
+    return clockMs - writersClock.lagMs();
+  }
+
+  WritersClock writersClock() {
+    return writersClock;
   }
 
   SourceContext context() {
@@ -409,10 +475,12 @@ public final class LiveSource {
     }
   }
 
-  private void readPosition(ByteReader in) {
+  /** Returns whether it is the newest that has been read. */
+  private boolean readPosition(ByteReader in) {
     frontiers.read(in);
     long number = in.readVarint();
-    if (number > positions) {
+    boolean isNewest = number > positions;
+    if (isNewest) {
       positions = number;
       hold.read(in);
       lateness.read(in);
@@ -427,6 +495,7 @@ public final class LiveSource {
     if (source.isOfATopic()) {
       offsets.read(in, number);
     }
+    return isNewest;
   }
 
   /** Finds how far a post's events are behind what their writer had claimed before each. */

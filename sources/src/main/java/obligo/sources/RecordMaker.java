@@ -136,7 +136,7 @@ public final class RecordMaker {
     } catch (BadInput e) {
       throw new BadInput("the time at " + pointer + " " + e.getMessage(), e);
     }
-    return requireNotFarAhead(ns, nowMs);
+    return requireNotFarAhead(source, ns, nowMs);
   }
 
   /** A record that has no time of its own, with that of its message. */
@@ -146,10 +146,10 @@ public final class RecordMaker {
     } else if (timestampMs <= 0 || timestampMs > Long.MAX_VALUE / Timestamps.NANOS_IN_MS) {
       throw new BadInput("its timestamp is " + timestampMs + ", which is no time");
     }
-    return record.at(requireNotFarAhead(timestampMs * Timestamps.NANOS_IN_MS, nowMs));
+    return record.at(requireNotFarAhead(source, timestampMs * Timestamps.NANOS_IN_MS, nowMs));
   }
 
-  private long requireNotFarAhead(long ns, long nowMs) {
+  static long requireNotFarAhead(Source source, long ns, long nowMs) {
     if (Timestamps.toMs(ns) - nowMs > source.timing().maxAheadMs()) {
       throw new BadInput(
           "the time %s is more than %s ahead of the node's clock, which says %s; mend the clock or the zone, or raise the source's \"max_ahead\""

@@ -3,6 +3,8 @@ package obligo.sources;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import obligo.formats.Json;
+import obligo.model.BadInput;
 import obligo.model.EpochTimes;
 import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +82,28 @@ public record Source(
         topology.nodes().get(node), List.of(node), shape, timing, times, statesBeginOff, kafka);
   }
 
+  /** Reads a post's {@code ?until=}, which is ISO 8601 whatever the records' times are. */
+  public long parseUntilMs(String text, long nowMs) {
+    long ns;
+    try {
+      ns = new Timestamps(null).parseNs(text);
+    } catch (BadInput e) {
+      throw new BadInput(
+          "?until= must be ISO 8601 with a zone, such as 2030-01-31T14:00:00Z, with any + written as %2B, but is "
+              + Json.quote(text),
+          e);
+    }
+    return Timestamps.toMs(RecordMaker.requireNotFarAhead(this, ns, nowMs));
+  }
+
   /** Whether its writers are {@code "any"}, and give their records' times. */
   public boolean isByClock() {
     return timing.writers.isEmpty() && shape.time != null && !isOfATopic();
+  }
+
+  /** Whether time passes while its writers say nothing, though they give their records' times. */
+  boolean takesSilenceForIdleness() {
+    return isByClock() || (kafka != null && kafka.cutsIdle);
   }
 
   public boolean isByArrival() {

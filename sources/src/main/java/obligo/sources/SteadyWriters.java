@@ -18,8 +18,10 @@ final class SteadyWriters {
   private static final long STEADY_AFTER_MS = 5000;
   private static final int MOST_WRITERS = 1000;
 
-  /** Posts with no long pause between them. */
-  private record Run(long firstMs, long lastMs) {
+  /**
+   * Posts with no long pause between them, which have brought their writer to {@code reachedMs}.
+   */
+  private record Run(long firstMs, long lastMs, long reachedMs) {
     boolean isSteady() {
       return lastMs - firstMs >= STEADY_AFTER_MS;
     }
@@ -33,16 +35,19 @@ final class SteadyWriters {
     patienceMs = timing.maxLatenessMs();
   }
 
-  void posted(String writer, long arrivedMs) {
+  /** A post that was held up on its way has reached less than its arrival. */
+  void posted(String writer, long arrivedMs, long postReachedMs) {
     firstPostMs = OptionalLong.of(firstPostMs.orElse(arrivedMs));
     Run run = runs.get(writer);
+    long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
     if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
-      runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs)));
+      runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs), reachedMs));
     } else if (run != null && run.isSteady()) {
-      // Its next post makes it steady again.
-      runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS + 1, arrivedMs));
+      // A fresh post shows that it was idle, and only its next one makes it steady again.
+      long steadyForMs = reachedMs < arrivedMs ? STEADY_AFTER_MS : STEADY_AFTER_MS - 1;
+      runs.put(writer, new Run(arrivedMs - steadyForMs, arrivedMs, reachedMs));
     } else if (run != null || runs.size() < MOST_WRITERS) {
-      runs.put(writer, new Run(arrivedMs, arrivedMs));
+      runs.put(writer, new Run(arrivedMs, arrivedMs, reachedMs));
     }
   }
 
@@ -73,7 +78,7 @@ final class SteadyWriters {
   long reachedByAll(long clockMs) {
     return runs.values().stream()
         .filter(Run::isSteady)
-        .mapToLong(Run::lastMs)
+        .mapToLong(run -> Math.max(run.reachedMs, run.lastMs - patienceMs))
         .reduce(clockMs, Math::min);
   }
 
@@ -84,24 +89,24 @@ final class SteadyWriters {
         .toList();
   }
 
-  boolean isEmpty() {
-    return runs.isEmpty();
-  }
-
+  /** A successor takes a writer's last post to have come at the time that it reached. */
   void write(ByteWriter out) {
     out.writeVarint(runs.size());
     runs.forEach(
         (writer, run) -> {
           out.writeText(writer);
-          out.writeVarint(run.firstMs);
-          out.writeVarint(run.lastMs);
+          out.writeVarint(run.firstMs - (run.lastMs - run.reachedMs));
+          out.writeVarint(run.reachedMs);
         });
   }
 
   void read(ByteReader in) {
     runs.clear();
     for (int count = in.readCount(); count > 0; count--) {
-      runs.put(in.readText(), new Run(in.readVarint(), in.readVarint()));
+      String writer = in.readText();
+      long firstMs = in.readVarint();
+      long lastMs = in.readVarint();
+      runs.put(writer, new Run(firstMs, lastMs, lastMs));
     }
   }
 }

@@ -133,6 +133,7 @@ public final class TopicSource {
   /** Stops waiting for the partitions that have nothing to read. The epochs up to now are gaps. */
   public void declareGap(long nowMs) {
     live.noteLoss(nowMs);
+    live.writersClock().startAgain();
     for (int partition = 0; partition < offsets.partitions(); partition++) {
       if (!withMore.contains(partition)) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
@@ -170,6 +171,8 @@ public final class TopicSource {
           "no process reads its topic. See logs/kafka.log on the machine of its leader");
     } else if (!problem.isEmpty()) {
       return Optional.of("its topic cannot be read: " + problem);
+    } else if (live.aboutLag().isPresent()) {
+      return live.aboutLag();
     } else if (!idle.isEmpty()) {
       return Optional.of(
           "these partitions are idle or behind: %s. An idle one needs records with a time, or the source \"idle\": \"cut\""
@@ -247,7 +250,10 @@ public final class TopicSource {
       List<SourceRecord> records =
           all.subList(taken, end).stream().map(TopicSource.this::forThisNode).toList();
       long nextMs = end < all.size() ? all.get(end).timeMs() : 0;
-      long idleAtMs = end == part.messages().size() ? Math.min(part.idleAtMs(), nowMs) : 0;
+      long idleAtMs =
+          end == part.messages().size()
+              ? Math.max(0, live.writersTimeMs(Math.min(part.idleAtMs(), nowMs)))
+              : 0;
       long firstMs =
           records.stream()
               .mapToLong(SourceRecord::timeMs)

@@ -2,8 +2,12 @@ package obligo.sources;
 
 import static obligo.sources.TestNode.record;
 import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,16 @@ class GoldenPostsTest {
     GOLDEN.pin("source-post", node.take("a", lines, false).entry());
     node.runUntil(22_000);
     GOLDEN.pin("source-position", node.position.orElseThrow());
+  }
+
+  @Test
+  void positionsOfVersionFourAreRead() throws IOException {
+    var node = new TestNode("'lateness': '2s', 'writers': 'any'");
+    node.position =
+        Optional.of(
+            Files.readAllBytes(Golden.DATA.resolve("journal.4/source-position-with-writers")));
+    node.failOverFor(30_000);
+    assertThat(node.status().records()).isEqualTo(new RecordCounts(1, 0, 0, 0));
   }
 
   @Test

@@ -89,6 +89,7 @@ class LiveSourceTest {
   void aLateEventGoesInTheFirstOpenEpochWhichIsAGapIfItChangesAState() {
     var node = new TestNode(ANY + ", 'max_lateness': '2s'");
     node.runUntil(20_000);
+    node.deliverEmptyPost("", 20_000);
     assertThat(node.post("", sale(1, 18_050) + sale(2, 500)))
         .isEqualTo(new RecordCounts(2, 1, 0, 0));
     node.runUntil(21_000);
@@ -197,6 +198,21 @@ class LiveSourceTest {
     assertThat(node.post("web-3", sale(-40, 40_000)).late()).isZero();
     node.runUntil(720_000);
     assertThat(node.sealedUntilMs()).isEqualTo(718_000);
+  }
+
+  @Test
+  void aSteadyWritersDelayedPostsVouchOnlyForTheirOwnTimes() {
+    var node = new TestNode(ANY);
+    for (int n = 0; n <= 20; n++) {
+      node.runUntil(n * 1_000L);
+      node.post("web-1", sale(n, node.nowMs));
+    }
+    node.runUntil(40_000);
+    node.deliverEmptyPost("web-1", 21_000);
+    node.runUntil(42_000);
+    node.post("web-1", sale(22, 22_000));
+    node.runUntil(60_000);
+    assertThat(node.post("web-1", sale(23, 23_000)).late()).isZero();
   }
 
   @Test

@@ -21,6 +21,11 @@ final class TestNode {
   final List<Batch> batches = new ArrayList<>();
   Schema newest = Shop.RULES.schema();
   long nowMs;
+
+  /** How far the nodes' clocks are ahead of the true time. */
+  private long errorMs;
+
+  private long steadySinceMs;
   int timesReadBack;
   Optional<byte[]> position = Optional.empty();
 
@@ -64,9 +69,19 @@ final class TestNode {
   }
 
   Batcher.Placed take(String writer, String lines, boolean declaresGap) {
+    boolean saysUntil = lines.isEmpty() && !writer.equals(LiveSource.NO_WRITER);
+    return take(writer, lines, saysUntil ? Shop.NOON_MS + nowMs : 0, declaresGap);
+  }
+
+  /** An empty post that was sent at that time arrives. */
+  void deliverEmptyPost(String writer, long sentMs) {
+    var _ = take(writer, "", Shop.NOON_MS + sentMs, false);
+  }
+
+  private Batcher.Placed take(String writer, String lines, long untilMs, boolean declaresGap) {
     List<SourceRecord> records = Shop.read(context.source(), lines, clock());
     Batcher.Placed placed =
-        live.take(new LiveSource.Post(writer, records, clock(), clock(), declaresGap), clock());
+        live.take(new LiveSource.Post(writer, records, clock(), untilMs, declaresGap), clock());
     entries.add(new Entry(placed, live.stampMs()));
     return placed;
   }
@@ -112,7 +127,8 @@ final class TestNode {
   void runUntil(long timeMs, long unansweredSinceMs) {
     while (nowMs < timeMs) {
       nowMs = Math.min(timeMs, nowMs + 50);
-      List<Batch> due = live.due(Shop.NOON_MS + Math.min(nowMs, unansweredSinceMs), clock());
+      List<Batch> due =
+          live.due(Shop.NOON_MS + errorMs + Math.min(nowMs, unansweredSinceMs), clock());
       if (!due.isEmpty()) {
         LiveSource.Seal seal = live.seal(due);
         for (Batch batch : due) {
@@ -131,6 +147,18 @@ final class TestNode {
     live = successor();
   }
 
+  void setAllClocksForward(long ms) {
+    errorMs += ms;
+    steadySinceMs = nowMs;
+    live.clockLeapt(ms, clock());
+  }
+
+  void restartAll(long outageMs, long clocksForwardMs) {
+    errorMs += clocksForwardMs;
+    steadySinceMs = nowMs + outageMs;
+    failOverFor(outageMs);
+  }
+
   void restoreAfter(long outageMs) {
     failOverFor(outageMs);
     live.noteLoss(clock());
@@ -140,7 +168,7 @@ final class TestNode {
   private LiveSource successor() {
     var next = new LiveSource(context, nextEpoch());
     entries.forEach(entry -> next.restore(entry.placed.entry()));
-    next.begin(position, clock());
+    next.begin(position, nowMs - steadySinceMs, clock());
     if (next.isOfATopic()) {
       topic =
           Optional.of(
@@ -195,6 +223,6 @@ final class TestNode {
   }
 
   long clock() {
-    return Shop.NOON_MS + nowMs;
+    return Shop.NOON_MS + nowMs + errorMs;
   }
 }

@@ -18,6 +18,9 @@ public final class AgreedClock {
   /** A process whose clock is provably further than this from the agreed one is reported. */
   private static final long BOUND_MS = 50;
 
+  /** Slow calls move the agreed time by less than this. */
+  private static final long LEAP_MS = 250;
+
   private static final long ASK_EVERY_MS = 2000;
   private static final long PATIENCE_MS = 5000;
   private static final long SLOW_CALL_MS = 250;
@@ -29,10 +32,20 @@ public final class AgreedClock {
   /** A peer's clock is the monotonic one plus something between these offsets. */
   private record Reading(long leastOffsetMs, long mostOffsetMs, long takenMs) {}
 
+  /**
+   * The agreed time at one moment.
+   *
+   * @param offsetMs from the monotonic clock. It changes only when the time leaps
+   * @param steadyForMs for how long this process has seen no leap
+   */
+  record Moment(long nowMs, long offsetMs, long steadyForMs) {}
+
   private final List<Peer> peers;
   private final Function<String, CompletableFuture<Long>> ask;
   private final LongSupplier monotonicMs;
   private final LongSupplier ownMs;
+  private long steadyOffsetMs;
+  private long steadySinceMs;
 
   AgreedClock(
       List<String> peers,
@@ -43,11 +56,14 @@ public final class AgreedClock {
     this.ask = ask;
     this.monotonicMs = monotonicMs;
     this.ownMs = ownMs;
+    steadySinceMs = monotonicMs.getAsLong();
+    steadyOffsetMs = ownMs.getAsLong() - steadySinceMs;
   }
 
   /** Asks the peers that are due. It must be called about once a second, and never blocks. */
   synchronized void tend() {
     peers.forEach(Peer::askIfDue);
+    var _ = now();
   }
 
   /** Whether another clock has been heard. Until then {@link #nowMs} is just the process's own. */
@@ -59,6 +75,21 @@ public final class AgreedClock {
   /** The process's own time, unless the others' readings rule that out. */
   public synchronized long nowMs() {
     return agreedWith(ownMs.getAsLong());
+  }
+
+  synchronized Moment now() {
+    long beforeMs;
+    long nowMs;
+    // A pause between the two readings would look like a leap.
+    do {
+      beforeMs = monotonicMs.getAsLong();
+      nowMs = nowMs();
+    } while (monotonicMs.getAsLong() - beforeMs > 1);
+    if (Math.abs(nowMs - beforeMs - steadyOffsetMs) > LEAP_MS) {
+      steadyOffsetMs = nowMs - beforeMs;
+      steadySinceMs = beforeMs;
+    }
+    return new Moment(nowMs, nowMs - beforeMs, beforeMs - steadySinceMs);
   }
 
   /** What to tell an operator if this process's clock is wrong. */

@@ -136,15 +136,12 @@ public final class NodeSource implements AutoCloseable {
     /**
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
      */
-    public Answer save(String writer, List<SourceRecord> records, boolean declaresGap) {
-      boolean isNamed = !source.isByArrival() && source.timing().writers().contains(writer);
+    public Answer save(
+        String writer, List<SourceRecord> records, long untilMs, boolean declaresGap) {
+      var post = new LiveSource.Post(writer, records, arrivedMs, untilMs, declaresGap);
       var answer = new CompletableFuture<Answer>();
       inTerm(
-          leading -> {
-            long aliveMs = isNamed ? leading.aliveMs(writer, arrivedMs) : arrivedMs;
-            leading.save(
-                new LiveSource.Post(writer, records, arrivedMs, aliveMs, declaresGap), answer);
-          },
+          leading -> leading.save(post, answer),
           () -> answer.complete(unavailable("this process has just lost the lead of " + name)));
       Answer tooSlow = unavailable("the journal is slow");
       if (answer

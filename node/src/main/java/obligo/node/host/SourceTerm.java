@@ -13,7 +13,6 @@ import obligo.model.Batch;
 import obligo.node.host.NodeSource.Answer;
 import obligo.node.host.NodeSource.NotSaved;
 import obligo.sources.Batcher;
-import obligo.sources.EmptyPosts;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
 import obligo.sources.SavedPosts;
@@ -52,10 +51,10 @@ final class SourceTerm {
   private final Reader monitor;
   private final LiveSource source;
   private final SourceTime time;
-  private final EmptyPosts emptyPosts = new EmptyPosts();
   private CompletableFuture<?> lastPost = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> unsavedSeal;
   private @Nullable TopicSource topic;
+  private long clockOffsetMs;
   private long sealedMs;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
@@ -73,8 +72,10 @@ final class SourceTerm {
 
   void begin() throws IOException {
     journal.readAll(source::restore);
-    long nowMs = time.clock().nowMs();
-    source.begin(journal.position(), nowMs);
+    AgreedClock.Moment moment = time.clock().now();
+    long nowMs = moment.nowMs();
+    clockOffsetMs = moment.offsetMs();
+    source.begin(journal.position(), moment.steadyForMs(), nowMs);
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
     } else if (source.lastServedMs() < time.copiedAtMs()) {
@@ -99,23 +100,26 @@ final class SourceTerm {
   }
 
   void refused(String why) {
-    source.refused(why, time.clock().nowMs());
+    source.refused(why, readClock());
   }
 
   void answered(long arrivedMs) {
-    source.finishedSaving(arrivedMs, time.clock().nowMs());
+    source.finishedSaving(arrivedMs, readClock());
   }
 
-  /** The time up to which a post of a named writer vouches, if it is empty. */
-  long aliveMs(String writer, long arrivedMs) {
-    return emptyPosts.arrived(writer, arrivedMs);
+  /** Gives the time, once the source knows of any leap in it. */
+  private long readClock() {
+    AgreedClock.Moment moment = time.clock().now();
+    source.clockLeapt(moment.offsetMs() - clockOffsetMs, moment.nowMs());
+    clockOffsetMs = moment.offsetMs();
+    return moment.nowMs();
   }
 
   void save(LiveSource.Post post, CompletableFuture<Answer> answer) {
     if (answer.isDone()) {
       return;
     }
-    long nowMs = time.clock().nowMs();
+    long nowMs = readClock();
     // A post without events can only lead to seals, which are what makes room.
     boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
     Optional<String> full = journal.whyFull();
@@ -152,8 +156,8 @@ final class SourceTerm {
   /** Gives the position once all before it is saved. */
   CompletableFuture<TopicPosition> change(ObjLongConsumer<TopicSource> change) {
     TopicSource reading = Objects.requireNonNull(topic);
-    change.accept(reading, time.clock().nowMs());
-    TopicPosition position = reading.position(time.clock().nowMs());
+    change.accept(reading, readClock());
+    TopicPosition position = reading.position(readClock());
     return lastPost.thenApply(_ -> position);
   }
 
@@ -185,7 +189,7 @@ final class SourceTerm {
    * on sealing into a log that may be committed after all.
    */
   void tick(long answeredUntilMs) {
-    long nowMs = time.clock().nowMs();
+    long nowMs = readClock();
     if (unsavedSeal != null && unsavedSeal.isDone()) {
       unsavedSeal = null;
       source.finishedSaving(sealedMs, nowMs);

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.host.Host;
@@ -44,16 +43,12 @@ final class EventPosts {
     this.formats = formats;
     this.leaders = leaders;
     this.metrics = metrics;
-    if (!host.cluster().sources().isEmpty()) {
-      var _ = PauseDetector.shared();
-    }
   }
 
   void post(Request request, String name) throws IOException {
-    long beganMs = System.currentTimeMillis();
     int node = nodeWithSource(request.grant(), name);
     try {
-      saveHere(request, node, beganMs);
+      saveHere(request, node);
     } catch (BadInput bad) {
       metrics.refused(400);
       throw bad;
@@ -62,26 +57,18 @@ final class EventPosts {
         metrics.refused(problem.status());
         throw problem;
       }
-      forward(request, node, problem.location().orElseThrow(), beganMs);
+      forward(request, node, problem.location().orElseThrow());
     }
   }
 
-  private void forward(Request request, int node, URI redirect, long beganMs) throws IOException {
+  private void forward(Request request, int node, URI redirect) throws IOException {
     try {
-      byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
-      boolean saysAlive =
-          isNamed(node, request.parameters().getOrDefault("writer", LiveSource.NO_WRITER))
-              && IntStream.range(0, body.length).noneMatch(at -> body[at] == '{');
-      leaders.forward(request, node, redirect, saysAlive ? () -> requireFresh(beganMs) : () -> {});
+      var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      leaders.forward(request, node, redirect);
     } catch (IOException | RuntimeException refusal) {
       leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
       throw refusal;
     }
-  }
-
-  /** Only such a writer's empty post vouches for a time. */
-  private boolean isNamed(int node, String writer) {
-    return host.cluster().sources().at(node).orElseThrow().timing().writers().contains(writer);
   }
 
   private static String reasonOf(Exception refusal) {
@@ -119,7 +106,7 @@ final class EventPosts {
     return node;
   }
 
-  private void saveHere(Request request, int node, long beganMs) throws IOException {
+  private void saveHere(Request request, int node) throws IOException {
     long startNanos = System.nanoTime();
     NodeSource source = ingest.requireLead(request, node).source().orElseThrow();
     NodeSource.Answer answer;
@@ -131,10 +118,8 @@ final class EventPosts {
         boolean needsWriter = !declaresGap || !records.isEmpty();
         String writer =
             needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
-        if (records.isEmpty() && isNamed(node, writer)) {
-          requireFresh(beganMs);
-        }
-        answer = arrival.save(writer, records, declaresGap);
+        long untilMs = untilMs(source.source(), query, records.isEmpty() && !declaresGap);
+        answer = arrival.save(writer, records, untilMs, declaresGap);
       } catch (IOException | RuntimeException refusal) {
         source.refused(reasonOf(refusal));
         throw refusal;
@@ -155,9 +140,11 @@ final class EventPosts {
     }
     query.forEach(
         (name, value) -> {
-          if (!name.equals("writer") && !(name.equals("gap") && value.equals("true"))) {
+          if (!name.equals("writer")
+              && !name.equals("until")
+              && !(name.equals("gap") && value.equals("true"))) {
             throw Problem.badRequest(
-                "the query may have writer=NAME and gap=true, but not "
+                "the query may have writer=NAME, until=TIME and gap=true, but not "
                     + Json.quote(name + "=" + value));
           }
         });
@@ -186,11 +173,15 @@ final class EventPosts {
         RecordFormats::anyIsPassedOver);
   }
 
-  /** An empty post speaks of the moment when it was sent, and does not say when that was. */
-  private static void requireFresh(long beganMs) {
-    if (PauseDetector.shared().mayBeStale(beganMs, System.currentTimeMillis())) {
-      throw Problem.unavailable(
-          "this empty post may have waited long for a process that stood still");
+  /** A network may hold a post for any time, so only its writer can say when it was sent. */
+  private long untilMs(Source source, Map<String, String> query, boolean saysNothingElse) {
+    String until = query.get("until");
+    if (until != null) {
+      return source.parseUntilMs(until, host.clock().nowMs());
+    } else if (saysNothingElse && !source.timing().writers().isEmpty()) {
+      throw Problem.badRequest(
+          "an empty post must say until when its writer has sent everything. Add until= and the writer's present time, such as until=2030-01-31T14:00:00Z");
     }
+    return 0;
   }
 }

@@ -36,9 +36,8 @@ final class SourceLeaders {
   }
 
   /** Gives the writer the leader's answer. Few log shippers follow a redirect with their token. */
-  void forward(Request request, int node, URI redirect, Runnable lastCheck) throws IOException {
+  void forward(Request request, int node, URI redirect) throws IOException {
     if (host.journal(node).isPresent()) {
-      lastCheck.run();
       forwarding.forward(request, redirect);
       return;
     }
@@ -52,7 +51,6 @@ final class SourceLeaders {
                     Problem.unavailable(
                         "no leader of " + host.cluster().nameOf(node) + " answers"));
     lastLeaders.put(node, leader);
-    lastCheck.run();
     try {
       forwarding.forward(request, directory.url(leader).resolve(request.target()));
     } catch (Problem problem) {

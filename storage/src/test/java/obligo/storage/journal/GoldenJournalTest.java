@@ -91,7 +91,7 @@ class GoldenJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.2", "journal.3"})
+  @ValueSource(strings = {"journal.2", "journal.3", "journal.4"})
   void theCommandsAndTheSnapshotsOfEarlierVersionsAreStillRead(String id) throws IOException {
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve(id + "/commands")));

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 
 /** If a post fails, it sends the same to the next process. */
@@ -31,15 +32,16 @@ final class HttpShipper implements Shipper {
 
   @Override
   public void post(String lines) throws InterruptedException {
-    while (!tryToPost(lines.getBytes(UTF_8))) {
+    String until = lines.isEmpty() ? "&until=" + Instant.now() : "";
+    while (!tryToPost(lines.getBytes(UTF_8), until)) {
       process = (process + 1) % processes.size();
       Thread.sleep(PAUSE_MS);
     }
   }
 
-  private boolean tryToPost(byte[] body) {
+  private boolean tryToPost(byte[] body, String until) {
     String path =
-        "/v1/nodes/%s/events?writer=w%d".formatted(Orders.SERVICES.get(service), instance);
+        "/v1/nodes/%s/events?writer=w%d%s".formatted(Orders.SERVICES.get(service), instance, until);
     try {
       var connection =
           (HttpURLConnection)
