@@ -387,7 +387,8 @@ public final class VirtualCluster {
             plan.tuning().epochMs(),
             plan.tuning().checkpointEpochs(),
             plan.tuning().fingerprintBits(),
-            conditions.catchUpLimits());
+            conditions.catchUpLimits(),
+            conditions.listenerOf(self));
     if (!layout.isHub(self.participant())) {
       return new obligo.engine.NodeMonitor(
           context, journalOf(replica), stores.openFor(replica, !localJournals), wire);

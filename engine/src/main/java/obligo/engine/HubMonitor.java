@@ -76,7 +76,9 @@ public final class HubMonitor implements Hub {
             partition,
             control,
             host);
-    sessions = new Sessions(layout, self, wire, host, new Fingerprints(context.fingerprintBits()));
+    sessions =
+        new Sessions(
+            layout, self, wire, host, new Fingerprints(context.fingerprintBits()), context.meter());
     router = new Router(sessions, layout.partitionOf(self), layout.partitions());
     plans =
         new Plans(

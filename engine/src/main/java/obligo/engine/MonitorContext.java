@@ -2,6 +2,7 @@ package obligo.engine;
 
 import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.rules.PlanCache;
+import obligo.engine.session.SessionMeter;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
 import obligo.transport.Address;
@@ -27,7 +28,8 @@ public record MonitorContext(
     int epochMs,
     long checkpointEpochs,
     int fingerprintBits,
-    CatchUpLimits limits) {
+    CatchUpLimits limits,
+    SessionMeter meter) {
 
   VerdictProducer newProducer() {
     return new VerdictProducer(layout, self.participant(), term, nonce, rulebook);

@@ -87,7 +87,8 @@ public final class NodeMonitor implements Monitor {
                 .orElse(null),
             context.limits().ofSettler());
     fingerprints = new Fingerprints(context.fingerprintBits());
-    sessions = new Sessions(context.layout(), self, wire, new Host(), fingerprints);
+    sessions =
+        new Sessions(context.layout(), self, wire, new Host(), fingerprints, context.meter());
     plans =
         new Plans(
             context.rulebook(),

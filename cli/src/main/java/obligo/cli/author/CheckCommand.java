@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.Subcommand;
+import obligo.cli.plan.OldOutlines;
+import obligo.cli.plan.Outlines;
+import obligo.cli.plan.RuleOutline;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.engine.Core;
@@ -16,7 +19,6 @@ import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.explain.PlanSummary;
 import obligo.monitor.plan.PlanCache;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -75,10 +77,12 @@ public final class CheckCommand implements Subcommand {
     var _ = Sources.of(workload).settingsFilesIn(workload.path());
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
-      if (monitors.core == Core.NEW) {
-        throw new BadInput("only the old core can show its plan; leave out --core new");
-      }
-      System.out.print(PlanText.of(chosen(PlanSummary.of(rules, HUBS))));
+      System.out.print(
+          PlanText.of(
+              chosen(
+                  monitors.core == Core.OLD
+                      ? OldOutlines.of(rules, HUBS)
+                      : Outlines.of(rules, HUBS))));
       if (predicts) {
         System.out.print(PredictionText.of(predict(workload), names));
       }
@@ -99,12 +103,13 @@ public final class CheckCommand implements Subcommand {
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
     Sources.requireNone(workload, "check --sample");
     Floorplan floorplan;
-    Settings settings = Settings.DEFAULT;
+    Settings settings = Settings.DEFAULT.withCore(monitors.core);
     if (deploymentFile != null) {
       Deployment deployment = DeploymentFile.read(deploymentFile);
       deployment.requireNodesOf(workload);
       floorplan = Floorplan.of(deployment);
       settings = deployment.settings();
+      settings.core().requireFitFor(workload.ruleSet());
     } else {
       floorplan = Floorplan.of(workload);
     }
@@ -115,13 +120,13 @@ public final class CheckCommand implements Subcommand {
         epochs -> System.err.println("ran " + epochs + " epochs of the sample"));
   }
 
-  private List<PlanSummary> chosen(List<PlanSummary> all) {
+  private List<RuleOutline> chosen(List<RuleOutline> all) {
     return names.isEmpty() ? all : names.stream().map(name -> named(name, all)).toList();
   }
 
-  private static PlanSummary named(String name, List<PlanSummary> all) {
+  private static RuleOutline named(String name, List<RuleOutline> all) {
     return all.stream()
-        .filter(each -> each.rule().rule().name().equals(name))
+        .filter(each -> each.name().equals(name))
         .findFirst()
         .orElseThrow(() -> new BadInput("there is no rule " + Json.quote(name)));
   }

@@ -10,18 +10,18 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import obligo.cli.plan.RuleOutline;
+import obligo.cli.plan.RuleOutline.Warning;
 import obligo.model.Epochs;
-import obligo.monitor.explain.PlanSummary;
-import obligo.monitor.explain.Warning;
 
 /** What {@code check --plan} prints. Rules that are monitored alike are described once. */
 final class PlanText {
   private static final int NAMES_SHOWN = 3;
 
-  private record Kind(String judged, List<String> asks, List<Warning> warnings) {
-    static Kind of(PlanSummary rule) {
+  private record Kind(String judged, List<String> asks, List<String> disk, List<Warning> warnings) {
+    static Kind of(RuleOutline rule) {
       List<String> asks = rule.asks().stream().map(ask -> ask.what() + ask.travels()).toList();
-      return new Kind(rule.judged(), asks, rule.warnings());
+      return new Kind(rule.judged(), asks, rule.disk(), rule.warnings());
     }
   }
 
@@ -30,8 +30,8 @@ final class PlanText {
   private PlanText() {}
 
   /** The costly kinds come last, where a terminal leaves them in sight. */
-  static String of(List<PlanSummary> rules) {
-    List<List<PlanSummary>> kinds =
+  static String of(List<RuleOutline> rules) {
+    List<List<RuleOutline>> kinds =
         new ArrayList<>(
             rules.stream().collect(groupingBy(Kind::of, LinkedHashMap::new, toList())).values());
     kinds.sort(Comparator.comparing(kind -> isCostly(kind.getFirst())));
@@ -46,22 +46,16 @@ final class PlanText {
                 costly == 0 ? "all can" : costly + " cannot");
   }
 
-  private static boolean isCostly(PlanSummary rule) {
+  private static boolean isCostly(RuleOutline rule) {
     return rule.warnings().stream().anyMatch(Warning::costly);
   }
 
-  private void describe(List<PlanSummary> kind) {
-    PlanSummary first = kind.getFirst();
-    out.append(
-            kind.stream()
-                .limit(NAMES_SHOWN)
-                .map(each -> each.rule().rule().name())
-                .collect(joining(", ")))
+  private void describe(List<RuleOutline> kind) {
+    RuleOutline first = kind.getFirst();
+    out.append(kind.stream().limit(NAMES_SHOWN).map(each -> each.name()).collect(joining(", ")))
         .append(kind.size() > NAMES_SHOWN ? " and " + (kind.size() - NAMES_SHOWN) + " more" : "")
         .append('\n');
-    line(
-        kind.size() == 1 ? "rule" : "such as",
-        "on " + first.rule().triggerText() + " expect " + first.rule().formulaText());
+    line(kind.size() == 1 ? "rule" : "such as", first.text().get());
     line("judged", first.judged());
     line("reads", reads(kind));
     for (int i = 0; i < first.asks().size(); i++) {
@@ -73,7 +67,8 @@ final class PlanText {
               + (sharers.equals("1") ? "" : ", in an obligation that " + sharers + " rules share"));
       line("travels", first.asks().get(i).travels());
     }
-    first.rule().subformulas().forEach(part -> line("or whole", part));
+    first.wholeParts().forEach(part -> line("or whole", part));
+    first.disk().forEach(need -> line("disk", need));
     for (Warning warning : first.warnings()) {
       line(warning.costly() ? "COSTLY" : "note", warning.reason());
       line("to mend", warning.remedy());
@@ -81,16 +76,16 @@ final class PlanText {
     out.append('\n');
   }
 
-  private static String reads(List<PlanSummary> kind) {
-    String back = range(kind, each -> Math.max(0, -each.reach().first()));
-    String ahead = range(kind, each -> Math.max(0, each.reach().last()));
+  private static String reads(List<RuleOutline> kind) {
+    String back = range(kind, each -> Math.max(0, -each.reach().from()));
+    String ahead = range(kind, each -> Math.max(0, each.reach().to()));
     if (back.equals("0")) {
       return ahead.equals("0") ? "its own epoch" : ahead + " epochs ahead";
     }
     return back + " epochs back" + (ahead.equals("0") ? "" : ", and " + ahead + " ahead");
   }
 
-  private static String range(List<PlanSummary> kind, ToLongFunction<PlanSummary> number) {
+  private static String range(List<RuleOutline> kind, ToLongFunction<RuleOutline> number) {
     var all = kind.stream().mapToLong(number).summaryStatistics();
     String most = all.getMax() >= Epochs.FOREVER ? "all" : String.valueOf(all.getMax());
     return all.getMin() == all.getMax() ? most : all.getMin() + " to " + most;

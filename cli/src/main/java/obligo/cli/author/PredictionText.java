@@ -5,6 +5,8 @@ import static obligo.cli.Words.counted;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import obligo.cli.Words;
+import obligo.cli.traffic.DiskPrediction;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.cli.traffic.TrafficPrediction.JoinCost;
 
@@ -26,7 +28,7 @@ final class PredictionText {
     text.line("%11s %9s %13s", "bytes/event", "kB/s", "obligations/s");
     double otherBytes = 0;
     for (JoinCost cost : predicted.joins()) {
-      if (rules.isEmpty() || !Collections.disjoint(rules, cost.join().rules())) {
+      if (rules.isEmpty() || !Collections.disjoint(rules, cost.rules())) {
         text.join(cost);
       } else {
         otherBytes += cost.bytes();
@@ -39,17 +41,18 @@ final class PredictionText {
     text.row(predicted.watermarkBytes(), "", "watermarks and acknowledgements");
     text.row(predicted.headerBytes(), "", "the headers of packets");
     text.total();
+    text.disk();
     return text.out.toString();
   }
 
   private void join(JoinCost cost) {
-    List<String> rules = cost.join().rules();
+    List<String> rules = cost.rules();
     row(
         cost.bytes(),
         String.format(Locale.ROOT, "%,.0f", cost.obligations() / predicted.seconds()),
         "%s (%s%s)"
             .formatted(
-                cost.join().description(),
+                cost.description(),
                 rules.getFirst(),
                 rules.size() == 1 ? "" : " and " + counted(rules.size() - 1, "other rule")));
   }
@@ -64,6 +67,22 @@ final class PredictionText {
             "in all, in %,.0f messages a second: %.1f%% of the bytes of central forwarding",
             predicted.messages() / predicted.seconds(),
             100 * bytes / Math.max(1, predicted.baseline().centralBytes())));
+  }
+
+  private void disk() {
+    DiskPrediction disk = predicted.disk();
+    if (!disk.equals(DiskPrediction.NONE)) {
+      line("%nDisk for long rules at these rates, for one replica of every node:%n");
+      diskRow(disk.instances(), "open instances, if each stays open until its deadline");
+      diskRow(disk.instancesADay(), "more each day, if no instance without a deadline is settled");
+      diskRow(disk.lookBacks(), "journals and filed events, for look-backs");
+    }
+  }
+
+  private void diskRow(double bytes, String what) {
+    if (bytes > 0) {
+      line("%11s  %s", Words.size(bytes), what);
+    }
   }
 
   private void row(double bytes, String obligations, String what) {

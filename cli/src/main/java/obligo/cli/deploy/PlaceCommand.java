@@ -87,7 +87,7 @@ public final class PlaceCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    WorkloadFolder workload = WorkloadFolder.load(folder);
+    WorkloadFolder workload = options.load(folder, Settings.DEFAULT);
     List<Machine> parsed = machines.stream().map(Machine::parse).toList();
     List<Machine> all = withWitnesses(parsed);
     var target = new DataFolder(PrivateFiles.createFolders(data));

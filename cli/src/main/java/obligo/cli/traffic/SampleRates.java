@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.cli.trace.Trace;
 import obligo.formats.Vocabulary;
-import obligo.language.BasicForms;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Place;
@@ -23,7 +22,6 @@ import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.model.Layout;
-import obligo.monitor.owner.Routes;
 import obligo.verdicts.triggers.Triggers;
 
 /**
@@ -43,6 +41,9 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
 
   /** One event in so many is matched against the triggers. */
   private static final int MATCHED_EVERY = 16;
+
+  /** A node that is asked about so many keys in an epoch is asked without a hub. */
+  private static final double DIRECT_FROM = 6;
 
   private static final int A_GROUP = -1;
 
@@ -96,7 +97,7 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
       }
       epochs += batch.next().epoch() - batch.epoch();
     }
-    double direct = Routes.DIRECT_FROM * Math.max(LEAST_EPOCHS, epochs);
+    double direct = DIRECT_FROM * Math.max(LEAST_EPOCHS, epochs);
     asked.entrySet().removeIf(each -> each.getKey() != A_GROUP && each.getValue() >= direct);
     double seconds = Math.max(LEAST_EPOCHS, epochs) / EPOCHS_PER_SECOND;
     return new Rates(
@@ -106,10 +107,11 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
   private static int settlerOf(Place place, Event trigger, int owner) {
     return switch (place) {
       case Place.Here() -> owner;
-      case Place.Addressed(Field field) -> (int) trigger.words()[field.slot()];
+      case Place.Addressed(Field field) ->
+          field.isAbsentIn(trigger) ? owner : (int) trigger.words()[field.slot()];
       case Place.Named(_, List<Integer> members) ->
           members.size() == 1 ? members.getFirst() : A_GROUP;
-      default -> throw BasicForms.unexpected(place);
+      case Place.OfBound _ -> A_GROUP;
     };
   }
 
@@ -117,7 +119,12 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerS
   private static List<Place> keyedPlaces(Rule rule) {
     return rule.formula()
         .atoms()
-        .filter(atom -> atom.tests().stream().anyMatch(FieldTest.Bound.class::isInstance))
+        .filter(
+            atom ->
+                atom.tests().stream()
+                    .anyMatch(
+                        test ->
+                            test instanceof FieldTest.Bound || test instanceof FieldTest.General))
         .map(Formula.Atom::place)
         .distinct()
         .toList();

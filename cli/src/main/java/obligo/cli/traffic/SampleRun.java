@@ -98,6 +98,7 @@ final class SampleRun {
       IntConsumer progress) {
     try (var reader = EpochReader.fromTheFirstBatch(ledgers)) {
       var run = new SampleRun(rules, floorplan, settings, reader);
+      run.cluster.use(settings.core());
       run.cluster.sharePlans();
       run.cluster.start();
       run.cluster.runFor(START_MS);

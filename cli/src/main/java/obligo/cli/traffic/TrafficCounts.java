@@ -7,8 +7,8 @@ import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 
-/** Counts what monitors send. It is for one thread at a time. */
-final class TrafficCounts implements TrafficListener {
+/** Counts what the old core's monitors send, too. It is for one thread at a time. */
+final class TrafficCounts extends QueryTraffic implements TrafficListener {
   /**
    * What some obligations of one join ask, of how many nodes each, and whether they go to a hub.
    */
@@ -20,7 +20,6 @@ final class TrafficCounts implements TrafficListener {
   final Object2LongMap<Request> obligations = new Object2LongLinkedOpenHashMap<>();
   final Object2LongMap<Request> matches = new Object2LongLinkedOpenHashMap<>();
   final Object2LongMap<Charge> bits = new Object2LongLinkedOpenHashMap<>();
-  long recordBytes;
 
   private final boolean ofHub;
 
@@ -43,18 +42,12 @@ final class TrafficCounts implements TrafficListener {
     bits.mergeLong(new Charge(content, subject, ofHub), count, Long::sum);
   }
 
-  @Override
-  public void recordsSent(int bytes) {
-    recordBytes += bytes;
-  }
-
   /** Adds its counts to others, and starts again from zero. */
   void moveTo(TrafficCounts sum) {
     move(obligations, sum.obligations);
     move(matches, sum.matches);
     move(bits, sum.bits);
-    sum.recordBytes += recordBytes;
-    recordBytes = 0;
+    super.moveTo(sum);
   }
 
   private static <K> void move(Object2LongMap<K> from, Object2LongMap<K> to) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import obligo.cli.traffic.SampleRun.Step;
+import obligo.engine.Core;
+import obligo.engine.rules.PlanCache;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
@@ -37,14 +39,15 @@ public record TrafficPrediction(
     List<JoinCost> joins,
     double verdictBytes,
     double watermarkBytes,
-    double headerBytes) {
+    double headerBytes,
+    DiskPrediction disk) {
   /** Routes and coders have settled by then, and most instances of the first epoch are decided. */
   private static final int WARMUP_STEPS = 4;
 
   private static final int LEAST_EPOCHS = 20;
 
   /** One join's share. {@code obligations} counts those that owners sent. */
-  public record JoinCost(JoinSummary join, long obligations, double bytes) {}
+  public record JoinCost(String description, List<String> rules, long obligations, double bytes) {}
 
   /**
    * Runs a folder's trace. A sample that is shorter than twice the usual warm-up is half warm-up.
@@ -68,11 +71,18 @@ public record TrafficPrediction(
     int warmup = Math.min(WARMUP_STEPS, all.size() / 2);
     List<Step> steps = all.subList(warmup, all.size());
     // An answer may be to an obligation of the warm-up.
-    var attribution = new Attribution(JoinSummary.of(rules));
+    var attribution =
+        new Attribution(settings.core() == Core.OLD ? JoinSummary.of(rules) : Map.of());
     all.forEach(step -> attribution.weigh(step.counts()));
     var counts = new TrafficCounts(false);
     steps.forEach(step -> step.counts().moveTo(counts));
-    List<JoinCost> joins = costs(attribution, counts);
+    List<JoinCost> joins =
+        (settings.core() == Core.OLD
+                ? costs(attribution, counts)
+                : counts.costs(PlanCache.compile(rules)))
+            .stream()
+                .sorted(comparingDouble(JoinCost::bytes).thenComparing(JoinCost::description))
+                .toList();
     long payloadBytes = steps.stream().mapToLong(Step::payloadBytes).sum();
     return new TrafficPrediction(
         epochsOf(all) - epochsOf(steps),
@@ -83,7 +93,8 @@ public record TrafficPrediction(
         joins,
         (double) counts.recordBytes,
         payloadBytes - counts.recordBytes - joins.stream().mapToDouble(JoinCost::bytes).sum(),
-        (double) (steps.stream().mapToLong(Step::bytes).sum() - payloadBytes));
+        (double) (steps.stream().mapToLong(Step::bytes).sum() - payloadBytes),
+        settings.core() == Core.OLD ? DiskPrediction.NONE : DiskPrediction.of(folder));
   }
 
   public double totalBytes() {
@@ -104,8 +115,11 @@ public record TrafficPrediction(
     return attribution.bytesOf(counts).entrySet().stream()
         .map(
             it ->
-                new JoinCost(it.getKey(), obligations.getOrDefault(it.getKey(), 0L), it.getValue()))
-        .sorted(comparingDouble(JoinCost::bytes).thenComparing(it -> it.join().description()))
+                new JoinCost(
+                    it.getKey().description(),
+                    it.getKey().rules(),
+                    obligations.getOrDefault(it.getKey(), 0L),
+                    it.getValue()))
         .toList();
   }
 

@@ -1,18 +1,30 @@
 package obligo.cli.author;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
+import obligo.cli.plan.OldOutlines;
+import obligo.cli.plan.Outlines;
+import obligo.cli.plan.RuleOutline;
+import obligo.engine.Core;
+import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.explain.PlanSummary;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(Core.class)
 class PlanTextTest {
+  @Parameter Core core = Core.DEFAULT;
+
   private static final String DECLARATIONS =
       """
       event ask(id: uuid, size: int, tag: text, peer: node)
@@ -38,7 +50,8 @@ class PlanTextTest {
               or whole eventually[0,20] reply(id == q.id) at q.peer
 
             5 rules of 1 kind; all can stay cheap
-            """);
+            """
+                .replaceAll(core == Core.OLD ? "^$" : "  or whole .*\n", ""));
   }
 
   @ParameterizedTest
@@ -50,14 +63,44 @@ class PlanTextTest {
           q: ask at a | eventually[0,5] reply(size > q.size) at here                   | there is no key
           q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | tag must travel
           q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back
-          q: ask at a | always[0,36000] not reply(id == q.id) at b                     | cannot be met within
-          q: ask at a | count[0,36000](reply(id == q.id) at b) <= 1                    | cannot be met within
           epoch       | eventually reply at b                                          | no deadline
           """)
   void aRuleThatCannotStayCheapIsToldWhyAndHowToMendIt(String on, String expect, String reason) {
     assertThat(plan("rule r on " + on + " expect " + expect))
         .containsPattern("COSTLY .*" + reason + ".*\n  to mend ")
         .endsWith("1 cannot stay cheap\n");
+  }
+
+  @Test
+  void aLongAbsenceOrCountTakesDiskOrIsCostly() {
+    for (String expect :
+        List.of(
+            "always[0,36000] not reply(id == q.id) at b",
+            "count[0,36000](reply(id == q.id) at b) <= 1")) {
+      assertThat(plan("rule r on q: ask at a expect " + expect))
+          .containsPattern(
+              core == Core.OLD
+                  ? "COSTLY .*cannot be met within.*\n  to mend "
+                  : "disk +about 85 bytes for each open instance.* 306.0 MB by their deadline");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    sum[0,5](size of reply(id == q.id) at b) <= q.size          | back come the sum of size at each node
+    distinct[0,5](tag of reply(id == q.id) at b) <= 2           | COSTLY +tag must travel whole with every match
+    eventually[0,5] reply(id == q.id, size * 2 > q.size) at b   | the key q.id, with q.size
+    some[0,5] x: ask(id == q.id) at b then eventually[0,5] reply(tag == x.tag) at x.peer     | asks +for each event found, its peer about reply
+    some[0,36000] x: ask(id == q.id) at b then eventually[0,5] reply(tag == x.tag) at x.peer | reads +36005 epochs ahead
+    once[0,1d] reply(id == q.id) at b                           | disk +every node's journal keeps its last 1d
+    always not reply(id == q.id) at b                           | disk .* 7.3 GB a day
+    """)
+  void everyFormOfTheLanguageIsPriced(String expect, String price) {
+    assumeTrue(core == Core.NEW);
+    assertThat(plan("rule r on q: ask at a expect " + expect)).containsPattern(price);
   }
 
   @Test
@@ -82,10 +125,13 @@ class PlanTextTest {
         .containsPattern("note .*square of its rate");
   }
 
-  private static String plan(String rules) {
+  private List<RuleOutline> outlines(RuleSet rules, Layout layout) {
+    return core == Core.OLD ? OldOutlines.of(rules, layout) : Outlines.of(rules, layout);
+  }
+
+  private String plan(String rules) {
     Topology topology = new Topology(List.of("a", "b", "c"), Map.of());
     return PlanText.of(
-        PlanSummary.of(
-            Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
+        outlines(Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
   }
 }

@@ -1,6 +1,7 @@
 package obligo.engine.durable;
 
 import obligo.engine.store.StateStore;
+import obligo.planner.RulePlan;
 
 /**
  * Where a node keeps its lasting instances, and from what age on. The age chooses the rules that
@@ -12,4 +13,9 @@ import obligo.engine.store.StateStore;
 public record Durability(StateStore store, boolean isReplicated, long ageEpochs) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
   public static final long USUAL_AGE_EPOCHS = 300;
+
+  /** Whether the old instances of a rule go to the store, at the usual age. */
+  public static boolean usuallyTakes(RulePlan rule) {
+    return LastingRules.isLasting(rule, USUAL_AGE_EPOCHS);
+  }
 }

@@ -27,6 +27,10 @@ final class LastingRules {
   }
 
   boolean isLasting(RulePlan rule) {
+    return isLasting(rule, ageEpochs);
+  }
+
+  static boolean isLasting(RulePlan rule, long ageEpochs) {
     boolean isLong = false;
     for (Lookup lookup : rule.lookups()) {
       if (lookup.query() instanceof Query.Part

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A batch that a peer has asked of this monitor. */
 final class IncomingBatch implements Answerer.Reply {
   final long id;
+  final Obligations obligations;
   final int waitMs;
 
   /** The coverage of an answer with no news, which waits to be stated together with others. */
@@ -21,7 +22,7 @@ final class IncomingBatch implements Answerer.Reply {
 
   private final Sessions sessions;
   private final Session session;
-  private final Obligations obligations;
+
   private Runnable whenCancelled = () -> {};
 
   private @Nullable Coverage told;

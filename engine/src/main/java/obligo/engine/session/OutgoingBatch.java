@@ -5,6 +5,7 @@ import obligo.protocol.Answers;
 import obligo.protocol.AnswersAhead;
 import obligo.protocol.Channel;
 import obligo.protocol.Frame;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.RowOrder;
@@ -86,7 +87,13 @@ final class OutgoingBatch {
     }
   }
 
-  void take(Answers answers) {
+  /** The value with which a state enters a window may bear any earlier epoch. */
+  private boolean wasCovered(Matches matches, int row) {
+    long epoch = matches.epoch(row);
+    return epoch <= answeredThrough && epoch >= obligations.from(matches.obligation(row));
+  }
+
+  void take(Answers answers, SessionMeter meter) {
     long through = answers.coverage().least();
     if (through < answeredThrough) {
       throw new BadInput("An answer covers less than the one before it");
@@ -94,6 +101,10 @@ final class OutgoingBatch {
     for (int row = 0; row < answers.matches().size(); row++) {
       if (answers.matches().obligation(row) >= obligations.size()) {
         throw new BadInput("An answer has a match for no obligation");
+      } else if (wasCovered(answers.matches(), row)) {
+        meter.lateMatch(
+            "participant %d had answered through epoch %d, and then told of a match in epoch %d"
+                .formatted(peer, answeredThrough, answers.matches().epoch(row)));
       }
     }
     order.restore(answers.matches());

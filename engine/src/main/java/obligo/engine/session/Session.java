@@ -36,6 +36,8 @@ final class Session {
   /** Batches that wait for credit, uncoded. One that is cancelled meanwhile never leaves. */
   private final SequencedSet<OutgoingBatch> unasked = new LinkedHashSet<>(0);
 
+  private final boolean isWithAHub;
+  private final SessionMeter meter;
   private final List<IncomingBatch> silent = new ArrayList<>();
 
   /** What waits for the node's {@linkplain Turns turn}, uncoded so that other frames can pass. */
@@ -51,7 +53,9 @@ final class Session {
   /** When its last message came. */
   long heardAtMs;
 
-  Session(int peer, Channel channel) {
+  Session(int peer, boolean isWithAHub, Channel channel, SessionMeter meter) {
+    this.isWithAHub = isWithAHub;
+    this.meter = meter;
     this.peer = peer;
     this.channel = channel;
   }
@@ -64,10 +68,16 @@ final class Session {
     if (batch.isCancelled) {
       return;
     } else if (unasked.isEmpty() && hasRoomToAsk()) {
-      batch.writeTo(channel);
+      write(batch);
     } else {
       unasked.add(batch);
     }
+  }
+
+  private void write(OutgoingBatch batch) {
+    int before = channel.unsentBytes();
+    batch.writeTo(channel);
+    meter.wroteObligations(batch.obligations, isWithAHub, channel.unsentBytes() - before);
   }
 
   void withdraw(OutgoingBatch batch) {
@@ -79,7 +89,9 @@ final class Session {
       return;
     } else if (answers.matches().size() > 0 || !answers.gaps().isEmpty()) {
       batch.silence = null;
+      int before = channel.unsentBytes();
       channel.write(new Frame.Answer(batch.id, answers));
+      meter.wroteAnswer(batch.obligations, answers.matches(), channel.unsentBytes() - before);
       return;
     }
     if (!batch.isListed) {
@@ -132,10 +144,15 @@ final class Session {
 
   byte[] takeMessage() {
     while (!unasked.isEmpty() && hasRoomToAsk()) {
-      unasked.removeFirst().writeTo(channel);
+      write(unasked.removeFirst());
     }
     writeSilence();
-    return channel.takeMessage();
+    int ofFrames = channel.unsentBytes();
+    byte[] message = channel.takeMessage();
+    if (isWithAHub) {
+      meter.exchangedKeys(message.length - ofFrames);
+    }
+    return message;
   }
 
   /** Asking takes only half of the credit, so that a backlog of it does not hold up answers. */

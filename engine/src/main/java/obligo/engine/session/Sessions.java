@@ -83,6 +83,7 @@ public final class Sessions implements Peers {
   private final Layout layout;
   private final int self;
   private final Host host;
+  private final SessionMeter meter;
   private final Fingerprints fingerprints;
   private final Vocabularies vocabularies = new Vocabularies();
   private final Transport transport;
@@ -102,7 +103,14 @@ public final class Sessions implements Peers {
   private long falseMatches;
   private long nowMs;
 
-  public Sessions(Layout layout, int self, Wire wire, Host host, Fingerprints fingerprints) {
+  public Sessions(
+      Layout layout,
+      int self,
+      Wire wire,
+      Host host,
+      Fingerprints fingerprints,
+      SessionMeter meter) {
+    this.meter = meter;
     this.fingerprints = fingerprints;
     this.layout = layout;
     this.self = self;
@@ -206,6 +214,7 @@ public final class Sessions implements Peers {
     } else {
       if (!layout.isHub(self)) {
         flows.count(batch, nowMs);
+        meter.asked(batch);
       }
       int waitMs = batch.isOverdue() ? 0 : waitMs(participant, batch);
       sendWithin(participant, waitMs, batch.size(), session -> session.ask(asked));
@@ -245,7 +254,8 @@ public final class Sessions implements Peers {
   private Session with(int peer) {
     Session session = sessions[peer];
     if (session == null) {
-      session = new Session(peer, new Channel(layout, self, peer, fingerprints, vocabularies));
+      var channel = new Channel(layout, self, peer, fingerprints, vocabularies);
+      session = new Session(peer, layout.isHub(peer), channel, meter);
       sessions[peer] = session;
     }
     return session;
@@ -379,7 +389,7 @@ public final class Sessions implements Peers {
   private void take(int peer, long batch, Answers answers) {
     OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
     if (asked != null && asked.peer == peer) {
-      asked.take(answers);
+      asked.take(answers, meter);
       if (answers.isLast()) {
         outgoing.remove(keyOf(peer, batch));
       }
@@ -451,7 +461,11 @@ public final class Sessions implements Peers {
 
     @Override
     public void enclose(int peer, Consumer<byte[]> logMessages) {
-      host.enclose(peer, logMessages);
+      host.enclose(
+          peer,
+          layout.isHub(self)
+              ? logMessages
+              : logMessages.andThen(message -> meter.recordsSent(message.length)));
     }
   }
 }

@@ -51,6 +51,19 @@ class SessionsTest {
   }
 
   @Test
+  void aMatchInAnEpochThatWasCoveredIsReportedAsADefect() {
+    ask(NODE, 1);
+    answer(NODE, 7);
+    var late = new Matches();
+    late.add(0, NODE, 7, 1);
+    parties.get(NODE).replies.getFirst().send(new Answers(late, List.of(), Coverage.of(8)));
+    answer(NODE, 9);
+    assertThat(heard)
+        .contains(
+            "participant 1 had answered through epoch 7, and then told of a match in epoch 7");
+  }
+
+  @Test
   void aLostHubsAnswersAreVoid() {
     ask(HUB, 1);
     answer(HUB, 7);
@@ -276,7 +289,7 @@ class SessionsTest {
     }
   }
 
-  private final class Party implements Sessions.Host {
+  private final class Party implements Sessions.Host, SessionMeter {
     final Sessions sessions;
     final List<Reply> replies = new ArrayList<>();
     final List<Long> resumedAfter = new ArrayList<>();
@@ -291,7 +304,8 @@ class SessionsTest {
                 .transport()
                 .receive(new Address(self, 0), packet);
           };
-      sessions = new Sessions(LAYOUT, self, wire, this, new Fingerprints(Fingerprints.ADAPTIVE));
+      sessions =
+          new Sessions(LAYOUT, self, wire, this, new Fingerprints(Fingerprints.ADAPTIVE), this);
       sessions.transport().open(fencingToken, nowMs);
     }
 
@@ -299,6 +313,11 @@ class SessionsTest {
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
       resumedAfter.add(answeredThrough);
       replies.add(reply);
+    }
+
+    @Override
+    public void lateMatch(String what) {
+      heard.add(what);
     }
 
     @Override

@@ -1,11 +1,12 @@
 package obligo.monitor.metrics;
 
+import obligo.engine.session.SessionMeter;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 
 /** Hears, on a monitor's thread, of what it exchanges with other monitors, and not with itself. */
-public interface TrafficListener {
+public interface TrafficListener extends SessionMeter {
   TrafficListener NONE = new TrafficListener() {};
 
   /** What a part of a message is about. */
@@ -30,13 +31,4 @@ public interface TrafficListener {
    * @param subject the template, or for a feed the index
    */
   default void bitsSent(Content content, Object subject, long bits) {}
-
-  /**
-   * A match has come for an epoch that a watermark had already covered, and was not believed. Only
-   * a defect can cause that. A hub's shards say so on their own threads.
-   */
-  default void lateMatch(String what) {}
-
-  /** The owner has sent the verdict log a message of so many bytes. */
-  default void recordsSent(int bytes) {}
 }

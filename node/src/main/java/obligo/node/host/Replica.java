@@ -190,7 +190,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         tuning.epochMs(),
         tuning.checkpointEpochs(),
         tuning.fingerprintBits(),
-        limits);
+        limits,
+        obligations);
   }
 
   private ClockThrottle newThrottle() {

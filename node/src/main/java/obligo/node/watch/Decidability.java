@@ -5,7 +5,6 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import obligo.language.BasicForms;
 import obligo.language.Comparison;
 import obligo.language.Formula;
 import obligo.model.Verdict;
@@ -46,7 +45,12 @@ public final class Decidability {
       case Formula.Until(var hold, var window, var goal) -> plus(window.to(), horizon(hold, goal));
       case Formula.Unless _ -> FOREVER;
       case Formula.Since(var hold, _, var goal) -> horizon(hold, goal);
-      default -> throw BasicForms.unexpected(formula);
+      case Formula.Constant _ -> 0;
+      case Formula.Holds holds ->
+          holds.aggregates().mapToLong(each -> each.window().to()).max().orElse(0);
+      case Formula.Some some ->
+          plus(Math.max(0, some.window().to()), Math.max(0, horizon(some.body())));
+      case Formula.From(_, var operand) -> horizon(operand);
     };
   }
 
@@ -69,6 +73,7 @@ public final class Decidability {
           plus(value ? window.from() : window.to(), earliest(operand, value));
       case Formula.Always(var window, var operand) ->
           plus(value ? window.to() : window.from(), earliest(operand, value));
+      case Formula.Some some -> value ? ANY_TIME : some.window().to();
       default -> ANY_TIME;
     };
   }

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
-import obligo.language.BasicForms;
 import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.node.report.Activity.Percentiles;
@@ -53,9 +52,7 @@ public final class Stopwatch {
   }
 
   private static long decidableAfter(Rule rule, Verdict verdict) {
-    return BasicForms.otherFormIn(rule).isPresent()
-        ? UNKNOWN
-        : Decidability.after(rule.formula(), verdict).orElse(UNKNOWN);
+    return Decidability.after(rule.formula(), verdict).orElse(UNKNOWN);
   }
 
   /** The log has reached this end. A stamp that finds no room makes its verdicts look later. */

@@ -17,9 +17,11 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
+import obligo.cli.traffic.DiskPrediction;
 import obligo.cli.traffic.Floorplan;
 import obligo.cli.traffic.TrafficPrediction;
 import obligo.cli.traffic.TrafficPrediction.JoinCost;
+import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -30,8 +32,13 @@ import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What {@code check --plan --sample} predicts. */
+@ParameterizedClass
+@EnumSource(Core.class)
 class TrafficPredictionTest {
   private static final long FIRST_EPOCH = 17_000_000_000L;
   private static final int PER_EPOCH = 20;
@@ -46,6 +53,7 @@ class TrafficPredictionTest {
   private static final String PACKED =
       "rule packed on o: order at shop expect eventually[0,5] packed(id == o.id) at depots\n";
 
+  @Parameter Core core = Core.DEFAULT;
   @TempDir Path root;
 
   @Test
@@ -54,9 +62,10 @@ class TrafficPredictionTest {
     var run =
         new LoadRun(
             new FolderLoad(meridian("long", 14), 1, Surge.NONE, Optional.empty()),
-            Settings.DEFAULT,
+            Settings.DEFAULT.withCore(core),
             Capacity.ONE_CORE,
             /* parallel= */ false);
+    run.use(core);
     run.run(4, _ -> {});
     List<LoadRun.Second> steady = run.course().subList(4, 14);
 
@@ -72,7 +81,7 @@ class TrafficPredictionTest {
   void aJoinsBytesAreWhatItAddsToMessages() throws IOException {
     TrafficPrediction both = predict(shop("both", PAID + PACKED, 60));
     Map<String, Double> joins =
-        both.joins().stream().collect(toMap(it -> it.join().description(), JoinCost::bytes));
+        both.joins().stream().collect(toMap(it -> it.description(), JoinCost::bytes));
 
     assertThat(joins)
         .containsOnlyKeys(
@@ -115,6 +124,16 @@ class TrafficPredictionTest {
   }
 
   @Test
+  void theDiskOfLongRulesFollowsFromTheSamplesRates() throws IOException {
+    DiskPrediction disk = DiskPrediction.of(shop("days", PAID.replace("[0,5]", "[0,1d]"), 60));
+    assertThat(disk).isEqualTo(new DiskPrediction(PER_EPOCH * 864_000.0 * 85, 0, 0));
+    String back = "rule r on p: paid at bank expect once[0,1d] order(id == p.id) at shop";
+    // Three events of 16 bytes and more for each order, and its row in an index.
+    assertThat(DiskPrediction.of(shop("back", back, 60)).lookBacks() / PER_EPOCH / 864_000)
+        .isBetween(3 * 16 + 30.0, 3 * 24 + 30.0);
+  }
+
+  @Test
   void aSampleThatIsTooShortIsRefused() {
     assertThatThrownBy(() -> predict(shop("short", PAID, 19)))
         .isInstanceOf(BadInput.class)
@@ -125,8 +144,9 @@ class TrafficPredictionTest {
     return predicted.joins().stream().mapToDouble(JoinCost::bytes).sum();
   }
 
-  private static TrafficPrediction predict(WorkloadFolder folder) throws IOException {
-    return TrafficPrediction.of(folder, Floorplan.of(folder), Settings.DEFAULT, _ -> {});
+  private TrafficPrediction predict(WorkloadFolder folder) throws IOException {
+    return TrafficPrediction.of(
+        folder, Floorplan.of(folder), Settings.DEFAULT.withCore(core), _ -> {});
   }
 
   /** So few that they go through a hub, to which the bank then feeds all its payments. */
@@ -141,7 +161,7 @@ class TrafficPredictionTest {
     return predict(folder, Tuning.Choice.ALWAYS, Tuning.Choice.NEVER);
   }
 
-  private static TrafficPrediction predict(
+  private TrafficPrediction predict(
       WorkloadFolder folder, Tuning.Choice rendezvous, Tuning.Choice subformulas)
       throws IOException {
     Tuning usual = Tuning.DEFAULT;
@@ -158,7 +178,7 @@ class TrafficPredictionTest {
             usual.checkpointEpochs(),
             usual.routerThreads());
     return TrafficPrediction.of(
-        folder, Floorplan.of(folder), Settings.DEFAULT.withTuning(tuning), _ -> {});
+        folder, Floorplan.of(folder), Settings.DEFAULT.withCore(core).withTuning(tuning), _ -> {});
   }
 
   private WorkloadFolder meridian(String name, int seconds) throws IOException {

@@ -2,13 +2,28 @@ package obligo.testbed.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Topology;
+import obligo.model.Verdict;
 import obligo.node.watch.Decidability;
 import org.junit.jupiter.api.Test;
 
 /** The console's delay rests on knowing, from a rule alone, when some verdicts were decidable. */
 class DecidabilityTest {
+  @Test
+  void aFurtherEventThatNeverCameWasMissedAtTheEndOfItsWindow() {
+    RuleSet rules =
+        Rules.compile(
+            "event e(n: int) rule r on q: e at a expect some[0,9] x: e at a then x.n > q.n + 1",
+            new Topology(List.of("a"), Map.of()));
+    assertThat(Decidability.after(rules.rules().getFirst().formula(), Verdict.BROKEN)).hasValue(9);
+    assertThat(Decidability.after(rules.rules().getFirst().formula(), Verdict.MET)).isEmpty();
+  }
+
   @Test
   void whereTheFormulaIsSaidToFixTheDecidableEpochTheOracleAgrees() {
     int afterTheirOwnEpoch = 0;

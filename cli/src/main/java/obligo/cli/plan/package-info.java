@@ -1,0 +1,2 @@
+/** What {@code check --plan} says of rules from their form alone. */
+package obligo.cli.plan;
