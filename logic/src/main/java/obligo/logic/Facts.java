@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,11 +115,6 @@ public final class Facts {
   /** The trigger that was given to {@link #define}. */
   public Bindings bindings() {
     return Bindings.of(Objects.requireNonNull(trigger));
-  }
-
-  /** The final answer for a {@link Formula.Given}. */
-  public void given(int slot, Verdict verdict) {
-    slot(slot).give(verdict);
   }
 
   /** Forgets a slot's matches and gaps before an epoch, and sums up its state's changes there. */

@@ -13,7 +13,6 @@ import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
 import obligo.logic.Formula.From;
-import obligo.logic.Formula.Given;
 import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
@@ -80,7 +79,7 @@ final class Folding {
       case Count count -> restOf(count, epoch);
       case Sometime _, Until _, Unless _ -> restOf(Search.of(formula), epoch);
       case Since _ when epoch <= settled(formula) -> timeline(formula, epoch, epoch).at(epoch);
-      case Since _, Nodes _, Holds _, Some _, Given _, Constant _ -> term(formula, epoch);
+      case Since _, Nodes _, Holds _, Some _, Constant _ -> term(formula, epoch);
     };
   }
 
@@ -92,7 +91,7 @@ final class Folding {
   private Formula term(Formula formula, long epoch) {
     Forecast forecast = new Evaluator().forecast(formula, epoch, facts);
     if (!forecast.isProved()) {
-      return formula instanceof Given ? formula : Formulas.at(epoch, formula);
+      return Formulas.at(epoch, formula);
     }
     return switch (forecast.verdict()) {
       case MET -> TRUE;
@@ -151,7 +150,7 @@ final class Folding {
       }
       case Not _, And _, Or _, Since _ ->
           formula.operands().stream().mapToLong(this::settled).min().orElseThrow();
-      case At _, From _, Given _, Constant _ -> Epochs.MAX;
+      case At _, From _, Constant _ -> Epochs.MAX;
     };
   }
 
@@ -191,7 +190,7 @@ final class Folding {
         Timeline reached = holds.since(goals, normal).shifted(-from);
         yield and(and(reached, goals.sometime(-to, -from, normal)), throughout(1 - from, 0, holds));
       }
-      case At _, From _, Given _, Constant _ -> new Timeline(residual(formula, first));
+      case At _, From _, Constant _ -> new Timeline(residual(formula, first));
     };
   }
 

@@ -35,9 +35,6 @@ public sealed interface Formula {
   /** The slot's event or state holds at {@code atLeast} of the {@code among} nodes of its place. */
   record Nodes(int slot, boolean ofState, int among, int atLeast) implements Formula {}
 
-  /** One truth that is worked out elsewhere, such as that of a part that travels whole. */
-  record Given(int slot) implements Formula {}
-
   /** The {@link Glossary}'s condition of this number. It has a span for each of its aggregates. */
   record Holds(int condition, List<Span> spans) implements Formula {}
 

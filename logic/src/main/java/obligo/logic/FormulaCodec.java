@@ -9,7 +9,6 @@ import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
 import obligo.logic.Formula.From;
-import obligo.logic.Formula.Given;
 import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
@@ -42,7 +41,7 @@ public final class FormulaCodec {
           head(out, 'c', slot, from, to, atLeast);
       case Nodes(int slot, boolean ofState, int among, int atLeast) ->
           head(out, ofState ? 's' : 'n', slot, among, atLeast);
-      case Given(int slot) -> head(out, 'g', slot);
+
       case Holds(int condition, var spans) -> {
         head(out, 'h', condition, spans.size());
         spans.forEach(span -> numbers(out, span.slot(), span.from(), span.to()));
@@ -90,7 +89,7 @@ public final class FormulaCodec {
       case '1' -> Constant.TRUE;
       case 'c' -> new Count(below(in, slots), in.readZigzag(), in.readZigzag(), in.readZigzag());
       case 's', 'n' -> new Nodes(below(in, slots), letter == 's', count(in), count(in));
-      case 'g' -> new Given(below(in, slots));
+
       case 'h' -> {
         int condition = count(in);
         List<Span> spans = new ArrayList<>();

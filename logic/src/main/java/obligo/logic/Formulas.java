@@ -15,7 +15,6 @@ import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
 import obligo.logic.Formula.From;
-import obligo.logic.Formula.Given;
 import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
@@ -139,7 +138,7 @@ public final class Formulas {
           new Count(slots.applyAsInt(slot), from, to, atLeast);
       case Nodes(int slot, boolean ofState, int among, int atLeast) ->
           new Nodes(slots.applyAsInt(slot), ofState, among, atLeast);
-      case Given(int slot) -> new Given(slots.applyAsInt(slot));
+
       case Holds(int condition, var spans) ->
           new Holds(
               condition,

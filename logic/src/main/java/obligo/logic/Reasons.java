@@ -114,24 +114,12 @@ public final class Reasons {
   }
 
   private void describeSlot(Subject subject, List<SlotUse> uses, SlotFacts facts) {
-    if (uses.getFirst().reader() instanceof Formula.Given) {
-      describeGiven(subject, facts);
-      return;
-    }
+
     long first = uses.stream().mapToLong(SlotUse::first).min().orElseThrow();
     long last = uses.stream().mapToLong(SlotUse::last).max().orElseThrow();
     describeAtom(subject, facts.isOfState(), Math.max(0, first), last, facts);
     if (undecided && first < 0 && facts.hasGap(first, Math.min(-1, last))) {
       parts.add("the epochs before the first are unknown");
-    }
-  }
-
-  private void describeGiven(Subject subject, SlotFacts facts) {
-    switch (facts.given()) {
-      case MET -> parts.add(subject.name() + " is true");
-      case BROKEN -> parts.add(subject.name() + " is false");
-      case UNDECIDED -> parts.add(subject.name() + " is unknown, for a gap or a close");
-      case null -> {}
     }
   }
 

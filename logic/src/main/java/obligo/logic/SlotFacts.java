@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.language.Truth;
-import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** What has been answered for one slot. */
@@ -31,7 +30,6 @@ final class SlotFacts {
   private boolean ofState;
   private long heard;
   private long heardFromAll;
-  private @Nullable Verdict given;
 
   SlotFacts(long earliest) {
     this.earliest = earliest;
@@ -83,7 +81,6 @@ final class SlotFacts {
     gaps.clear();
     gap(EVERY_NODE, earliest, -1);
     heard(-1);
-    given = null;
   }
 
   void heard(long through) {
@@ -185,14 +182,6 @@ final class SlotFacts {
 
   boolean isOfState() {
     return ofState;
-  }
-
-  void give(Verdict verdict) {
-    given = verdict;
-  }
-
-  @Nullable Verdict given() {
-    return given;
   }
 
   int size() {

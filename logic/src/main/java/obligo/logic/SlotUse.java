@@ -39,7 +39,7 @@ public record SlotUse(Formula reader, int slot, long first, long last, boolean r
             spans.forEach(span -> add(formula, span.slot(), span, first, last));
         case Formula.Nodes nodes ->
             uses.add(new SlotUse(formula, nodes.slot(), first, last, first < last));
-        case Formula.Given(int slot) -> uses.add(new SlotUse(formula, slot, first, last, false));
+
         case Formula.Constant _, Formula.Not _, Formula.And _, Formula.Or _ ->
             formula.operands().forEach(operand -> visit(operand, first, last));
         case Formula.Sometime(long from, long to, var operand) ->

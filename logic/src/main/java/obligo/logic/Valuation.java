@@ -11,7 +11,6 @@ import obligo.logic.Formula.At;
 import obligo.logic.Formula.Constant;
 import obligo.logic.Formula.Count;
 import obligo.logic.Formula.From;
-import obligo.logic.Formula.Given;
 import obligo.logic.Formula.Holds;
 import obligo.logic.Formula.Nodes;
 import obligo.logic.Formula.Not;
@@ -91,13 +90,7 @@ final class Valuation {
               .best(epoch + some.from(), end(epoch, some.from(), some.to()));
       case Constant constant ->
           constant == Constant.UNKNOWN ? assumed.gap() : constant == Constant.TRUE ? TRUE : FALSE;
-      case Given(int slot) ->
-          switch (facts.slot(slot).given()) {
-            case MET -> TRUE;
-            case BROKEN -> FALSE;
-            case UNDECIDED -> assumed.gap();
-            case null -> -Certainty.trueAt(HORIZON);
-          };
+
       case Sometime(long from, long to, var operand) ->
           over(operand, epoch + from, end(epoch, from, to), assumed).highest();
       case Until(var hold, long from, long to, var goal) when from == 0 -> {
@@ -160,8 +153,7 @@ final class Valuation {
         Signal goals = over(goal, first - to, last, assumed);
         yield TemporalOperators.since(holds, from, to, goals, first, last);
       }
-      case At _, From _, Constant _, Given _ ->
-          Signal.constant(first, last, at(formula, first, assumed));
+      case At _, From _, Constant _ -> Signal.constant(first, last, at(formula, first, assumed));
     };
   }
 

@@ -9,8 +9,6 @@ import obligo.language.FieldTest;
 import obligo.language.Place;
 import obligo.language.Value;
 import obligo.language.Variable;
-import obligo.logic.Formula;
-import obligo.logic.FormulaCodec;
 import obligo.model.Field;
 
 /**
@@ -57,18 +55,9 @@ final class Naming implements ValueSink {
     };
   }
 
-  Naming with(Formula formula) {
-    FormulaCodec.write(formula, out);
-    return this;
-  }
-
   Naming with(Report report) {
     return fields(report.projection().fields())
         .with(report.summary() == null ? "" : report.summary().name());
-  }
-
-  Naming with(Parameters parameters) {
-    return fields(parameters.fields().fields()).with(parameters.positioned() ? "positioned" : "");
   }
 
   /**

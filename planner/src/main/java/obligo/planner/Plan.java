@@ -8,10 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
-import obligo.language.Trigger;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
 import obligo.logic.Occurrence;
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A rule set, compiled. Any number of monitors and threads may share one. */
 public final class Plan {
-  private record Shape(obligo.language.Formula formula, boolean withParts) {}
 
   private final RuleSet ruleSet;
   private final List<RulePlan> rules;
@@ -46,27 +43,20 @@ public final class Plan {
     triggersByType = TriggerTree.forEachType(ruleSet);
   }
 
+  /** Throws {@link BadInput} if a rule cannot be monitored. */
   public static Plan of(RuleSet ruleSet) {
-    return of(ruleSet, Set.of());
-  }
-
-  /** Throws {@link BadInput} if a rule cannot be monitored with these abilities. */
-  public static Plan of(RuleSet ruleSet, Set<Ability> abilities) {
     Catalogue catalogue = new Catalogue(new KeySets(ruleSet.rules()));
-    Map<Shape, RulePlan> compiled = new HashMap<>();
+    Map<obligo.language.Formula, RulePlan> compiled = new HashMap<>();
     List<RulePlan> rules = new ArrayList<>();
     for (Rule rule : ruleSet.rules()) {
-      // A part would be sent anew for every epoch, where an atom is asked once for all of them.
-      boolean withParts =
-          abilities.contains(Ability.PARTS) && !(rule.trigger() instanceof Trigger.OnEpoch);
       try {
         RulePlan alike =
             compiled.computeIfAbsent(
-                new Shape(rule.formula(), withParts),
+                rule.formula(),
                 _ ->
                     new RuleCompiler(catalogue, ruleSet.topology().nodes(), rule)
-                        .compile(rules.size(), withParts));
-        require(alike, abilities);
+                        .compile(rules.size()));
+
         rules.add(alike.of(rules.size(), rule));
       } catch (BadInput refusal) {
         throw new BadInput(
@@ -74,21 +64,6 @@ public final class Plan {
       }
     }
     return new Plan(ruleSet, rules, catalogue);
-  }
-
-  private static void require(RulePlan rule, Set<Ability> abilities) {
-    if (!rule.steps().isEmpty() && !abilities.contains(Ability.STEPS)) {
-      throw new BadInput(
-          "this core cannot take a key or a place from the event of a 'some' or an 'every'");
-    }
-    for (Lookup lookup : rule.lookups()) {
-      if (lookup.query() instanceof Query.Part part) {
-        require(part.rule(), abilities);
-      } else if (lookup.need() == Need.EVENTS && !abilities.contains(Ability.EVENTS)) {
-        throw new BadInput(
-            "this core has no 'sum', 'min', 'max' or 'distinct', and cannot name the event of a 'some' or an 'every'");
-      }
-    }
   }
 
   public RuleSet ruleSet() {

@@ -1,14 +1,11 @@
 package obligo.planner;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.language.State;
 import obligo.logic.Facts;
-import obligo.logic.Formula;
-import obligo.logic.Occurrence;
 import obligo.model.Event;
 import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +25,6 @@ public sealed interface Query {
     return switch (this) {
       case Events events -> events.index().type().name();
       case States states -> states.state().name();
-      case Part part ->
-          part.lookups().stream()
-              .map(lookup -> lookup.query().subject())
-              .distinct()
-              .collect(joining(", ", "the part about ", ""));
     };
   }
 
@@ -83,23 +75,4 @@ public sealed interface Query {
 
   /** Asks for the value of a state's key, and its changes. The key is in the declared order. */
   record States(int id, QueryName name, State state) implements Query {}
-
-  /**
-   * Asks one node for the verdict of a whole part of a rule, at the instance's epoch. It has no
-   * key. The settler judges it as an owner would an instance, and every lookup is for itself.
-   */
-  record Part(int id, QueryName name, RulePlan rule, Parameters parameters) implements Query {
-    public Formula formula() {
-      return rule.formula();
-    }
-
-    public List<Lookup> lookups() {
-      return rule.lookups();
-    }
-
-    /** The trigger for {@link RulePlan#begin} and the lookups. Its epoch is set only if read. */
-    public Occurrence trigger(Values arguments) {
-      return parameters.trigger(arguments);
-    }
-  }
 }

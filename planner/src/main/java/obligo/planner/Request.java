@@ -45,7 +45,7 @@ record Request(
     return switch (use.reader()) {
       case Formula.Count count when count.atLeast() > 1 -> Need.COUNTS;
       case Formula.Count _ -> use.repeated() ? Need.EPOCHS : Need.ANY;
-      case Formula.Given _ -> Need.ANY;
+
       default -> Need.NODES;
     };
   }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import obligo.language.Condition;
@@ -16,7 +15,6 @@ import obligo.language.Formula.Atom;
 import obligo.language.Formula.EventAtom;
 import obligo.language.Formula.Holds;
 import obligo.language.Formula.Some;
-import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Trigger;
 import obligo.language.Variable;
@@ -28,7 +26,7 @@ import obligo.logic.Mentions;
 import obligo.logic.SlotUse;
 import obligo.model.EventType;
 
-/** Compiles one rule, or one part of it that travels whole. */
+/** Compiles one rule. */
 final class RuleCompiler implements Lowering.Numbering {
   private static final EventType NO_TRIGGER = EventType.of(-1, "", new LinkedHashMap<>());
 
@@ -75,12 +73,8 @@ final class RuleCompiler implements Lowering.Numbering {
     return slot;
   }
 
-  RulePlan compile(int number, boolean withParts) {
-    Lowering lowering = new Lowering(this);
-    Formula formula =
-        withParts
-            ? new PartChooser(lowering, part -> asPart(number, part)).lower(rule.formula())
-            : lowering.lower(rule.formula());
+  RulePlan compile(int number) {
+    Formula formula = new Lowering(this).lower(rule.formula());
     // Simplifying may have dropped atoms, so the slots are numbered anew, with later steps last.
     var uses = SlotUse.of(formula, 0, 0).stream().collect(groupingBy(SlotUse::slot));
     List<Integer> order = new ArrayList<>(new TreeSet<>(uses.keySet()));
@@ -117,24 +111,5 @@ final class RuleCompiler implements Lowering.Numbering {
       }
     }
     return binders;
-  }
-
-  private Optional<Formula> asPart(int number, obligo.language.Formula source) {
-    Rule alone = new Rule(rule.name(), "", Map.of(), rule.trigger(), source);
-    RuleCompiler compiler = new RuleCompiler(catalogue, nodes, alone);
-    RulePlan part = compiler.compile(number, false);
-    if (!PartChooser.isWorthSending(part)) {
-      return Optional.empty();
-    }
-    Parameters parameters = Parameters.of(trigger, source);
-    Naming naming =
-        new Naming("part").with(part.formula()).conditions(compiler.conditions).with(parameters);
-    part.slotNames().forEach(naming::with);
-    QueryName name = naming.name();
-    Query query = catalogue.query(name, id -> new Query.Part(id, name, part, parameters));
-    Place place = PartChooser.soleNode(source).orElseThrow();
-    var entry = new Glossary.Entry(List.of(), List.of(), place, List.of(), List.of());
-    return Optional.of(
-        new Formula.Given(slotOf(new Request(name, query, List.of(), parameters, entry))));
   }
 }

@@ -1,10 +1,7 @@
 package obligo.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Collectors;
-import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,45 +34,10 @@ class PlanTest {
       sum[0,9](amount of capture at b) <= h.amount      | 0  | 9 | EVENTS
       """)
   void aLookupSaysWhatIsRead(String formula, long first, long last, Need need) {
-    assertThat(Plans.expecting(formula, Ability.EVENTS).rule(0).lookups())
+    assertThat(Plans.expecting(formula).rule(0).lookups())
         .singleElement()
         .extracting(Lookup::first, Lookup::last, Lookup::need)
         .containsExactly(first, last, need);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      eventually[0,9] (capture at b or release at b)            | capture; release
-      count[0,9](capture at h.settle) <= 1                      | the part about capture
-      sum[0,9](amount of capture at b) <= h.amount              | the part about capture
-      eventually[0,9] (capture at b and next release at b)      | the part about capture, release
-      eventually[0,1h] capture at b                             | the part about capture
-      count[0,9](capture at b) <= 1 and release at c            | the part about capture; release
-      count[0,9](capture at pair) <= 1                          | capture
-      count[0,9](capture at here) <= 1                          | capture
-      eventually[0,9] (capture at b and next release at c)      | capture; release
-      """)
-  void aPartTravelsWholeIfOneNodeDecidesItAndItIsCostly(String formula, String travelling) {
-    RulePlan rule = Plans.expecting(formula, Ability.values()).rule(0);
-    assertThat(
-            rule.lookups().stream()
-                .map(each -> each.query().subject())
-                .collect(Collectors.joining("; ")))
-        .isEqualTo(travelling);
-  }
-
-  @Test
-  void aRuleIsRefusedIfTheMonitorsLackWhatItNeeds() {
-    assertThatThrownBy(() -> Plans.expecting("sum[0,9](amount of capture at b) < 5", Ability.PARTS))
-        .isInstanceOf(BadInput.class)
-        .hasMessageContainingAll("the rule 'r'", "'sum'");
-    String saga = "some[0,9] c: capture at b then release at c.payee";
-    assertThatThrownBy(() -> Plans.expecting(saga, Ability.EVENTS))
-        .isInstanceOf(BadInput.class)
-        .hasMessageContainingAll("the rule 'r'", "a key or a place");
   }
 
   @Test
@@ -103,7 +65,7 @@ class PlanTest {
       """)
   void reportsMergeOnlyIfTheRuleCannotTell(
       String formula, long besidesThree, @Nullable Long merged) {
-    var query = (Query.Events) Plans.expecting(formula, Ability.EVENTS).queries().getFirst();
+    var query = (Query.Events) Plans.expecting(formula).queries().getFirst();
     assertThat(query.merge(word(3), word(besidesThree)))
         .isEqualTo(merged == null ? null : word(merged));
   }

@@ -2,7 +2,6 @@ package obligo.planner;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import obligo.language.Rules;
 import obligo.logic.Facts;
 import obligo.model.Event;
@@ -23,12 +22,12 @@ final class Plans {
 
   private Plans() {}
 
-  static Plan of(String rules, Ability... abilities) {
-    return Plan.of(Rules.compile(DECLARATIONS + rules, TOPOLOGY), Set.of(abilities));
+  static Plan of(String rules) {
+    return Plan.of(Rules.compile(DECLARATIONS + rules, TOPOLOGY));
   }
 
-  static Plan expecting(String formula, Ability... abilities) {
-    return of("rule r on h: hold at all expect " + formula, abilities);
+  static Plan expecting(String formula) {
+    return of("rule r on h: hold at all expect " + formula);
   }
 
   /** The facts of an instance that a hold at the first node has just started. */

@@ -52,7 +52,7 @@ class ReasonTest {
 
   @Test
   void itGivesTotalsExactly() {
-    Plan plan = Plans.expecting("sum[0,9](amount of capture at b) <= h.amount", Ability.EVENTS);
+    Plan plan = Plans.expecting("sum[0,9](amount of capture at b) <= h.amount");
     Facts facts = Plans.begun(plan.rule(0), EPOCH);
     facts.event(0, 1, 11, 0, capture(Long.MAX_VALUE));
     facts.event(0, 1, 12, 0, capture(3));
@@ -62,8 +62,7 @@ class ReasonTest {
 
   @Test
   void itSaysWhichEventALaterStepFollowed() {
-    Plan plan =
-        Plans.expecting("some[0,9] c: capture at b then release at c.payee", Ability.values());
+    Plan plan = Plans.expecting("some[0,9] c: capture at b then release at c.payee");
     Facts facts = Plans.begun(plan.rule(0), EPOCH);
     facts.event(0, 1, 13, 0, capture(1));
     RulePlan rule = plan.rule(0).following(facts);

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>for {@link obligo.planner.Need#EVENTS}, the index of one match, which also has a report;
  *   <li>for a state, {@link #OFF}, {@link #ON} or {@link #UNKNOWN}, from that epoch on. It is off
  *       until a row says otherwise. The rows of one obligation and node come in order of epochs,
- *       and one may repeat the value before it;
- *   <li>for a part of a rule, the ordinal of its verdict.
+ *       and one may repeat the value before it.
  * </ul>
  *
  * <pre>

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import obligo.engine.rules.Plans;
 import obligo.language.Place;
 import obligo.planner.Lookup;
-import obligo.planner.Query;
 import obligo.planner.RulePlan;
 
 /**
@@ -33,9 +32,8 @@ final class LastingRules {
   static boolean isLasting(RulePlan rule, long ageEpochs) {
     boolean isLong = false;
     for (Lookup lookup : rule.lookups()) {
-      if (lookup.query() instanceof Query.Part
-          || (lookup.place() instanceof Place.Named named
-              && named.members().size() > MOST_NODES_OF_A_PLACE)) {
+      if ((lookup.place() instanceof Place.Named named
+          && named.members().size() > MOST_NODES_OF_A_PLACE)) {
         return false;
       }
       isLong |= lookup.last() >= 2 * ageEpochs;

@@ -53,7 +53,6 @@ final class StoredQuestions {
       switch (query) {
         case Query.Events events -> add(events.index());
         case Query.States state -> states.put(state.name(), state);
-        case Query.Part _ -> throw new IllegalArgumentException("No part of a rule is stored");
       }
     }
     return true;

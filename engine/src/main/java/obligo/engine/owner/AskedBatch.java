@@ -152,7 +152,6 @@ public class AskedBatch implements Peers.Listener {
     return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);
       case Query.States _ -> kept == null ? 0 : copyStates(kept, facts, slot, row, to);
-      case Query.Part _ -> throw new IllegalArgumentException("No part of a rule is asked whole");
     };
   }
 

@@ -1,12 +1,10 @@
 package obligo.engine.rules;
 
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
-import obligo.planner.Ability;
 import obligo.planner.Plan;
 import obligo.protocol.Vocabulary;
 
@@ -29,7 +27,7 @@ public final class PlanCache {
 
   /** Plans rules for what this engine can do. */
   public static Plan compile(RuleSet rules) {
-    return Plan.of(rules, EnumSet.of(Ability.EVENTS, Ability.STEPS));
+    return Plan.of(rules);
   }
 
   public long digestSecret() {

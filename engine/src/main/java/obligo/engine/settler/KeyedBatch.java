@@ -62,8 +62,6 @@ final class KeyedBatch extends OpenBatch {
       switch (asked.get(question)) {
         case Query.Events events -> queries[question] = events;
         case Query.States state -> histories[question] = states.historyOf(state.state());
-        case Query.Part part ->
-            throw new IllegalArgumentException("a settler cannot judge " + part.subject());
       }
     }
     for (int row = 0; row < rows.size(); row++) {

@@ -291,7 +291,6 @@ public final class Settler implements Answerer {
       case Query.Events events -> new EventFeed(request, feed, events.index());
       case Query.States state ->
           new StateFeed(node, request, feed, states.historyOf(state.state()));
-      case Query.Part part -> throw new IllegalArgumentException("nobody feeds " + part.subject());
     };
   }
 

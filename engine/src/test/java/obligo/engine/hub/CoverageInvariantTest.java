@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -16,7 +15,6 @@ import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Topology;
-import obligo.planner.Ability;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.Values;
@@ -51,8 +49,7 @@ class CoverageInvariantTest {
               rule r11 on h: hold at all
                 expect some[0,5] c: capture(id == h.id) at all then c.amount + c.id > h.amount
               """,
-              new Topology(List.of("a", "b", "c", "d"), Map.of())),
-          Set.of(Ability.EVENTS));
+              new Topology(List.of("a", "b", "c", "d"), Map.of())));
 
   @Test
   void answersHoldAllThatTheyCoverAndComeWhenDue() {

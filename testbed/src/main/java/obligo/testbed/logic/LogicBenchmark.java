@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -17,7 +16,6 @@ import obligo.logic.Evaluator;
 import obligo.logic.Facts;
 import obligo.model.Batch;
 import obligo.model.Event;
-import obligo.planner.Ability;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.Plan;
@@ -47,10 +45,7 @@ public final class LogicBenchmark {
         "first plan: %d ms; %d queries, %d indexes%n",
         (System.nanoTime() - start) / 1_000_000, plan.queries().size(), plan.indexes().size());
     time("rule planned", rules.rules().size(), () -> Plan.of(rules).queries().size());
-    time(
-        "rule planned with parts",
-        rules.rules().size(),
-        () -> Plan.of(rules, EnumSet.allOf(Ability.class)).queries().size());
+    time("rule planned with parts", rules.rules().size(), () -> Plan.of(rules).queries().size());
     timeTriggers(folder, plan);
     timeForecasts("flat forecast", plan.rules().stream().filter(LogicBenchmark::isFlat).toList());
     timeForecasts("other forecast", plan.rules().stream().filter(rule -> !isFlat(rule)).toList());

@@ -3,14 +3,12 @@ package obligo.testbed.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.Verdict;
-import obligo.planner.Ability;
 import obligo.planner.Plan;
 import obligo.planner.Triggers;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,12 +27,7 @@ class PlanAgainstOracleTest {
     RuleSet rules = drawn.compile();
     Trace trace = new Trace(drawn.batches());
     Oracle oracle = new Oracle(rules, trace, Knowledge.BY_EPOCH);
-    Plan plan =
-        Plan.of(
-            rules,
-            seed % 2 == 0
-                ? EnumSet.allOf(Ability.class)
-                : EnumSet.of(Ability.EVENTS, Ability.STEPS));
+    Plan plan = Plan.of(rules);
     List<Instance> instances = oracle.instances();
     assertThat(new HashSet<>(triggered(plan, trace)))
         .isEqualTo(new HashSet<>(instances.stream().filter(Instance::triggered).toList()));

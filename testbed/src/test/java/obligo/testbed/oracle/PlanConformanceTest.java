@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -21,7 +20,6 @@ import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
-import obligo.planner.Ability;
 import obligo.planner.Plan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -43,9 +41,8 @@ class PlanConformanceTest {
     RuleSet rules = folder.ruleSet();
     List<String> names = rules.rules().stream().map(Rule::name).toList();
     Trace trace = traceOf(folder);
-    Plan withParts = Plan.of(rules, EnumSet.allOf(Ability.class));
-    Plan without = Plan.of(rules, EnumSet.of(Ability.EVENTS, Ability.STEPS));
-    Set<Instance> triggered = new HashSet<>(PlanAgainstOracleTest.triggered(without, trace));
+    Plan plan = Plan.of(rules);
+    Set<Instance> triggered = new HashSet<>(PlanAgainstOracleTest.triggered(plan, trace));
     for (String text : Files.readAllLines(path.resolve("expected.jsonl"))) {
       Json line = Json.parse(text);
       var instance =
@@ -58,10 +55,10 @@ class PlanConformanceTest {
               line.find("index").map(index -> (int) index.integer()).orElse(NONE));
       try {
         assertThat(triggered.remove(instance)).isEqualTo(instance.triggered());
-        check(PlannedJudge.rule(withParts, trace, instance, Integer.MAX_VALUE), line);
-        check(PlannedJudge.rule(without, trace, instance, 1 + trace.length() / 8), line);
+        check(PlannedJudge.rule(plan, trace, instance, Integer.MAX_VALUE), line);
+        check(PlannedJudge.rule(plan, trace, instance, 1 + trace.length() / 8), line);
         int[] lags = new Random(text.hashCode()).ints(trace.nodes(), 0, 9).toArray();
-        assertThat(PlannedJudge.rule(without, trace, instance, 5, lags).verdict().name())
+        assertThat(PlannedJudge.rule(plan, trace, instance, 5, lags).verdict().name())
             .isEqualToIgnoringCase(line.get("verdict").text());
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError(path + ": " + text + ": " + failure, failure);

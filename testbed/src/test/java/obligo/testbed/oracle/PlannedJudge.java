@@ -35,7 +35,7 @@ final class PlannedJudge {
   private final int[] lags;
   private final Occurrence trigger;
   private final Facts facts = new Facts();
-  private final PlannedJudge[] parts;
+
   private RulePlan rule;
   private Formula formula;
 
@@ -45,7 +45,7 @@ final class PlannedJudge {
     this.rule = rule;
     this.trigger = trigger;
     formula = rule.formula();
-    parts = new PlannedJudge[rule.lookups().size()];
+
     rule.begin(facts, trigger.event(), trigger.node(), trigger.epoch(), trigger.position());
   }
 
@@ -71,10 +71,8 @@ final class PlannedJudge {
         continue;
       }
       Forecast forecast = judge.forecast();
-      if (last != null
-          && judge.facts.size() == known
-          && !judge.hasParts()
-          && !judge.anyReaches(tick, trace.length())) {
+      if (last != null && judge.facts.size() == known && !judge.anyReaches(tick, trace.length())) {
+
         if (mostLag == 0) {
           requireKept(last, forecast, tick);
         } else if (forecast.isProved() && !judge.anyReaches(tick, wakes)) {
@@ -115,10 +113,6 @@ final class PlannedJudge {
     return tick - lags[node] >= trace.length() ? Epochs.FOREVER : tick - lags[node];
   }
 
-  private boolean hasParts() {
-    return rule.lookups().stream().anyMatch(lookup -> lookup.query() instanceof Query.Part);
-  }
-
   private Forecast forecast() {
     return new Evaluator().forecast(formula, trigger.epoch(), facts);
   }
@@ -151,10 +145,7 @@ final class PlannedJudge {
     members.stream()
         .filter(node -> through(node, tick) < furthest)
         .forEach(node -> facts.late(lookup.slot(), node, through(node, tick)));
-    if (lookup.query() instanceof Query.Part part) {
-      answerPart(lookup.slot(), part, argumentsOf(lookup), tick);
-      return;
-    }
+
     for (int node : lookup.isWorthAsking(trigger.event()) ? members : List.<Integer>of()) {
       long epoch = tick - lags[node];
       if (epoch >= 0 && epoch <= trace.length()) {
@@ -242,22 +233,5 @@ final class PlannedJudge {
       }
     }
     return Truth.FALSE;
-  }
-
-  private void answerPart(int slot, Query.Part part, Values arguments, long epoch) {
-    if (parts[slot] == null) {
-      Occurrence told = part.trigger(arguments);
-      parts[slot] =
-          new PlannedJudge(
-              trace,
-              lags,
-              part.rule(),
-              new Occurrence(told.event(), told.node(), trigger.epoch(), told.position()));
-    }
-    parts[slot].hear(epoch);
-    Forecast forecast = parts[slot].forecast();
-    if (epoch >= trigger.epoch() && forecast.isProved()) {
-      facts.given(slot, forecast.verdict());
-    }
   }
 }
