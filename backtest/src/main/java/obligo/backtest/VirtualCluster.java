@@ -21,9 +21,12 @@ import obligo.engine.Fenced;
 import obligo.engine.Monitor;
 import obligo.engine.Throttle;
 import obligo.engine.Tuning;
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.engine.heap.HeapShare;
+import obligo.engine.rules.Plans;
 import obligo.engine.store.MemoryStateStore;
+import obligo.language.Amendment;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -32,6 +35,7 @@ import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
+import obligo.monitor.Budget;
 import obligo.monitor.HubMonitor;
 import obligo.monitor.MonitorContext;
 import obligo.monitor.NodeMonitor;
@@ -53,6 +57,10 @@ import org.jspecify.annotations.Nullable;
  * {@link Conditions}, it does the same every time.
  */
 public final class VirtualCluster {
+  /** What runs where nobody has chosen. {@code -Dobligo.core=new} puts the tests on that core. */
+  public static final Core USUAL_CORE =
+      "new".equals(System.getProperty("obligo.core")) ? Core.NEW : Core.DEFAULT;
+
   /** How long a monitor's spare thread takes over a task. */
   private static final int COMPILING_MS = 300;
 
@@ -78,7 +86,7 @@ public final class VirtualCluster {
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private @Nullable PlanCache sharedPlans;
   private final obligo.engine.rules.PlanCache newPlans;
-  private Core core = Core.DEFAULT;
+  private Core core = USUAL_CORE;
   private boolean localJournals;
   private boolean failsWithoutThePast = true;
   private long checkpoints;
@@ -267,6 +275,13 @@ public final class VirtualCluster {
     return partitions.get(partition).stateMachine().rulebook();
   }
 
+  /** A change, with how far back its monitors read on either side of it. */
+  public Proposal proposal(Rulebook.Version base, Amendment change) {
+    return core == Core.NEW
+        ? Plans.propose(base, change)
+        : obligo.monitor.plan.Plans.propose(base, change);
+  }
+
   /** Puts a proposal to the leader of the control log, if it has one. There may be no answer. */
   public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
     control.amend(proposal, done);
@@ -387,7 +402,7 @@ public final class VirtualCluster {
             plan.tuning().epochMs(),
             plan.tuning().checkpointEpochs(),
             plan.tuning().fingerprintBits(),
-            conditions.catchUpLimits(),
+            limitsOf(self),
             conditions.listenerOf(self));
     if (!layout.isHub(self.participant())) {
       return new obligo.engine.NodeMonitor(
@@ -396,6 +411,15 @@ public final class VirtualCluster {
     var hub = new obligo.engine.HubMonitor(context, logOf(replica), controlLinkOf(replica), wire);
     partitionOf(self.participant()).introduce(hub::startCold);
     return hub;
+  }
+
+  /** A monitor that is given a small heap has the rooms that such a process would give it. */
+  private CatchUpLimits limitsOf(Address seat) {
+    Budget budget = conditions.budgetOf(seat);
+    CatchUpLimits given = conditions.catchUpLimits();
+    return given.equals(CatchUpLimits.USUAL) && budget.heapBytes() < Budget.DEFAULT.heapBytes()
+        ? CatchUpLimits.of(budget.heap().process())
+        : given;
   }
 
   private Monitor ofOldCore(VirtualMonitor replica, Rulebook known, Wire wire) {

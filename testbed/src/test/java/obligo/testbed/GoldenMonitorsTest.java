@@ -17,6 +17,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.Sha256;
 import obligo.golden.Golden;
+import obligo.golden.OldCoreOnly;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
  * Pins what monitors send and save in one small, fixed run. It knows nothing of their codecs, so it
  * fails for any change of those bytes, even one that older monitors could have read.
  */
+@OldCoreOnly("the old core's packets and checkpoints")
 class GoldenMonitorsTest {
   private static final int EPOCHS = 80;
   private static final String RULES =

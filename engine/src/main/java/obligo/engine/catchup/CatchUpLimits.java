@@ -2,6 +2,8 @@ package obligo.engine.catchup;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import obligo.engine.heap.HeapShare;
+import obligo.engine.heap.ProcessHeap;
 import obligo.engine.settler.SettlerLimits;
 
 /**
@@ -45,6 +47,12 @@ public record CatchUpLimits(
   /** Makes the rare paths common, for the simulator. */
   public static final CatchUpLimits TINY =
       new CatchUpLimits(8, 3, 30, 1, 100, 2, 3, true, () -> 200_000, () -> SettlerLimits.TINY);
+
+  /** The usual ones, with the rooms that a monitor has in this heap. */
+  public static CatchUpLimits of(ProcessHeap heap) {
+    return USUAL.withRooms(
+        () -> heap.roomOfAMonitor(HeapShare.INSTANCES), () -> SettlerLimits.of(heap));
+  }
 
   public CatchUpLimits withoutLivePath() {
     return new CatchUpLimits(

@@ -78,6 +78,10 @@ public final class ProcessHeap {
       }
     }
 
+    public ProcessHeap process() {
+      return ProcessHeap.this;
+    }
+
     public long heapBytes() {
       return bytes;
     }

@@ -9,9 +9,7 @@ import java.util.concurrent.TimeUnit;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
-import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
-import obligo.engine.settler.SettlerLimits;
 import obligo.language.Rulebook;
 import obligo.model.Epochs;
 import obligo.model.Position;
@@ -54,9 +52,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
-    limits =
-        CatchUpLimits.USUAL.withRooms(
-            () -> heap.roomOfAMonitor(HeapShare.INSTANCES), () -> SettlerLimits.of(heap));
+    limits = CatchUpLimits.of(heap);
     this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);
   }
 

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.backtest.Capacity;
+import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -21,7 +22,7 @@ public record TrafficStudy(
     Settings settings, Capacity capacity, Optional<Disturbance> disturbance, Core core) {
 
   public TrafficStudy(Settings settings, Capacity capacity, Optional<Disturbance> disturbance) {
-    this(settings, capacity, disturbance, Core.DEFAULT);
+    this(settings, capacity, disturbance, VirtualCluster.USUAL_CORE);
   }
 
   /** The seconds of the sizing come after a warm-up. */

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
 
 /** Runs many seeds, on all cores, and keeps the score. */
@@ -48,7 +49,7 @@ public final class Campaign {
 
   /** With no mode, each seed picks its own. Failures are told one at a time. */
   public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
-    this(Core.DEFAULT, mode, onFailure);
+    this(VirtualCluster.USUAL_CORE, mode, onFailure);
   }
 
   public Campaign(Core core, Optional<Mode> mode, Consumer<Failure> onFailure) {

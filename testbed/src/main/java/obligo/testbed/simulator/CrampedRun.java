@@ -16,6 +16,7 @@ import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -53,7 +54,7 @@ final class CrampedRun {
   private long progressedAtMs = START_MS;
   private long term;
 
-  CrampedRun(long seed) {
+  CrampedRun(long seed, Core core) {
     dice = new Dice(seed);
     workload = CrampedCase.of(dice);
     int nodes = workload.batches().size();
@@ -72,6 +73,7 @@ final class CrampedRun {
             new Network(sites, Weather.CALM, budget, Capacity.UNLIMITED, dice),
             (rule, node, epoch, index, verdict, _) ->
                 audit(new Instance(rule, node, epoch, index), verdict));
+    cluster.use(core);
     gates = Stream.generate(() -> new IngestGate(() -> {})).limit(nodes).toList();
     pausedUntilMs = new long[nodes];
     var oracle =
@@ -127,11 +129,11 @@ final class CrampedRun {
     Position saved = cluster.journal(node).position();
     if (time.nowMs() >= Math.max(pausedUntilMs[node], Ledger.endMs(saved.epoch()))) {
       Batch batch = workload.batches().get(node).get((int) saved.epoch());
-      var monitor = (NodeMonitor) cluster.leader(node).orElseThrow().monitor();
-      if (gates
-          .get(node)
-          .refusal(monitor.pressure(), List.of(batch), saved, time.nowMs())
-          .isEmpty()) {
+      if (!(cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor monitor)
+          || gates
+              .get(node)
+              .refusal(monitor.pressure(), List.of(batch), saved, time.nowMs())
+              .isEmpty()) {
         cluster.save(node, batch);
         progressedAtMs = time.nowMs();
       }

@@ -15,6 +15,7 @@ import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
@@ -30,7 +31,6 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.plan.Plans;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.IngestLimits.Limit;
 import obligo.node.host.IngestQuota;
@@ -145,6 +145,11 @@ final class HostileRun {
                 audit(new Instance(rule, node, epoch, index), verdict, evidence));
   }
 
+  HostileRun on(Core core) {
+    cluster.use(core);
+    return this;
+  }
+
   Run.Result run() {
     try {
       cluster.start();
@@ -153,6 +158,7 @@ final class HostileRun {
       finish();
       require(
           refused
+              || (attack.harm == Harm.FULLNESS && !(monitorOf(asker) instanceof NodeMonitor))
               || (attack.harm != Harm.FULLNESS && attack.harm != Harm.EXCESS)
               || !violations.isEmpty(),
           Invariant.HEAPS_ARE_BOUNDED,
@@ -256,9 +262,12 @@ final class HostileRun {
 
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
-    NodeMonitor.Pressure pressure = ((NodeMonitor) monitorOf(node)).pressure();
-    boolean hasOwnRoom = pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch);
-    boolean hasRoom = hasOwnRoom && pressure.hasRoomAtPeers(batch);
+    NodeMonitor.Pressure pressure =
+        monitorOf(node) instanceof NodeMonitor old ? old.pressure() : null;
+    boolean hasOwnRoom =
+        pressure == null
+            || (pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch));
+    boolean hasRoom = hasOwnRoom && (pressure == null || pressure.hasRoomAtPeers(batch));
     boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(
@@ -310,7 +319,7 @@ final class HostileRun {
                   List.of(new RuleFile("rules.obl", CANARIES)),
                   TOPOLOGY,
                   List.of("hostile"));
-          cluster.amend(Plans.propose(cluster.rulebook(0).version(1), change), _ -> {});
+          cluster.amend(cluster.proposal(cluster.rulebook(0).version(1), change), _ -> {});
         }
       }
     }

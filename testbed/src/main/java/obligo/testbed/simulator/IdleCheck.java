@@ -83,7 +83,7 @@ final class IdleCheck {
     }
   }
 
-  private static List<String> sleepersOf(Monitor monitor) {
+  static List<String> sleepersOf(Monitor monitor) {
     return switch (monitor) {
       case NodeMonitor node -> node.auditSleepers();
       case HubMonitor hub -> hub.auditSleepers();

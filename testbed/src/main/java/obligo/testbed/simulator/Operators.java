@@ -31,7 +31,7 @@ final class Operators {
   private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Operator> operators = new ArrayList<>();
-  private Core core = Core.DEFAULT;
+  private Core core = VirtualCluster.USUAL_CORE;
 
   Operators(VirtualTime time, VirtualCluster cluster) {
     this.time = time;

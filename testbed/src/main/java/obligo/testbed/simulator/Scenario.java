@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.RandomCase;
@@ -11,7 +12,7 @@ import obligo.testbed.simulator.Operators.Change;
 /** All that a run on random rules depends on. */
 record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
   Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
-    this(Core.DEFAULT, mode, workload, trouble, changes);
+    this(VirtualCluster.USUAL_CORE, mode, workload, trouble, changes);
   }
 
   static Scenario of(long seed, Mode mode) {

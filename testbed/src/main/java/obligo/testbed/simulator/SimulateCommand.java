@@ -126,9 +126,6 @@ public final class SimulateCommand implements Subcommand {
     if (seeds < 1) {
       throw new BadInput("--seeds must be at least 1");
     }
-    if (core == Core.NEW && (mode == Mode.HOSTILE || mode == Mode.CRAMPED)) {
-      throw new BadInput("the modes hostile and cramped work only with --core old");
-    }
     if (!shrink && keep == null) {
       return runCampaign(seed, chosen);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -24,14 +25,14 @@ final class Simulation {
   private Simulation() {}
 
   static Run.Result run(long seed, Mode mode) {
-    return run(seed, mode, Core.OLD);
+    return run(seed, mode, VirtualCluster.USUAL_CORE);
   }
 
   static Run.Result run(long seed, Mode mode, Core core) {
     return switch (mode) {
       case LOADED -> runLoaded(seed, core);
-      case HOSTILE -> new HostileRun(seed).run();
-      case CRAMPED -> new CrampedRun(seed).run();
+      case HOSTILE -> new HostileRun(seed).on(core).run();
+      case CRAMPED -> new CrampedRun(seed, core).run();
       default -> run(Scenario.of(seed, mode).on(core));
     };
   }

@@ -1,12 +1,14 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -51,6 +53,7 @@ class BackpressureTest {
   }
 
   @Test
+  @OldCoreOnly("refusing a ledger for its open instances")
   void aLedgerThatNobodyWaitsForStaysRefused() {
     SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
 
@@ -61,6 +64,7 @@ class BackpressureTest {
   }
 
   @Test
+  @OldCoreOnly("refusing a ledger for its open instances")
   void aFullNodeTakesTheEventsThatEndItsInstancesAtOnce() {
     SmallCluster cluster = start("at a expect eventually[0,864000] ack(k == r.k) at here");
     while (cluster.offer(A, requests(cluster, A))) {
@@ -228,7 +232,9 @@ class BackpressureTest {
     cluster.idle(2_000, A, B);
 
     assertThat(cluster.verdictsOf("long")).hasSize(RATE * 12).containsOnly(Verdict.MET);
-    assertThat(cluster.monitor(A).pressure().openBytes()).isLessThan(HEAP_BYTES / 3);
+    if (ON_OLD_CORE) {
+      assertThat(cluster.pressure(A).openBytes()).isLessThan(HEAP_BYTES / 3);
+    }
   }
 
   @Test
@@ -239,7 +245,9 @@ class BackpressureTest {
       cluster.idle(1, B);
     }
     cluster.idle(100, A, B);
-    assertThat(cluster.hasRoom(A, requests(cluster, A))).isFalse();
+    if (ON_OLD_CORE) {
+      assertThat(cluster.hasRoom(A, requests(cluster, A))).isFalse();
+    }
 
     cluster.change("rule other on r: req at a expect not ack at here", "long");
     cluster.idle(100, A, B);

@@ -15,7 +15,6 @@ import obligo.language.Rulebook;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.plan.Plans;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -134,6 +133,7 @@ class ChangeAsLedgersBeginTest {
     RuleSet rules = base.ruleSet();
     var source = new RuleFile("more", rules.sources().getFirst().text() + "\n" + rule);
     run.cluster.amend(
-        Plans.propose(base, Amendment.of(rules, List.of(source), rules.topology())), _ -> {});
+        run.cluster.proposal(base, Amendment.of(rules, List.of(source), rules.topology())),
+        _ -> {});
   }
 }

@@ -21,7 +21,6 @@ import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
-import obligo.monitor.plan.Plans;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,7 +65,7 @@ class ClosingTest {
             + "rule quiet on epoch expect not capture at b";
     var change = Amendment.of(RULES, List.of(new RuleFile("rules.obl", text)), RULES.topology());
     cluster.runFor(200);
-    cluster.amend(Plans.propose(cluster.rulebook(0).version(1), change), _ -> {});
+    cluster.amend(cluster.proposal(cluster.rulebook(0).version(1), change), _ -> {});
     cluster.runFor(200);
     long last = cluster.rulebook(0).version(2).start() - early;
 

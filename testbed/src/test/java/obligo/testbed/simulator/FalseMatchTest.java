@@ -9,7 +9,6 @@ import obligo.backtest.Capacity;
 import obligo.engine.Tuning;
 import obligo.model.Event;
 import obligo.model.Topology;
-import obligo.monitor.NodeMonitor;
 import org.junit.jupiter.api.Test;
 
 /** An owner stops catching up while it counts too many of its obligations as deferred. */
@@ -38,8 +37,8 @@ class FalseMatchTest {
     run.seal("a", 10, 10, run.event("pay", 0));
     run.runFor(3_000);
 
-    var owner = (NodeMonitor) run.cluster.leader(run.numberOf("a")).orElseThrow().monitor();
+    var owner = run.cluster.leader(run.numberOf("a")).orElseThrow().monitor();
     assertThat(owner.status().openInstances()).isOne();
-    assertThat(owner.auditSleepers()).isEmpty();
+    assertThat(IdleCheck.sleepersOf(owner)).isEmpty();
   }
 }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.heap.HeapShare;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Weighs every monitor against what it has charged, under random rules that keep much open and
  * ledgers that ignore every refusal. Whatever an estimate leaves out should show here.
  */
+@OldCoreOnly("charging a process's pooled shares")
 class HeapEstimateTest {
   private static final long HEAP = 32 << 20;
   private static final List<String> NODES = List.of("a", "s", "t");

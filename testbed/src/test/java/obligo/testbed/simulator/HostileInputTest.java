@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.golden.OldCoreOnly;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class HostileInputTest {
   }
 
   @Test
+  @OldCoreOnly("lifting the limits of the old core's Budget")
   void withNoLimitOnFailuresInFlightTheyDelayTheCanary() {
     Budget usual = HostileRun.BUDGET;
     var unpaced =
@@ -112,6 +114,7 @@ class HostileInputTest {
   }
 
   @Test
+  @OldCoreOnly("lifting the limits of the old core's Budget")
   void withTooLargeABudgetTheAttacksSucceed() {
     var lavish = new Budget(1L << 50, 10_000_000, 10_000_000, Long.MAX_VALUE);
 

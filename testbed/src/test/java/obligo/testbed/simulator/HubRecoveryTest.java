@@ -150,8 +150,9 @@ class HubRecoveryTest {
 
     assertRightThrough(epoch - 610);
     for (int node = 0; node < NODES; node++) {
-      var monitor = (NodeMonitor) cluster.leader(node).orElseThrow().monitor();
-      assertThat(monitor.pressure().crowdedPeer()).isEmpty();
+      if (cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor old) {
+        assertThat(old.pressure().crowdedPeer()).isEmpty();
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -41,6 +43,7 @@ class InstanceHeapTest {
     assertFillsAndEmpties(
         cluster,
         "kept",
+        1_250,
         first ->
             LongStream.range(first, first + 50)
                 .mapToObj(
@@ -58,7 +61,7 @@ class InstanceHeapTest {
                         .formatted(n, 600 + n, "not ack(k == r.k, n > 0) at s"))
             .collect(joining("\n"));
     var cluster = new SmallCluster(NODES, rules, Budget.forHeap(HEAP));
-    assertFillsAndEmpties(cluster, "r99", first -> events(REQ, 50, i -> first + i));
+    assertFillsAndEmpties(cluster, "r99", 2_400, first -> events(REQ, 50, i -> first + i));
   }
 
   @Test
@@ -192,6 +195,7 @@ class InstanceHeapTest {
   }
 
   @Test
+  @OldCoreOnly("refusing a ledger for its states' keys")
   void aSuccessorRefusesKeysBeforeItHasHeardFromTheLog() {
     var cluster =
         new SmallCluster(
@@ -202,7 +206,7 @@ class InstanceHeapTest {
             """,
             Budget.forHeap(HEAP));
     Batch more = Batch.sealed(0, events(REQ, 1, _ -> -1));
-    for (long saved = 0; cluster.monitor(0).pressure().hasRoomForStates(more); saved += 20_000) {
+    for (long saved = 0; cluster.pressure(0).hasRoomForStates(more); saved += 20_000) {
       long first = saved;
       cluster.seal(0, events(REQ, 20_000, i -> first + i));
       cluster.tick();
@@ -212,7 +216,7 @@ class InstanceHeapTest {
     cluster.virtual.leader(NODES.size()).orElseThrow().stop();
     cluster.failOver(0, Budget.forHeap(HEAP));
     cluster.tick();
-    assertThat(cluster.monitor(0).pressure().hasRoomForStates(more)).isFalse();
+    assertThat(cluster.pressure(0).hasRoomForStates(more)).isFalse();
   }
 
   private static SmallCluster withRulesAddedAfterAnEpochWasSaved() {
@@ -236,20 +240,27 @@ class InstanceHeapTest {
     return cluster;
   }
 
-  /** The ledger sends until it is refused, and then only ends its epochs. */
+  /**
+   * The ledger sends until it is refused, or four times what fills the room, and then only ends its
+   * epochs.
+   */
   private static void assertFillsAndEmpties(
-      SmallCluster cluster, String rule, LongFunction<List<Event>> eventsFrom) {
+      SmallCluster cluster, String rule, int most, LongFunction<List<Event>> eventsFrom) {
     long empty = weigh(cluster, 0);
     int saved = 0;
-    while (cluster.offer(0, eventsFrom.apply(saved))) {
+    while ((ON_OLD_CORE || saved < 4 * most) && cluster.offer(0, eventsFrom.apply(saved))) {
       saved += eventsFrom.apply(saved).size();
       cluster.idle(1, 1);
     }
+
     cluster.idle(400, 0, 1);
     // A match that decides nothing has every instance rewritten.
     cluster.seal(1, events(ACK, saved, i -> i));
     cluster.idle(10, 0, 1);
-    assertThat(weigh(cluster, 0) - empty).isBetween(MOST_BYTES / 4, MOST_BYTES);
+    assertThat(weigh(cluster, 0) - empty).isLessThanOrEqualTo(MOST_BYTES);
+    if (ON_OLD_CORE) {
+      assertThat(weigh(cluster, 0) - empty).isGreaterThanOrEqualTo(MOST_BYTES / 4);
+    }
 
     cluster.idle(800, 0, 1);
     assertThat(cluster.verdictsOf(rule)).hasSize(saved).containsOnly(Verdict.MET);

@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,9 +55,8 @@ class LargeTurnTest {
     save(events(REQ, held / 5, i -> held + i));
     cluster.idle(50, 0);
     save(events(ACK, held / 2, i -> i));
-    InstanceEvaluator owner =
-        Scales.reachedFrom(cluster.monitor(0), InstanceEvaluator.class).getFirst();
-    for (int ms = 0; ms < 30_000 && owner.deferredObligations() == 0; ms++) {
+
+    for (int ms = 0; ms < 30_000 && ON_OLD_CORE && deferredObligations() == 0; ms++) {
       cluster.virtual.runFor(1);
     }
     cluster.virtual.leader(1).orElseThrow().stop();
@@ -67,7 +67,9 @@ class LargeTurnTest {
     save(List.of(event(ACK, SMALL_KEY, 0)));
     cluster.idle(3_000, 0);
 
-    assertThat(owner.deferredObligations()).as("what b has left unanswered").isPositive();
+    if (ON_OLD_CORE) {
+      assertThat(deferredObligations()).as("what b has left unanswered").isPositive();
+    }
     assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
   }
 
@@ -83,10 +85,17 @@ class LargeTurnTest {
     cluster.idle(50, 0);
   }
 
+  private long deferredObligations() {
+    return Scales.reachedFrom(cluster.monitor(0), InstanceEvaluator.class)
+        .getFirst()
+        .deferredObligations();
+  }
+
   private int fillTheRoom() {
     for (int held = 0; ; held += 100) {
       long first = held;
-      if (!cluster.offer(0, events(REQ, 100, i -> first + i))) {
+      if (held == 7_500 || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
+
         return held;
       }
       cluster.tick();

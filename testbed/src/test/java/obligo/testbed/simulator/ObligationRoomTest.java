@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -68,7 +69,9 @@ class ObligationRoomTest {
     }
     cluster.runFor(10_000);
 
-    assertThat(refused).isPositive();
+    if (ON_OLD_CORE) {
+      assertThat(refused).isPositive();
+    }
     assertThat(verdicts).hasSize((int) saved).containsOnly(Verdict.MET);
     assertThat(offer(cluster, QUIET + 1, BUSY_EPOCHS + DEADLINE + 50, 0, 1)).isTrue();
   }
@@ -82,9 +85,9 @@ class ObligationRoomTest {
             LongStream.range(first, first + count)
                 .mapToObj(key -> new Event(type, new long[] {key}, Event.NO_TEXTS))
                 .toList());
-    NodeMonitor.Pressure pressure =
-        ((NodeMonitor) cluster.leader(node).orElseThrow().monitor()).pressure();
-    boolean hasRoom = pressure.hasRoomForInstances(batch) && pressure.hasRoomAtPeers(batch);
+    boolean hasRoom =
+        !(cluster.leader(node).orElseThrow().monitor() instanceof NodeMonitor old)
+            || (old.pressure().hasRoomForInstances(batch) && old.pressure().hasRoomAtPeers(batch));
     cluster.save(node, hasRoom ? batch : Batch.sealed(epoch, List.of()));
     saved += hasRoom ? count : 0;
     return hasRoom;

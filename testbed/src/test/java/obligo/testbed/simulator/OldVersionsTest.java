@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+import obligo.backtest.VirtualCluster;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
+import obligo.golden.OldCoreOnly;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -65,11 +67,13 @@ class OldVersionsTest {
   }
 
   @Test
+  @OldCoreOnly("subformulas that travel")
   void noMonitorCompilesAPlanToExplainAnInstance() throws Exception {
     runAlone(Case.EXPLAIN);
   }
 
   @Test
+  @OldCoreOnly("coding answers by a plan's constants")
   void norForTheConstantsThatAnAnswerIsCodedBy() throws Exception {
     runAlone(Case.CONSTANTS);
   }
@@ -197,6 +201,7 @@ class OldVersionsTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-ea",
+                "-Dobligo.core=" + VirtualCluster.USUAL_CORE,
                 "-Xmx512m",
                 "-XX:+UseSerialGC",
                 "-XX:MarkSweepDeadRatio=0",

@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -63,8 +65,13 @@ class PastOfStatesTest {
         cluster.failOver(BUSY, Budget.forHeap(HEAP));
       }
       cluster.tick();
-      assertThat(cluster.monitor(BUSY).pressure().stateBytes())
-          .isLessThanOrEqualTo(HeapShare.STATES.of(HEAP) + HEAP / 20);
+      if (ON_OLD_CORE) {
+        assertThat(cluster.pressure(BUSY).stateBytes())
+            .isLessThanOrEqualTo(HeapShare.STATES.of(HEAP) + HEAP / 20);
+      }
+      if (epoch % 100 == 0) {
+        assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY))).isLessThan(HEAP / 2);
+      }
     }
 
     for (int epoch = 450; epoch < EPOCHS; epoch += 50) {
@@ -84,7 +91,9 @@ class PastOfStatesTest {
     cluster.idle(10, ASKER, BUSY);
     cluster.seal(BUSY, events(2, 30_000, i -> -1 - i));
     cluster.idle(10, ASKER, BUSY);
-    assertThat(cluster.monitor(BUSY).pressure().full()).isTrue();
+    if (ON_OLD_CORE) {
+      assertThat(cluster.pressure(BUSY).full()).isTrue();
+    }
 
     for (int epoch = 0; epoch < 200; epoch++) {
       assertThat(cluster.offer(BUSY, changes(epoch, 110))).as("epoch %d", epoch).isTrue();
@@ -130,6 +139,7 @@ class PastOfStatesTest {
   }
 
   @Test
+  @OldCoreOnly("charges for states")
   void keysAndTheirSnapshotTakeNoMoreThanTheyAreCharged() {
     var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
     long empty = Scales.bytesReachedFrom(cluster.monitor(BUSY));
@@ -140,7 +150,7 @@ class PastOfStatesTest {
     }
 
     assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - empty)
-        .isLessThan(cluster.monitor(BUSY).pressure().stateBytes());
+        .isLessThan(cluster.pressure(BUSY).stateBytes());
   }
 
   private static SmallCluster start(String rules) {

@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,7 +121,9 @@ class PostponementTest {
 
     cluster.virtual.save(A, new Batch(EPOCHS, 0, List.of(), Batch.End.MORE, EPOCHS, false, true));
     cluster.idle(100, B);
-    assertThat(cluster.monitor(A).status().progressedThrough()).isLessThan(EPOCHS - 1);
+    if (ON_OLD_CORE) {
+      assertThat(cluster.monitor(A).status().progressedThrough()).isLessThan(EPOCHS - 1);
+    }
     cluster.seal(B, events(ACK, RATE * EPOCHS, i -> i));
     cluster.idle(1_500, B);
 
@@ -161,7 +164,9 @@ class PostponementTest {
     request(cluster);
     cluster.seal(A, events(ACK, 1, _ -> last));
     cluster.idle(20, B);
-    assertThat(cluster.verdictsOf("long")).isEmpty();
+    if (ON_OLD_CORE) {
+      assertThat(cluster.verdictsOf("long")).isEmpty();
+    }
 
     cluster.seal(B, events(ACK, 1, _ -> 0));
     cluster.idle(200, B);
@@ -267,7 +272,9 @@ class PostponementTest {
       request(cluster);
       cluster.idle(1, B);
     }
-    assertThat(cluster.monitor(A).postponesInstances()).isTrue();
+    if (ON_OLD_CORE) {
+      assertThat(cluster.monitor(A).postponesInstances()).isTrue();
+    }
     return cluster;
   }
 

@@ -23,7 +23,6 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.monitor.Budget;
-import obligo.monitor.plan.Plans;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -193,7 +192,7 @@ class ReportedCostsTest {
       if (epoch == 100) {
         var base = cluster.rulebook(0).versions().getLast();
         var change = Amendment.of(rules, List.of(new RuleFile("rules.obl", kept)), topology);
-        cluster.amend(Plans.propose(base, change), _ -> {});
+        cluster.amend(cluster.proposal(base, change), _ -> {});
       }
       for (int node = 0; node < 2; node++) {
         if (epoch == 3_000) {

@@ -29,7 +29,6 @@ import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
-import obligo.monitor.plan.Plans;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
@@ -232,7 +231,7 @@ final class RestorableCluster {
     var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
     virtual.amend(
-        Plans.propose(base, Amendment.of(base.ruleSet(), files, TOPOLOGY, List.of(abandoned))),
+        virtual.proposal(base, Amendment.of(base.ruleSet(), files, TOPOLOGY, List.of(abandoned))),
         outcomes::add);
     return outcomes;
   }

@@ -15,6 +15,8 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.control.Proposal;
+import obligo.engine.Core;
+import obligo.engine.Monitor;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
@@ -29,7 +31,8 @@ import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.metrics.TrafficListener;
-import obligo.monitor.plan.Plans;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
 import obligo.transport.Address;
 
 /**
@@ -39,6 +42,9 @@ import obligo.transport.Address;
 final class SmallCluster {
   static final int REQ = 0;
   static final int ACK = 1;
+
+  /** Guards what a test says of the old core's own workings, such as that a ledger is refused. */
+  static final boolean ON_OLD_CORE = VirtualCluster.USUAL_CORE == Core.OLD;
 
   private static final String EVENTS = "event req(k: int, n: int) event ack(k: int, n: int)\n";
 
@@ -53,6 +59,11 @@ final class SmallCluster {
       if (content == Content.ANSWER) {
         beforeAnswer.run();
       }
+    }
+
+    @Override
+    public void wroteAnswer(Obligations batch, Matches matches, int bytes) {
+      beforeAnswer.run();
     }
   }
 
@@ -141,10 +152,11 @@ final class SmallCluster {
 
   boolean hasRoom(int node, List<Event> events) {
     List<Batch> batches = List.of(Batch.sealed(nextEpoch(node), events));
-    return gates
-        .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
-        .refusal(monitor(node).pressure(), batches, virtual.journal(node).position(), time.nowMs())
-        .isEmpty();
+    return !(monitor(node) instanceof NodeMonitor)
+        || gates
+            .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
+            .refusal(pressure(node), batches, virtual.journal(node).position(), time.nowMs())
+            .isEmpty();
   }
 
   void tick() {
@@ -171,7 +183,7 @@ final class SmallCluster {
             topology,
             List.of(abandoned));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
-    virtual.amend(Plans.propose(base, change), outcomes::add);
+    virtual.amend(virtual.proposal(base, change), outcomes::add);
     for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
       virtual.runFor(1);
     }
@@ -210,8 +222,12 @@ final class SmallCluster {
         };
   }
 
-  NodeMonitor monitor(int node) {
-    return (NodeMonitor) virtual.leader(node).orElseThrow().monitor();
+  NodeMonitor.Pressure pressure(int node) {
+    return ((NodeMonitor) monitor(node)).pressure();
+  }
+
+  Monitor monitor(int node) {
+    return virtual.leader(node).orElseThrow().monitor();
   }
 
   /** How many verdicts the log has, of all rules. */

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import obligo.backtest.Backtest;
 import obligo.formats.EventJson;
 import obligo.formats.Vocabulary;
+import obligo.golden.OldCoreOnly;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -22,6 +23,7 @@ import obligo.monitor.explain.SingleRulePlan;
 import org.junit.jupiter.api.Test;
 
 /** Owners send subformulas where tools/compare-subformulas finds them cheaper, and nowhere else. */
+@OldCoreOnly("subformulas that travel")
 class SubformulaChoiceTest {
   private static final int EPOCHS = 120;
   private static final int REQUESTS_AN_EPOCH = 8;
