@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import obligo.client.Endpoints;
+import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -62,9 +64,17 @@ public final class Connector {
       var watcher =
           new LocalLeader(
               any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
-      threads.add(new Thread(new VerdictWriter(sink, folder, any, watcher), sink.topic().name()));
+      threads.add(
+          new Thread(new VerdictWriter(sink, origin(), folder, any, watcher), sink.topic().name()));
     }
     threads.forEach(Thread::start);
+  }
+
+  private SinkHistory.Origin origin() {
+    return new SinkHistory.Origin(
+        HexFormat.of().formatHex(Sha256.of("sink " + deployment.digestSecret()), 0, Long.BYTES),
+        deployment.settings().incarnation(),
+        deployment.partitions().size());
   }
 
   private long beginningMs(Source source) {

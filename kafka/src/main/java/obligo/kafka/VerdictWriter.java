@@ -6,19 +6,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import obligo.client.Endpoints;
+import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.formats.Cursor;
 import obligo.formats.CursorRefused;
 import obligo.formats.Json;
+import obligo.formats.LogPosition;
+import obligo.formats.VerdictQuery;
 import obligo.kafka.VerdictBlocks.Block;
 import obligo.model.BadInput;
 import obligo.sources.Sink;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /**
  * Writes verdicts to a topic, in transactions that also hold the cursor after them. After any
@@ -32,14 +38,22 @@ final class VerdictWriter implements Runnable {
   /** Else the cursor of a sink that selects little would fall out of the log's retention. */
   private static final Duration BETWEEN_BARE_CURSORS = Duration.ofSeconds(10);
 
+  private static final Duration BETWEEN_MARKS = Duration.ofSeconds(10);
+
   private final Sink sink;
+  private final SinkHistory.Origin origin;
   private final Clients clients;
   private final CursorTopic cursors;
   private final Endpoints cluster;
   private final LocalLeader watcher;
   private String problem = "";
 
-  VerdictWriter(Sink sink, Path folder, Endpoints cluster, LocalLeader watcher) {
+  /** It then tries no more, since each attempt would fence its successor. */
+  private boolean isSuperseded;
+
+  VerdictWriter(
+      Sink sink, SinkHistory.Origin origin, Path folder, Endpoints cluster, LocalLeader watcher) {
+    this.origin = origin;
     this.sink = sink;
     this.clients = new Clients(sink.topic(), folder);
     this.cursors = new CursorTopic(clients);
@@ -52,14 +66,14 @@ final class VerdictWriter implements Runnable {
     try {
       while (true) {
         try {
-          if (report()) {
+          if (report() && !isSuperseded) {
             writeWhileWatched();
           }
         } catch (CursorRefused e) {
           note(
               "its cursor is refused. To begin again with all that the log keeps, delete the topic %s. The log says: %s"
                   .formatted(cursors.name(), e.getMessage()));
-        } catch (KafkaException | BadInput | Unavailable e) {
+        } catch (KafkaException | BadInput | Unavailable | JacksonException e) {
           note(clients.describe(e));
         }
         Thread.sleep(BETWEEN_REPORTS);
@@ -70,30 +84,82 @@ final class VerdictWriter implements Runnable {
   }
 
   private void writeWhileWatched() throws InterruptedException {
-    cursors.createBoth();
-    Producer<byte[], byte[]> producer = clients.producer();
+    Admin admin = clients.admin();
     try {
-      producer.initTransactions();
-      var query = cursors.read().map(sink.query()::after).orElse(sink.query());
-      try (var blocks = new VerdictBlocks(cluster, query)) {
-        copy(blocks, producer);
+      cursors.createAll(admin);
+      Producer<byte[], byte[]> producer = clients.producer();
+      try {
+        producer.initTransactions();
+        resume(admin, producer);
+      } finally {
+        producer.close(Clients.TIME_TO_CLOSE);
       }
     } finally {
-      producer.close(Clients.TIME_TO_CLOSE);
+      admin.close(Clients.TIME_TO_CLOSE);
     }
   }
 
-  private void copy(VerdictBlocks blocks, Producer<byte[], byte[]> producer)
+  private void resume(Admin admin, Producer<byte[], byte[]> producer) throws InterruptedException {
+    var history =
+        new SinkHistory(new WrittenTopic(clients, admin, sink.topic().name()), origin, producer);
+    isSuperseded = history.isSuperseded();
+    if (isSuperseded) {
+      throw new BadInput(
+          "a cluster that was restored from a backup has taken this one's topic over. Stop this one, since what it acknowledges is not in the other");
+    }
+    Cursor from = cursors.read(admin).orElse(Cursor.notBegun(origin.partitions()));
+    history.mark(from);
+    while (true) {
+      try (var blocks = new VerdictBlocks(cluster, sink.query().after(from))) {
+        copy(from, blocks, producer, history);
+        return;
+      } catch (CursorRefused e) {
+        from = history.rewind(this::isInTheLog).orElseThrow(() -> e);
+        producer.beginTransaction();
+        var _ = producer.send(cursors.recordOf(from));
+        producer.commitTransaction();
+        LOG.info("The log was restored, so {} goes on from {}", sink.topic().name(), from);
+      }
+    }
+  }
+
+  /** A read that does not follow gives nothing until every partition has taken its cursor. */
+  private boolean isInTheLog(Cursor cursor) {
+    var query = VerdictQuery.ALL.after(begun(cursor));
+    try (var subscriber = new Subscriber(cluster, query, LOG::warn)) {
+      subscriber.forEachBlock((_, _) -> subscriber.close());
+      return true;
+    } catch (CursorRefused _) {
+      return false;
+    }
+  }
+
+  /** One that the log refuses if it has dropped any verdict after it. */
+  private static Cursor begun(Cursor cursor) {
+    return Cursor.of(
+        IntStream.range(0, cursor.partitions())
+            .mapToObj(partition -> cursor.position(partition).orLater(LogPosition.START))
+            .toArray(LogPosition[]::new));
+  }
+
+  private void copy(
+      Cursor from, VerdictBlocks blocks, Producer<byte[], byte[]> producer, SinkHistory history)
       throws InterruptedException {
     long reportedNanos = System.nanoTime();
     long committedNanos = System.nanoTime();
+    long markedNanos = System.nanoTime();
+    Cursor committed = from;
     for (int reports = 0; ; ) {
       Optional<Block> first = blocks.next(BETWEEN_REPORTS);
       if (first.isPresent()
           && (first.get().lines().length > 0 || hasPassed(BETWEEN_BARE_CURSORS, committedNanos))) {
-        commit(first.get(), blocks, producer);
+        committed = commit(first.get(), blocks, producer, history);
         committedNanos = System.nanoTime();
         note("");
+      }
+      if (hasPassed(BETWEEN_MARKS, markedNanos)) {
+        history.mark(committed);
+        markedNanos = System.nanoTime();
       }
       if (hasPassed(BETWEEN_REPORTS, reportedNanos)) {
         // A cursor that is refused would have shown by the second.
@@ -106,28 +172,31 @@ final class VerdictWriter implements Runnable {
     }
   }
 
-  private void commit(Block first, VerdictBlocks more, Producer<byte[], byte[]> producer)
+  private Cursor commit(
+      Block first, VerdictBlocks more, Producer<byte[], byte[]> producer, SinkHistory history)
       throws InterruptedException {
     long beganNanos = System.nanoTime();
     producer.beginTransaction();
     Cursor after = first.after();
     for (Optional<Block> block = Optional.of(first); block.isPresent(); ) {
-      send(block.get().lines(), producer);
+      send(block.get().lines(), producer, history);
       after = block.get().after();
       block =
           hasPassed(LONGEST_TRANSACTION, beganNanos) ? Optional.empty() : more.next(Duration.ZERO);
     }
     var _ = producer.send(cursors.recordOf(after));
     producer.commitTransaction();
+    return after;
   }
 
   /** A send that fails makes the commit fail. */
-  private void send(byte[] lines, Producer<byte[], byte[]> producer) {
+  private void send(byte[] lines, Producer<byte[], byte[]> producer, SinkHistory history) {
     for (int from = 0, at = 0; at < lines.length; at++) {
       if (lines[at] == '\n') {
-        var _ =
-            producer.send(
-                new ProducerRecord<>(sink.topic().name(), Arrays.copyOfRange(lines, from, at)));
+        byte[] verdict = Arrays.copyOfRange(lines, from, at);
+        if (!history.hasWritten(verdict)) {
+          var _ = producer.send(new ProducerRecord<>(sink.topic().name(), verdict));
+        }
         from = at + 1;
       }
     }

@@ -195,23 +195,17 @@ class KafkaTest {
   @Test
   @Order(7)
   void theSinkHasEveryVerdictOnceAndStopsAtACursorThatIsRefused() throws Exception {
-    List<String> written = new ArrayList<>();
-    await(
-        () -> {
-          written.clear();
-          broker.read("verdicts", line -> written.add(briefly(line)));
-          return written.size() >= verdicts().size();
-        });
-    assertThat(written).hasSize(13).containsExactlyInAnyOrderElementsOf(verdicts());
+    assertThat(verdicts()).hasSize(13);
+    awaitEachVerdictOnceInTheSink();
 
     cluster.processes().connector().orElseThrow().destroyForcibly().waitFor();
-    List<String> cursors = new ArrayList<>();
-    broker.read("verdicts.cursor", cursors::add);
-    Cursor last = Cursor.parse(cursors.getLast());
+    Cursor last = Cursor.parse(lastCursor());
     Cursor beyond = last.with(0, new LogPosition(1000, last.position(0).history()));
+    broker.admin().deleteTopics(List.of("verdicts.history")).all().get();
     producer.send(new ProducerRecord<>("verdicts.cursor", "cursor", beyond.toString())).get();
     cluster.processes().tendConnector();
     await(() -> operator.get("/v1/status").contains("its cursor is refused"));
+    producer.send(new ProducerRecord<>("verdicts.cursor", "cursor", last.toString())).get();
   }
 
   @Test
@@ -220,13 +214,19 @@ class KafkaTest {
     Path backups = folder.resolve("backups");
     write(0, event("ask", 150, 150));
     assertThat(run("backup %s --data %s".formatted(backups, cluster.folder().path()))).isZero();
-    write(0, event("reply", 150, 150), event("ask", 151, 151), tick(160));
+    write(0, event("reply", 150, 150), event("ask", 151, 151));
+    for (int id = 1000; id < 3500; id++) {
+      var _ = producer.send(new ProducerRecord<>("plain", event("ask", id, 152)));
+    }
+    write(0, tick(160));
     awaitVerdicts("a 150 met", "a 151 broken");
+    await(() -> verdicts().size() == 2515);
     List<String> all = verdicts();
+    awaitEachVerdictOnceInTheSink();
     cluster.close();
 
     var data = new DataFolder(cluster.folder().path().resolveSibling("restored"));
-    Path successor = folder.resolve("successor");
+    Path successor = cluster.folder().path().resolveSibling("successor");
     assertThat(run("restore %s --data %s".formatted(backups, successor))).isZero();
     assertThat(Sources.of(WorkloadFolder.load(successor.resolve(DataFolder.WORKLOAD))).sinks())
         .hasSize(1);
@@ -237,7 +237,65 @@ class KafkaTest {
     operator = new Operator(cluster.connection().any());
 
     awaitVerdicts("a 150 met", "a 151 broken");
+    await(() -> verdicts().size() >= all.size());
     assertThat(verdicts()).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  /** The source is kept away at first, so that the connector restarts before the repeats come. */
+  @Test
+  @Order(9)
+  void aSinkThatWasAheadOfTheBackupGoesOnAndWritesNothingTwice() throws Exception {
+    cluster.close();
+    Path workload =
+        cluster.folder().path().resolveSibling("successor").resolve(DataFolder.WORKLOAD);
+    Files.writeString(workload.resolve("wrong.properties"), broker.properties("wrong"));
+    Files.writeString(
+        workload.resolve("sources.json"),
+        SOURCES.replaceFirst("kafka.properties", "wrong.properties").replace('\'', '"'));
+    String undone = lastCursor();
+    startAgain("successor");
+    await(() -> !lastCursor().equals(undone));
+    assertThat(verdicts()).doesNotContain("a 151 broken");
+
+    cluster.processes().connector().orElseThrow().destroyForcibly().waitFor();
+    Files.writeString(workload.resolve("wrong.properties"), broker.properties(Broker.PASSWORD));
+    cluster.processes().tendConnector();
+    write(0, event("ask", 170, 170), tick(180));
+    awaitVerdicts("a 150 met", "a 151 broken", "a 170 broken");
+    await(() -> verdicts().size() == 2516);
+    awaitEachVerdictOnceInTheSink();
+  }
+
+  @Test
+  @Order(10)
+  void theOldClustersSinkLeavesTheTopicToItsSuccessor() throws Exception {
+    cluster.close();
+    startAgain("data");
+    await(() -> operator.get("/v1/status").contains("has taken this one's topic over"));
+  }
+
+  private void startAgain(String name) throws Exception {
+    var data = new DataFolder(cluster.folder().path().resolveSibling(name));
+    WorkloadFolder workload = WorkloadFolder.load(data.path().resolve(DataFolder.WORKLOAD));
+    cluster = LocalCluster.start(workload, data.path(), data.settingsOrDefault(), Set.of());
+    operator = new Operator(cluster.connection().any());
+  }
+
+  private String lastCursor() throws Exception {
+    List<String> cursors = new ArrayList<>();
+    broker.read("verdicts.cursor", cursors::add);
+    return cursors.getLast();
+  }
+
+  private void awaitEachVerdictOnceInTheSink() throws Exception {
+    List<String> written = new ArrayList<>();
+    await(
+        () -> {
+          written.clear();
+          broker.read("verdicts", line -> written.add(briefly(line)));
+          return written.size() >= verdicts().size() && Set.copyOf(written).containsAll(verdicts());
+        });
+    assertThat(written).containsExactlyInAnyOrderElementsOf(verdicts());
   }
 
   private int skip(long offset, String as) {
