@@ -501,7 +501,7 @@ paths:
   /v1/nodes/{node}/skip:
     post:
       operationId: skip
-      summary: Pass over the record at which a partition has halted. With neither a partition nor an offset, stop waiting for idle partitions, and end the epochs up to now as gaps.
+      summary: Pass over the record at which a partition has halted. With neither a partition nor an offset, stop waiting for idle partitions or for writers, and end the epochs up to now as gaps.
       x-role: operator
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}, example: b}
@@ -517,7 +517,7 @@ paths:
                 offset: {type: integer, format: int64}
             example: {as: gap}
       responses:
-        "200": {description: It is saved., content: {application/json: {schema: {$ref: "#/components/schemas/TopicPosition"}}}}
+        "200": {description: It is saved. Only a topic has a position., content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/TopicPosition"}, {type: object, properties: {}}]}}}}
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 

@@ -128,6 +128,9 @@ class SealsAreNoGuessesTest {
     cluster.awaitFirstSeats();
 
     save("a/events?writer=w", record("ask", time) + record("tick", Instant.now()));
+    cluster.awaitInStatus("it cannot know all its writers");
+    Await.until("b goes on", () -> post("/v1/nodes/b/skip", "{'as': 'gap'}").statusCode() == 200);
+    awaitSealed(B, Instant.now());
     Await.until(
         "a verdict", () -> !cluster.get("c", "/v1/verdicts?since=" + time).body().isEmpty());
     assertThat(cluster.get("c", "/v1/verdicts?since=" + time).body()).contains("\"undecided\"");

@@ -34,6 +34,9 @@ public final class LiveSource {
   /** Two of the hold, four each of the lateness and the counts, and two times. */
   private static final int FIELDS_AFTER_THE_NUMBER = 12;
 
+  /** As the end of a loss, which only a gap that is no writer's can bring. It is in 9999. */
+  private static final long UNTIL_TOLD_MS = 253_400_000_000_000L;
+
   private static final long SILENCE_IS_NOTICED_WITHIN_MS = 1000;
   private static final long LATE_IS_NEWS_FOR_MS = 300_000;
   private static final long MOST_LEAD_OF_A_CLOCK_MS = 1000;
@@ -204,7 +207,9 @@ public final class LiveSource {
 
     List<String> moved = post.declaresGap ? source.timing().writers() : List.of(post.writer);
     if (post.declaresGap) {
-      lostUntilMs = Math.max(lostUntilMs, post.arrivedMs);
+      boolean endsTheWait = awaitsTheOperator() && post.writer.equals(NO_WRITER);
+      lostUntilMs =
+          Math.max(endsTheWait ? source.timing().lostUntilMs() : lostUntilMs, post.arrivedMs);
       dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
       moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
       steady.giveUpAll();
@@ -297,6 +302,19 @@ public final class LiveSource {
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
   public void noteLoss(long nowMs) {
     lostUntilMs = Math.max(lostUntilMs, nowMs);
+  }
+
+  /**
+   * Its data is a copy, and writers may not know where that is. A source of {@code "any"} cannot
+   * tell who is missing, since a writer may post seldom, or be newer than the copy. So its loss
+   * lasts until an operator ends it.
+   */
+  public void noteRestore(long nowMs) {
+    noteLoss(source.isByClock() ? UNTIL_TOLD_MS : nowMs);
+  }
+
+  private boolean awaitsTheOperator() {
+    return lostUntilMs == UNTIL_TOLD_MS;
   }
 
   /** A post did not get as far as {@link #take}, and its writer may send it again. */
@@ -450,6 +468,10 @@ public final class LiveSource {
 
   /** What is sent again happens when it arrives again, so a source by arrival waits for none. */
   private Optional<String> whyHeld() {
+    if (awaitsTheOperator()) {
+      return Optional.of(
+          "its data was restored, and it cannot know all its writers. Once each can reach it and has sent its backlog, run ./obligo skip with this node and --as gap");
+    }
     return source.isByArrival() ? Optional.empty() : hold.reason();
   }
 

@@ -55,6 +55,30 @@ class LiveSourceTest {
   }
 
   @Test
+  void afterARestoreNothingIsSealedUntilAnOperatorSaysThatAllWritersAreBack() {
+    var node = new TestNode(ANY);
+    node.post("seldom", sale(1, 0));
+    node.runUntil(20_000);
+    node.restoreAfter(10_000);
+    node.post("quick", sale(2, 30_000));
+    var _ = node.take("quick", sale(3, 30_000), true);
+    node.runUntil(300_000);
+    node.failOverFor(1_000);
+    node.runUntil(600_000);
+    assertThat(node.post("seldom", sale(4, 100_000)).late()).isZero();
+    assertThat(node.post("newer-than-the-copy", sale(5, 400_000)).late()).isZero();
+    assertThat(node.status().waiting()).contains("./obligo skip");
+    assertThat(node.status().stalled()).isTrue();
+
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.failOverFor(1_000);
+    node.runUntil(700_000);
+    assertThat(node.sealedEvents()).contains("4@100000", "5@400000");
+    assertThat(node.gaps()).startsWith(18_000L).endsWith(599_900L).hasSize(5_820);
+    assertThat(node.sealedUntilMs()).isEqualTo(698_000);
+  }
+
+  @Test
   void aWritersFastClockSealsNothingEarly() {
     var node = new TestNode("'lateness': '2s', 'writers': ['a']");
     node.runUntil(20_000);
@@ -178,7 +202,7 @@ class LiveSourceTest {
 
   /** They must be given the new addresses first, which may take anybody a long while. */
   @Test
-  void afterARestoreSteadyWritersAreWaitedForUntilOneHasComeBack() {
+  void afterALossSteadyWritersAreWaitedForUntilOneHasComeBack() {
     var node = new TestNode(ANY);
     for (int n = 0; n <= 20; n++) {
       node.runUntil(n * 1_000L);
@@ -186,7 +210,7 @@ class LiveSourceTest {
       node.post("web-2", sale(-n, node.nowMs));
     }
     node.runUntil(21_000);
-    node.restoreAfter(10_000);
+    node.loseEpochsFor(10_000);
     node.runUntil(300_000);
     node.failOverFor(1_000);
     node.runUntil(600_000);

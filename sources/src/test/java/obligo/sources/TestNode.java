@@ -161,6 +161,12 @@ final class TestNode {
 
   void restoreAfter(long outageMs) {
     failOverFor(outageMs);
+    live.noteRestore(clock());
+    var _ = take(LiveSource.NO_WRITER, "", false);
+  }
+
+  void loseEpochsFor(long outageMs) {
+    failOverFor(outageMs);
     live.noteLoss(clock());
     var _ = take(LiveSource.NO_WRITER, "", false);
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
     name = "skip",
     description = {
       "Pass over the record at which a partition of Kafka has halted. ./obligo status names it.",
-      "With only --as gap, stop waiting for idle partitions, and end the epochs up to now as gaps."
+      "With only --as gap, stop waiting for idle partitions or writers, and end the epochs up to now as gaps."
     },
     footer = {
       "",
@@ -34,7 +34,7 @@ public final class SkipCommand implements Subcommand {
     GAP
   }
 
-  @Parameters(paramLabel = "NODE", description = "The node that reads the topic.")
+  @Parameters(paramLabel = "NODE", description = "The node that has the source.")
   String node = "";
 
   @Option(names = "--partition", paramLabel = "N", description = "The record's partition.")

@@ -79,7 +79,7 @@ final class SourceTerm {
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
     } else if (source.lastServedMs() < time.copiedAtMs()) {
-      source.noteLoss(Math.min(time.copiedAtMs(), nowMs));
+      source.noteRestore(Math.min(time.copiedAtMs(), nowMs));
       // It is saved at once, since the next leader's folder may be a new one.
       var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
       take(nothing, nowMs, new CompletableFuture<>());

@@ -10,6 +10,7 @@ import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.node.report.ReportJson;
+import obligo.sources.LiveSource;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
@@ -51,7 +52,11 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
   }
 
   void skip(Request request, String name) throws IOException {
-    int node = nodeWithTopic(name);
+    int node =
+        host.cluster().vocabulary().topology().number(name).stream()
+            .filter(it -> host.cluster().sources().at(it).isPresent())
+            .findAny()
+            .orElseThrow(() -> Problem.notFound("no node with a source is called " + name));
     String text = text(request);
     Json body = Json.parse(text);
     String as = body.get("as").text();
@@ -65,6 +70,11 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
     var source = host.journal(node).filter(JournalReplica::leading).flatMap(JournalReplica::source);
     if (source.isEmpty()) {
       leaders.passOn(request, node, text, SKIP_MS);
+    } else if (!source.get().source().isOfATopic()) {
+      if (isOfARecord) {
+        throw Problem.badRequest(name + " reads no topic, so give no partition or offset");
+      }
+      declareGap(request, source.get());
     } else if (isOfARecord) {
       answer(
           request,
@@ -74,6 +84,15 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
     } else {
       answer(request, source.get().change((topic, nowMs) -> topic.declareGap(nowMs)));
     }
+  }
+
+  private static void declareGap(Request request, NodeSource source) throws IOException {
+    try (NodeSource.Arrival arrival = source.arrive()) {
+      if (arrival.save(LiveSource.NO_WRITER, List.of(), true) instanceof NodeSource.NotSaved) {
+        throw Problem.unavailable("this process has lost the lead, or its journal is slow");
+      }
+    }
+    request.json("{}");
   }
 
   /** The sinks run beside the leader of the log's first partition, so that there is one of each. */
