@@ -16,7 +16,19 @@ The restored log gave 0 of 250,000 verdicts, while `/healthz` and `status` said 
 
 Such a replica still follows and votes, so one damaged disk does not stop a group. A request for a chunk makes the replica that is asked check its own, so damage that a reader finds at the leader halts all three.
 
+## Going on without the file
+
+| option | why or why not |
+| --- | --- |
+| move the start of the archive past the file, as retention does | one line, but one bad chunk would take all older verdicts with it |
+| a command in the log that records the hole | the group has no leader to commit it |
+| a list of holes in each snapshot | fetching, backups and retention would each have to learn of it |
+| a note under the file's own name, which counts as the file | chosen. Those three carry it as they are. A reader gets a block that leaves all out, as a filter's does, so later cursors stay good |
+
+A fetch that failed looked the same whether the other seats lacked the file or were down, and the operator's word would then have thrown away a file that a stopped replica had. So a seat now answers with no bytes if it has no such file,
+and only an answer from both counts. The word lapses after 20 s, so that it does not cover later damage. Whole blocks in a damaged chunk, and the chunks beneath a lost list, are not salvaged. They stay on the disk.
+
 ## Still open
 
-[A backup](backups.md) is not torn. Nothing but a restore goes past a chunk that is lost everywhere. A copy that is torn so that a group is merely behind is found by
+[A backup](backups.md) is not torn. A copy that is torn so that a group is merely behind is found by
 [the control log](../docs/control-log.md#finding-a-log-that-has-gone-back), or for a journal [by the verdict log](w52-a-lost-site.md).

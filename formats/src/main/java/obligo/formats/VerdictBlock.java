@@ -54,6 +54,13 @@ public final class VerdictBlock {
     }
   }
 
+  /** One that covers so many numbers, and holds no verdict. */
+  public static VerdictBlock leavingOut(int span) {
+    var builder = new Builder();
+    builder.leaveOutUpTo(span);
+    return builder.build();
+  }
+
   /** The block itself, which nobody may change. */
   public byte[] bytes() {
     return bytes;

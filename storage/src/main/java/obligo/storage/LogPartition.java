@@ -20,8 +20,16 @@ public interface LogPartition {
   /** The versions that this replica's state machine knows. */
   Rulebook rulebook();
 
-  /** See {@link obligo.verdicts.VerdictStateMachine#cut}. */
+  /** The epoch before which verdicts may be missing, since a loss was accepted; or 0. */
   long lossCut();
+
+  /** If this replica lacks a file of its archive: which, and what an operator can do. */
+  Optional<String> whyTorn();
+
+  /**
+   * It will soon give up the files that no replica has. No verdict may be of that epoch or later.
+   */
+  void acceptLoss(long beforeEpoch);
 
   /** The number of the oldest verdict that is kept. */
   long first();

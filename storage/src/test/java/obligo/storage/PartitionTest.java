@@ -253,6 +253,36 @@ class PartitionTest {
     }
   }
 
+  @Test
+  void aChunkThatNobodyHasIsGivenUpOnlyOnceAllHaveSaidSo() throws Exception {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      List<Path> copies = firstChunkOnceSaved(cluster);
+      cluster.seats().forEach(cluster::kill);
+      for (Path copy : copies) {
+        Files.delete(copy);
+      }
+      cluster.startAll();
+      await("all say why they have halted", () -> isTornEverywhere(cluster));
+
+      cluster.kill(2);
+      cluster.at(0).acceptLoss(77);
+      Thread.sleep(1000);
+      assertThat(cluster.at(0).lossCut()).isZero();
+      cluster.start(2);
+      await(
+          "all know of the loss",
+          () -> {
+            cluster.at(0).acceptLoss(77);
+            return cluster.seats().stream().allMatch(seat -> cluster.at(seat).lossCut() == 77);
+          });
+      logUpTo(cluster, 2 * CHUNK + 1);
+      for (int seat : cluster.seats()) {
+        assertHolds(cluster.at(seat), CHUNK, 2 * CHUNK + 1);
+        assertThat(cluster.at(seat).read(0, 1).getFirst().end()).isEqualTo(CHUNK);
+      }
+    }
+  }
+
   private static List<Path> firstChunkOnceSaved(Cluster<LogPartition> cluster) {
     fill(cluster, 0, 2);
     List<Path> folders =

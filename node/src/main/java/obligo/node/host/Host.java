@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.LostProcess;
@@ -370,6 +372,7 @@ public final class Host implements AutoCloseable {
     ControlWitness own = witness;
     for (int partition = 0; own != null && partition < cluster.layout().partitions(); partition++) {
       long cut = Math.max(own.cutOf(partition), applied.isEmpty() ? 0 : applied.get(partition));
+      cut = Math.max(cut, partition(partition).map(it -> it.log().lossCut()).orElse(0L));
       if (cut > 0) {
         epochs.put(partition, cluster.offset().external(cut));
       }
@@ -453,6 +456,11 @@ public final class Host implements AutoCloseable {
   /** See {@link JournalReplica#acceptLoss}. */
   public Optional<String> acceptLoss() {
     return journals().flatMap(journal -> journal.acceptLoss().stream()).toList().stream().findAny();
+  }
+
+  /** See {@link PartitionReplica#acceptLoss}. */
+  public Optional<String> acceptLossOfVerdicts(Supplier<OptionalLong> present) {
+    return partitions().flatMap(it -> it.acceptLoss(present).stream()).toList().stream().findAny();
   }
 
   /** Chores that are done about once a second. */

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import obligo.control.ControlLink;
 import obligo.engine.Hub;
 import obligo.engine.Monitor;
@@ -109,6 +110,23 @@ public final class PartitionReplica extends Replica {
   public OptionalLong verdictsMissingBefore() {
     long cut = log.lossCut();
     return cut == 0 ? OptionalLong.empty() : OptionalLong.of(cluster.offset().external(cut));
+  }
+
+  /**
+   * Gives up the files of its archive that no replica has. Until that is done, it says why not.
+   *
+   * @param present gives an epoch that no node has ended
+   */
+  Optional<String> acceptLoss(Supplier<OptionalLong> present) {
+    if (log.whyTorn().isEmpty()) {
+      return Optional.empty();
+    }
+    OptionalLong epoch = present.get();
+    if (epoch.isEmpty()) {
+      return Optional.of("not every node has said how far it is");
+    }
+    log.acceptLoss(epoch.getAsLong() + 1);
+    return Optional.of(name() + " has yet to hear from all its replicas that they lack the file");
   }
 
   /** Why it serves no reader until an operator acts: it has halted, or the control log has. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
@@ -91,10 +92,11 @@ final class Status {
   }
 
   void acceptLoss(Request request) throws IOException {
+    Supplier<OptionalLong> present = () -> present(request.token());
     // The log comes first, since a journal learns of its own loss from it.
     Optional<String> refusal =
-        host.controlLog()
-            .flatMap(log -> log.acceptLoss(() -> present(request.token())))
+        host.acceptLossOfVerdicts(present)
+            .or(() -> host.controlLog().flatMap(log -> log.acceptLoss(present)))
             .or(host::acceptLoss);
     if (refusal.isPresent()) {
       throw Problem.unavailable(refusal.get());

@@ -36,6 +36,7 @@ public final class LogSearch {
   private final BooleanSupplier mayGoOn;
   private final Map<Integer, Entry> found = new HashMap<>();
   private boolean hasReadAll;
+  private boolean hasMetAHole;
 
   /** The node and the index are as a {@link VerdictSink} has them. */
   public LogSearch(LogPartition log, int node, long epoch, int index, BooleanSupplier mayGoOn) {
@@ -65,7 +66,7 @@ public final class LogSearch {
 
   /** Whether the search has met every verdict ever logged, so that what it lacks does not exist. */
   public boolean hasReadAll() {
-    return hasReadAll;
+    return hasReadAll && !hasMetAHole;
   }
 
   /** Returns how far it has come. */
@@ -113,7 +114,11 @@ public final class LogSearch {
   private long read(long from, VerdictSink sink) {
     try {
       List<StoredBlock> blocks = log.read(from, READ_BYTES);
-      blocks.forEach(block -> new VerdictBlock(block.bytes()).replay(sink));
+      for (StoredBlock stored : blocks) {
+        var block = new VerdictBlock(stored.bytes());
+        hasMetAHole |= block.count() < block.span();
+        block.replay(sink);
+      }
       return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getLast().end();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -34,6 +34,7 @@ import obligo.storage.StoredBlock;
  */
 public final class Archive implements AutoCloseable {
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
+  private static final int LONGEST_HOLE = 1 << 29;
   private static final int CACHED_INDEXES = 4;
   private static final byte[] FILE_HEADER = fileHeader();
 
@@ -220,7 +221,7 @@ public final class Archive implements AutoCloseable {
     }
     boolean isSealed = catalog().keeps(from);
     try {
-      return read(runFrom(from, maxBytes));
+      return blocksFrom(from, maxBytes);
     } catch (IOException e) {
       if (isSealed) {
         repairs.refetch(from);
@@ -231,17 +232,29 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  private Run runFrom(long number, int maxBytes) throws IOException {
+  private List<StoredBlock> blocksFrom(long number, int maxBytes) throws IOException {
     Catalog catalog;
+    Run unsealed;
     synchronized (this) {
       if (number < first()) {
         throw CursorRefused.olderThan(first());
-      } else if (number >= growing.first()) {
-        return growing.runFrom(number, maxBytes);
       }
+      unsealed = number >= growing.first() ? growing.runFrom(number, maxBytes) : null;
       catalog = sealed;
     }
-    return indexOf(catalog.chunkWith(number, disk)).runFrom(number, maxBytes);
+    if (unsealed != null) {
+      return read(unsealed);
+    }
+    ArchiveFile chunk = catalog.chunkWith(number, disk);
+    return disk.isLost(chunk)
+        ? List.of(hole(number, catalog.positionAfter(chunk, disk)))
+        : read(indexOf(chunk).runFrom(number, maxBytes));
+  }
+
+  /** A block that leaves out all its verdicts, so that those after it keep their numbers. */
+  private static StoredBlock hole(long first, LogPosition end) {
+    int span = (int) Math.min(end.count() - first, LONGEST_HOLE);
+    return new StoredBlock(first, span, end.history(), VerdictBlock.leavingOut(span).bytes());
   }
 
   private List<StoredBlock> read(Run run) throws IOException {

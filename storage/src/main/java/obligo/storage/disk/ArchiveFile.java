@@ -81,9 +81,12 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
     return isChunk() ? first() : end - 1;
   }
 
-  /** The files that it lists, as read from a copy of it. A chunk lists none. */
+  /**
+   * The files that it lists, as read from a copy of it. A chunk lists none, nor does one that is
+   * lost.
+   */
   public List<ArchiveFile> filesListedIn(Path copy) throws IOException {
-    if (isChunk()) {
+    if (isChunk() || isLostIn(copy)) {
       return List.of();
     }
     byte[] content;
@@ -100,10 +103,18 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
 
   /** A quick test, which goes by a chunk's length alone. */
   public boolean seemsWholeIn(Path copy) {
-    return isChunk() ? copy.toFile().length() == bytes : isIntactIn(copy);
+    return isChunk() ? copy.toFile().length() == bytes || isLostIn(copy) : isIntactIn(copy);
+  }
+
+  /** Whether the copy is its {@link LossNote}, which counts as intact. */
+  boolean isLostIn(Path copy) {
+    return LossNote.epochIn(copy, this).isPresent();
   }
 
   public boolean isIntactIn(Path copy) {
+    if (isLostIn(copy)) {
+      return true;
+    }
     CRC32C crc = new CRC32C();
     try (InputStream in = new CheckedInputStream(Files.newInputStream(copy), crc)) {
       return in.transferTo(OutputStream.nullOutputStream()) == bytes && crc.getValue() == checksum;

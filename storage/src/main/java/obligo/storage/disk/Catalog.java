@@ -73,7 +73,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
     }
     ArchiveFile file = lastFrom(roots, Boundary::offset, offset);
     try {
-      while (!file.isChunk()) {
+      while (!file.isChunk() && !disk.isLost(file)) {
         file = lastFrom(disk.filesListedIn(file), Boundary::offset, offset);
       }
     } catch (IOException e) {
@@ -94,6 +94,8 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
     try {
       for (int left = MOST_AGED_AT_ONCE; left > 0 && keeps(verdict); left--) {
         ArchiveFile chunk = chunkWith(verdict, disk);
+        // A lost list before it stood for more than its own bytes.
+        offset = Math.max(first.offset(), chunk.start().offset());
         if (Files.getLastModifiedTime(disk.pathOf(chunk)).toInstant().isAfter(time)) {
           break;
         }
@@ -107,15 +109,19 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
     return end.offset() - offset;
   }
 
-  /** The chunk of a verdict that {@linkplain #keeps is kept}. */
+  /** The chunk of a verdict that {@linkplain #keeps is kept}, or the list above it that is lost. */
   ArchiveFile chunkWith(long verdict, Disk disk) throws IOException {
     return fileWith(verdict, 0, disk);
+  }
+
+  LogPosition positionAfter(ArchiveFile file, Disk disk) throws IOException {
+    return (keeps(file.end()) ? chunkWith(file.end(), disk).start() : end).position();
   }
 
   /** The file with a verdict that is kept: the one of that level, or else the highest there is. */
   private ArchiveFile fileWith(long verdict, int level, Disk disk) throws IOException {
     ArchiveFile file = lastFrom(roots, Boundary::count, verdict);
-    while (file.level() > level) {
+    while (file.level() > level && !disk.isLost(file)) {
       file = lastFrom(disk.filesListedIn(file), Boundary::count, verdict);
     }
     return file;

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * held/                  second links to Ratis's files, while it starts
  * incoming/              a fetched snapshot that is not yet installed, and its files
  * damaged/               what was last found damaged, for an operator to look at
+ * lost/                  what is left of the archive's files whose loss was accepted
  * </pre>
  */
 public final class Disk {
@@ -98,6 +99,22 @@ public final class Disk {
 
   public List<ArchiveFile> filesListedIn(ArchiveFile file) throws IOException {
     return file.filesListedIn(pathOf(file));
+  }
+
+  boolean isLost(ArchiveFile file) {
+    return file.isLostIn(pathOf(file));
+  }
+
+  /** Puts a {@link LossNote} in the file's place, and keeps what is left of it. */
+  public void giveUp(ArchiveFile file, long beforeEpoch) throws IOException {
+    Path path = pathOf(file);
+    if (DurableFiles.exists(path)) {
+      Path remains = Files.createDirectories(root.resolve("lost")).resolve(path.getFileName());
+      Files.move(path, remains, StandardCopyOption.REPLACE_EXISTING);
+    }
+    Files.writeString(incomingPathOf(file), LossNote.text(file, beforeEpoch));
+    adopt(file);
+    DurableFiles.sync(archive);
   }
 
   public ShelfFolder shelf() {

@@ -54,7 +54,10 @@ public final class DiskImage {
     Path link = link(disk.pathOf(file));
     String name = pins.relativize(link).toString();
     PinnedFile.Check check = checkOf(disk.pathOf(file), file::isIntactIn);
-    files.add(new PinnedFile(name, link, file.bytes(), name + " " + file, true, check));
+    files.add(
+        file.isLostIn(link)
+            ? PinnedFile.of(pins, link, check)
+            : new PinnedFile(name, link, file.bytes(), name + " " + file, true, check));
     return file.filesListedIn(link);
   }
 

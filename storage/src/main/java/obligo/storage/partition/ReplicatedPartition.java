@@ -83,7 +83,18 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public long lossCut() {
-    return Optional.ofNullable(machine).map(PartitionMachine::lossCut).orElse(0L);
+    long cut = Optional.ofNullable(machine).map(PartitionMachine::lossCut).orElse(0L);
+    return Math.max(cut, replica.keeper().lostBefore());
+  }
+
+  @Override
+  public Optional<String> whyTorn() {
+    return replica.keeper().whyTorn();
+  }
+
+  @Override
+  public void acceptLoss(long beforeEpoch) {
+    replica.keeper().acceptLoss(beforeEpoch);
   }
 
   @Override

@@ -25,6 +25,13 @@ public final class Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
   private static final int PART_BYTES = 1 << 20;
 
+  /** Every other seat has sent what it has of a file, and none has it whole. */
+  static final class NobodyHasIt extends IOException {
+    NobodyHasIt(String message) {
+      super(message);
+    }
+  }
+
   private final Peers peers;
   private final Disk disk;
   private final BooleanSupplier closing;
@@ -98,10 +105,12 @@ public final class Fetcher {
       Peers.Call call, Consumer<ByteWriter> name, Path copy, Predicate<Path> isIntact)
       throws IOException {
     List<Integer> seats = peers.others();
+    boolean haveAllAnswered = true;
     for (int seat : seats.indexOf(preferredSeat) > 0 ? seats.reversed() : seats) {
       try (OutputStream out = Files.newOutputStream(copy)) {
         download(seat, call, name, out);
       } catch (IOException e) {
+        haveAllAnswered = false;
         LOG.debug("seat {} did not send {}", seat, copy.getFileName(), e);
       }
       if (isIntact.test(copy)) {
@@ -109,7 +118,8 @@ public final class Fetcher {
       }
     }
     Files.deleteIfExists(copy);
-    throw new IOException("no other replica sent an intact copy of " + copy.getFileName());
+    String complaint = "no other replica sent an intact copy of " + copy.getFileName();
+    throw haveAllAnswered ? new NobodyHasIt(complaint) : new IOException(complaint);
   }
 
   private void download(int seat, Peers.Call call, Consumer<ByteWriter> name, OutputStream out)

@@ -101,7 +101,15 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     isSnapshotWanted.set(true);
   }
 
-  Optional<String> whyTorn() {
+  public void acceptLoss(long beforeEpoch) {
+    scrubber.acceptLoss(beforeEpoch);
+  }
+
+  public long lostBefore() {
+    return scrubber.lostBefore();
+  }
+
+  public Optional<String> whyTorn() {
     return scrubber.complaint();
   }
 

@@ -1,6 +1,7 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -185,7 +186,12 @@ public final class Replica implements AutoCloseable {
         long verdict = in.readVarint();
         // The asker's copy is bad. If ours is too, we must not lead in its place.
         keeper.refetch(verdict);
-        Fetcher.serve(disk.archiveFile(level, verdict), in, out);
+        try {
+          Fetcher.serve(disk.archiveFile(level, verdict), in, out);
+        } catch (NoSuchFileException _) {
+          // The asker must be able to tell this from a call that has failed.
+          out.writeBytes(new byte[0]);
+        }
       }
       case BARRIER, FRONTIER, STORE, SHELF ->
           throw new IllegalArgumentException(call + " is not answered on this thread");

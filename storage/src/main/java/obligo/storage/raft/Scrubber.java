@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import obligo.storage.disk.ArchiveFile;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Disk;
+import obligo.storage.disk.LossNote;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the files of an archive that have gone bad, and mends them from the other replicas. While
  * one cannot be mended the replica neither leads nor serves. So if no replica has a file, the group
- * stops, rather than log verdicts behind a hole that no subscriber can pass.
+ * stops until an operator accepts its loss.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -26,9 +28,16 @@ final class Scrubber {
   /** An attempt may download two whole chunks in vain, so the pause after it is so much longer. */
   private static final int PAUSE_PER_ATTEMPT = 10;
 
+  /** It covers two attempts, and no damage that comes later. */
+  private static final long CONSENT_NANOS = 2 * INTERVAL_NANOS;
+
+  private record Consent(long beforeEpoch, long givenNanos) {}
+
   private final Disk disk;
   private final Fetcher fetcher;
   private final AtomicLong suspect = new AtomicLong(NO_VERDICT);
+  private final AtomicReference<@Nullable Consent> consent = new AtomicReference<>();
+  private final AtomicLong lostBefore = new AtomicLong();
   private long dueNanos = System.nanoTime() + INTERVAL_NANOS;
   private long nextInTurn;
   private @Nullable ArchiveFile lacking;
@@ -42,6 +51,16 @@ final class Scrubber {
   /** Any thread may ask for the files that lead to a verdict to be checked soon. */
   void suspect(long verdict) {
     suspect.set(verdict);
+  }
+
+  /** An operator's word that the files which no replica has are gone. Any thread may give it. */
+  void acceptLoss(long beforeEpoch) {
+    consent.set(new Consent(beforeEpoch, System.nanoTime()));
+  }
+
+  /** The epoch before which verdicts have been given up, or 0. Any thread may ask. */
+  long lostBefore() {
+    return lostBefore.get();
   }
 
   boolean lacksAFile() {
@@ -64,7 +83,7 @@ final class Scrubber {
 
   private List<ArchiveFile> glanceAt(ArchiveFile file) throws IOException {
     if (file.seemsWholeIn(disk.pathOf(file))) {
-      return disk.filesListedIn(file);
+      return admit(file);
     }
     lacking = file;
     dueNanos = System.nanoTime();
@@ -98,8 +117,8 @@ final class Scrubber {
     long now = System.nanoTime();
     dueNanos = now + Math.min(INTERVAL_NANOS, PAUSE_PER_ATTEMPT * (now - began));
     if (!lacksAFile()) {
-      complaint = Optional.empty();
       surveyFrom(file.first());
+      complaint = complaint.filter(_ -> lacksAFile());
     }
   }
 
@@ -125,11 +144,9 @@ final class Scrubber {
     Path path = disk.pathOf(file);
     try {
       if (!file.isIntactIn(path)) {
-        fetcher.fetchFile(file);
-        disk.adopt(file);
-        LOG.warn("{} was damaged, and is replaced with another replica's copy", path);
+        replace(file);
       }
-      return disk.filesListedIn(file);
+      return admit(file);
     } catch (IOException e) {
       if (complaint.isEmpty()) {
         LOG.error("{} cannot be mended, so this replica serves nothing: {}", path, e.getMessage());
@@ -140,11 +157,32 @@ final class Scrubber {
     }
   }
 
+  private void replace(ArchiveFile file) throws IOException {
+    try {
+      fetcher.fetchFile(file);
+      disk.adopt(file);
+      LOG.warn("{} was damaged, and is replaced with another replica's copy", disk.pathOf(file));
+    } catch (Fetcher.NobodyHasIt e) {
+      Consent given = consent.get();
+      if (given == null || System.nanoTime() - given.givenNanos > CONSENT_NANOS) {
+        throw e;
+      }
+      disk.giveUp(file, given.beforeEpoch);
+      LOG.warn("{} is given up, on the operator's word", disk.pathOf(file));
+    }
+  }
+
+  private List<ArchiveFile> admit(ArchiveFile file) throws IOException {
+    LossNote.epochIn(disk.pathOf(file), file)
+        .ifPresent(epoch -> lostBefore.accumulateAndGet(epoch, Math::max));
+    return disk.filesListedIn(file);
+  }
+
   private String explain(ArchiveFile file) {
     return ("its verdicts %d to %d cannot be read: %s is missing, cut short or damaged, and no other"
             + " replica has sent a whole one. A replica serves nothing until it has all its verdicts."
-            + " If the others are sound, empty this one's folder. If not, put back every process from"
-            + " a copy that was made while all were stopped")
+            + " If the others are sound, empty this one's folder. If not, restore a backup, or"
+            + " give those verdicts up with './obligo accept-loss' while all replicas run")
         .formatted(file.first(), file.end() - 1, disk.root().relativize(disk.pathOf(file)));
   }
 

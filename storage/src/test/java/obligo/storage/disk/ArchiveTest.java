@@ -124,6 +124,28 @@ class ArchiveTest {
     }
   }
 
+  @Test
+  void aListThatIsGivenUpIsAHoleThatReadersAndRetentionPass() throws IOException {
+    Disk disk = disk("torn");
+    try (Archive archive = archive("torn", LongStream.range(0, 20).toArray())) {
+      LogPosition before = archive.beforeEnd(14);
+      LogPosition within = archive.beforeEnd(12);
+      LogPosition after = archive.beforeEnd(8);
+      disk.giveUp(disk.filesListedIn(archive.seal(Long.MAX_VALUE).roots().getFirst()).get(1), 20);
+
+      var hole = archive.read(6, 0).getFirst();
+      assertThat(new LogPosition(hole.end(), hole.history())).isEqualTo(after);
+      assertThat(new VerdictBlock(hole.bytes()).span()).isEqualTo(6);
+      assertThat(archive.contains(before) && archive.contains(after)).isTrue();
+      assertThat(archive.contains(within)).isFalse();
+      assertThat(root.resolve("torn/lost/11.list1")).exists();
+
+      long chunkBytes = Files.size(disk.chunkFile(2));
+      assertThat(archive.seal(5 * chunkBytes).first().count()).isEqualTo(6);
+      assertThat(archive.seal(4 * chunkBytes).first().count()).isEqualTo(12);
+    }
+  }
+
   private static void assertIsWhole(Archive archive, Disk disk) throws IOException {
     for (long verdict = archive.first(); verdict < archive.end(); verdict++) {
       assertThat(archive.read(verdict, 0).getFirst().first()).isEqualTo(verdict);
