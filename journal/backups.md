@@ -57,10 +57,39 @@ Each was reproduced by following the manual, and has a test that failed before i
 These held, once each, with a few events an epoch: backups into two folders at once, some killed, during 17 changes of the rules; three of them restored, and one of those backed up and restored again;
 and restores of backups from after `lose-site`, both before and after the site's machines were replaced.
 
+## What a restore cannot know
+
+Only the chosen options were built.
+
+**Who the writers of `"any"` are.** Waiting for steady writers left three ways to a false verdict: a writer that posts seldom, a steady one that comes over `max_lateness` after the first, and one that began after the backup.
+To remember every writer would close the first two, but no backup can name the third. Only the operator knows, so the loss lasts until `skip`. The epochs stay open meanwhile, so a backlog lands in its own.
+The wait is stored as a loss that ends in the year 9999, which every entry carries already. The price is one step, also after a copy to other disks at the same addresses, and a longer gap.
+
+**What a sink had written.**
+
+| option | why or why not |
+| --- | --- |
+| key the messages, and let Kafka compact them | consumers still see both |
+| ask the log about the cursor in each message of the topic | a topic of rare alarms may have no message from before the backup. Nothing then says where to resume, or whether retention took any |
+| put the sink's offsets in the backup | `backup` would need Kafka, and a copy by hand would have none |
+| marks in a compacted topic: a cursor, and the topic's ends | chosen. The offsets prove that nothing is missing. Their keys are reused like the ticks of a ruler, so a year leaves about 550 |
+
+The instances that were read back are saved too, since one can be logged again a month later, when the topic has long dropped it. Each mark names its lineage, or a new cluster on an old topic would leave out its own instances.
+It also names its incarnation, or the sinks of the old cluster and the new would fence each other in turn.
+
+**Whether the old cluster runs.** A closed port shows that a process has stopped. Silence is the same for a machine that has burnt and for one that is cut off with its ledgers, and no message can tell those apart, so that takes the operator's word.
+
+| option | why not |
+| --- | --- |
+| stop the old cluster from `restore` | a backup holds no key or token, and a mistyped trial would end production |
+| a lease from outside the cluster | it would fence without the operator, but ingest would stop whenever its grantor is away |
+| the new cluster keeps calling the old addresses | they may be a stranger's by then, and it reaches only what `restore` could |
+| clients compare incarnations | with TLS, a client that has the new authority cannot reach the old cluster. One that has only the old has nothing to compare |
+
 ## Still open
 
-- A restore cannot stop the old cluster, and a change of rules that came after the backup cannot be made again at its first epoch.
-- A source of `"any"` knows only its steady writers, so after a restore it cannot wait for the others.
-- A sink cannot go on after a restore without writing verdicts twice. It would have to read its topic back, to learn which instances that has.
+- A change of rules that came after the backup cannot be made again at its first epoch.
+- A sink knows an instance by its event's index. An epoch that an HTTP source had open at the backup is sealed again with fewer events, which moves their indexes.
+- A sink holds all instances that it wrote after the backup in its heap.
 - A backup needs a leader for every group, so there is none while a site's journals are away.
 - A hold of 2 s must cover four rounds to every leader. That was tried with eight processes on one machine, and not with hundreds.

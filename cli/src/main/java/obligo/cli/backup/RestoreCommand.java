@@ -3,18 +3,23 @@ package obligo.cli.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
+import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
+import obligo.sources.Source;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,6 +67,14 @@ public final class RestoreCommand implements Subcommand {
           "For a trial beside the old cluster: take ports that are free here, and leave out any sinks.")
   boolean freePorts;
 
+  @Option(
+      names = "--gone",
+      split = ",",
+      paramLabel = "MACHINE",
+      description =
+          "Confirm that these machines of the old cluster will never run it again. All others must show that it has stopped.")
+  Set<String> gone = new LinkedHashSet<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var backups = new BackupFolder(path);
@@ -82,21 +95,36 @@ public final class RestoreCommand implements Subcommand {
     System.out.println(new DataFolder(data).deploymentFile());
     System.err.printf(
         """
-        This is the cluster as it was at %s. If the old one still runs, stop it.
+        This is the cluster as it was at %s. %s
         %s
         Before ledgers send the rest again, apply any change of the rules that came later.
         """,
-        manifest.taken(), howToStart(deployment));
+        manifest.taken(),
+        freePorts
+            ? "It is a trial, so the old one may still run."
+            : "Never start the old one again.",
+        howToStart(deployment));
+    Cluster cluster = Cluster.of(deployment);
+    for (int node = 0; node < deployment.nodes().size(); node++) {
+      if (cluster.sources().at(node).filter(Source::isByClock).isPresent()) {
+        System.err.printf(
+            "Once all its writers reach the new cluster: ./obligo skip %s --as gap --data %s%n",
+            cluster.vocabulary().nodeName(node), data);
+      }
+    }
     return 0;
   }
 
   private Deployment moved(Deployment deployment) {
-    for (String machine : moves.keySet()) {
+    for (String machine : Stream.concat(moves.keySet().stream(), gone.stream()).toList()) {
       if (deployment.processesOn(machine).isEmpty()) {
         throw new BadInput(
             "the backup has no machine named %s, but these: %s"
                 .formatted(machine, machinesOf(deployment)));
       }
+    }
+    if (!freePorts) {
+      new OldCluster(deployment).requireStopped(gone);
     }
     return deployment.withProcesses(this::moved);
   }

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -19,10 +23,12 @@ import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
 import obligo.client.Refused;
+import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
+import obligo.formats.VerdictQuery;
 import obligo.node.Server;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
@@ -199,6 +205,74 @@ class BackupTest {
       }
       assertThat(empty.verdicts("")).isEmpty();
     }
+  }
+
+  @Test
+  void aRestoreIsRefusedUntilTheOldClusterIsKnownToHaveStopped() throws Exception {
+    int port;
+    try (var old = Shop.create(at("old"), Settings.DEFAULT)) {
+      port = old.connection.deployment().process("bank").ports().http();
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+      old.stop("till");
+      assertThat(run("restore", at("backups"), "--data", at("new"), "--move", "local=n,127.0.0.2"))
+          .contains("the old cluster still runs: bank");
+      assertThat(run("restore", at("backups"), "--data", at("trial"), "--free-ports")).isEmpty();
+    }
+
+    // With its queue full, a port drops what comes, as the way to a machine that is cut off does.
+    InetAddress here = InetAddress.getLoopbackAddress();
+    try (var _ = new ServerSocket(port, 1, here);
+        var _ = new Socket(here, port);
+        var _ = new Socket(here, port)) {
+      assertThat(run("restore", at("backups"), "--data", at("new")))
+          .contains("do not answer", "--gone local");
+      assertThat(run("restore", at("backups"), "--data", at("new"), "--gone", "m9"))
+          .contains("no machine named m9");
+      assertThat(run("restore", at("backups"), "--data", at("new"), "--gone", "local")).isEmpty();
+    }
+  }
+
+  @Test
+  void aLogGoesOnPastAChunkThatNoReplicaHasOnceThatIsAccepted() throws Exception {
+    int logged;
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
+      shop.finish();
+      logged = shop.logUntil(() -> inPartitions("snapshot").size() == 3);
+    }
+    for (Path chunk : inPartitions("archive/0.chunk")) {
+      Files.write(chunk, Arrays.copyOf(Files.readAllBytes(chunk), 200));
+    }
+
+    List<String> left;
+    try (var shop = new Shop(at("old"))) {
+      var operator = new Operator(shop.connection.any());
+      while (!operator.get("/v1/status").contains("0.chunk")) {
+        Thread.sleep(100);
+      }
+      assertThat(run("accept-loss", "--data", at("old"), "--yes")).isEmpty();
+      int kept = shop.verdicts("").size();
+      assertThat(kept).isLessThan(logged);
+      assertThat(shop.logUntil(() -> true)).isGreaterThan(kept);
+      left = shop.verdicts("").stream().map(Shop::outcome).toList();
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+    try (var shop = new Shop(at("new"))) {
+      assertThat(shop.verdicts("").stream().map(Shop::outcome)).isEqualTo(left);
+      List<String> warnings = new ArrayList<>();
+      try (var reader = new Subscriber(shop.connection.any(), VerdictQuery.ALL, warnings::add)) {
+        reader.forEach(_ -> {});
+      }
+      assertThat(warnings).anyMatch(it -> it.contains("partition 0 may lack verdicts"));
+    }
+  }
+
+  private List<Path> inPartitions(String name) {
+    return Stream.of("log-0", "log-1", "log-2")
+        .map(seat -> at("old/data/" + seat + "/partition-3/" + name))
+        .filter(Files::exists)
+        .toList();
   }
 
   private void assertRefused() {

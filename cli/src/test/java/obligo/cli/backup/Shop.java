@@ -14,7 +14,9 @@ import java.util.stream.LongStream;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
+import obligo.client.Subscriber;
 import obligo.formats.Json;
+import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
 import obligo.node.Server;
 import obligo.node.deployment.Deployment;
@@ -113,6 +115,35 @@ final class Shop implements AutoCloseable {
       post(month);
     }
     connection.awaitSettled(() -> {});
+  }
+
+  /** After {@link #finish}, sends unanswered orders at least once. Gives the log's length then. */
+  int logUntil(BooleanSupplier isEnough) throws InterruptedException {
+    long epoch = position("till");
+    do {
+      int expected = logLength() + 20_000;
+      List<String> batches = new ArrayList<>();
+      List<String> orders =
+          LongStream.range(0, 20_000).mapToObj(id -> event("order", id << 40)).toList();
+      batches.add("{'node':'till','epoch':%d,'events':%s}".formatted(epoch, orders));
+      batches.addAll(silence("till", epoch + 1, epoch + 3));
+      post(batches);
+      post(silence("bank", epoch, epoch + 3));
+      post(silence("idle", epoch, epoch + 3));
+      epoch += 3;
+      while (logLength() < expected) {
+        Thread.sleep(50);
+      }
+    } while (!isEnough.getAsBoolean());
+    return logLength();
+  }
+
+  private int logLength() {
+    int[] count = {0};
+    try (var reader = new Subscriber(connection.any(), VerdictQuery.ALL, _ -> {})) {
+      reader.run((_, _, _, _, _, _) -> count[0]++);
+    }
+    return count[0];
   }
 
   /** Gives the log once it has all that the epochs before that one decide. */
