@@ -88,7 +88,7 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
 
   private static void declareGap(Request request, NodeSource source) throws IOException {
     try (NodeSource.Arrival arrival = source.arrive()) {
-      if (arrival.save(LiveSource.NO_WRITER, List.of(), true) instanceof NodeSource.NotSaved) {
+      if (arrival.save(LiveSource.NO_WRITER, List.of(), 0, true) instanceof NodeSource.NotSaved) {
         throw Problem.unavailable("this process has lost the lead, or its journal is slow");
       }
     }
