@@ -161,6 +161,8 @@ final class SinkHistory {
   }
 
   private List<Mark> newestFirst() {
-    return marks.values().stream().sorted(Comparator.comparing(Mark::number).reversed()).toList();
+    return marks.values().stream()
+        .sorted(Comparator.comparingLong(Mark::number).reversed())
+        .toList();
   }
 }
