@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import obligo.control.ControlAnswer.Refusal;
 import obligo.control.ControlAnswer.Terms;
 import obligo.formats.Format;
@@ -50,6 +51,13 @@ public final class ControlServer {
           + " halted. Put back its own folders if it had any. Only the first pack for a machine holds restored data, so otherwise restore and pack again."
           + " Or run './obligo accept-loss' to go on without it";
 
+  private static final String TWO_HISTORIES =
+      "%s have other rules for the same epochs, so one of them is from a history that was undone,"
+          + " and may have logged wrong verdicts. Put back the right folders, or restore. Or empty the"
+          + " three folders of the partition that is wrong, and accept the loss of its verdicts";
+  private static final Refusal BUSY =
+      new Refusal("the control log has yet to commit a record. See that it has a majority", 0);
+
   private record Call(PartitionReport report, Consumer<ControlAnswer> answer, long untilMs) {}
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
@@ -69,6 +77,9 @@ public final class ControlServer {
    * hear of.
    */
   private final Map<String, ControlPosition> unverified = new TreeMap<>();
+
+  /** By partition: the commands of a hub that is starting, and waits until they are confirmed. */
+  private final long[] toConfirm;
 
   private ControlState state;
   private boolean isAppending;
@@ -90,6 +101,7 @@ public final class ControlServer {
     this.nonce = nonce;
     this.log = log;
     reports = new LatestReports(roster.partitions(), nowMs);
+    toConfirm = new long[roster.partitions()];
   }
 
   /**
@@ -99,6 +111,10 @@ public final class ControlServer {
    */
   public void receive(PartitionReport report, long nowMs, Consumer<ControlAnswer> answer) {
     reports.add(report, nowMs);
+    if (report.isFirst()) {
+      int partition = report.partition();
+      toConfirm[partition] = Math.max(toConfirm[partition], report.standing().commands());
+    }
     if (hasItsRoster() && isAhead(report)) {
       // It may only have been deposed, so it halts by a record, which then cannot commit.
       lossFound = BEHIND.formatted("partition " + report.partition());
@@ -227,8 +243,7 @@ public final class ControlServer {
       return records;
     } else if (state.haltReason().isPresent()) {
       if (acceptance != null && acceptance.present().isPresent()) {
-        records.add(
-            new ControlRecord.Reopened(acceptance.stamp(), acceptance.present().getAsLong()));
+        reopen(acceptance, records);
       }
     } else if (lossFound != null) {
       acceptance = null; // The operator cannot have meant this loss.
@@ -239,13 +254,38 @@ public final class ControlServer {
       records.add(siteLosses.getFirst().record);
     } else if (acceptance != null) {
       accept(acceptance, records);
-    } else if (change != null) {
+    } else if (change != null && !isAwaitedByAHub()) {
       enactIfDue(change, nowMs, records);
     } else {
-      grant(records);
+      if (change == null) {
+        grant(records);
+      }
       confirmIfDue(nowMs, records);
     }
     return records;
+  }
+
+  private boolean isAwaitedByAHub() {
+    return IntStream.range(0, toConfirm.length).anyMatch(this::awaitsConfirmation);
+  }
+
+  private boolean awaitsConfirmation(int partition) {
+    return toConfirm[partition] > state.accountOf(partition).confirmed();
+  }
+
+  private void reopen(LossAcceptance request, List<ControlRecord> records) {
+    if (!reports.haveAllToldTheirLineage()) {
+      return;
+    }
+    Optional<String> conflict = reports.whoDisagree(Lineage.of(state.rulebook()));
+    if (conflict.isPresent()) {
+      acceptance = null;
+      request.done().accept(conflict.map(TWO_HISTORIES::formatted));
+      return;
+    }
+    reports.keepOnlyTheLast();
+    Arrays.fill(toConfirm, 0);
+    records.add(new ControlRecord.Reopened(request.stamp(), request.present().getAsLong()));
   }
 
   /**
@@ -306,7 +346,7 @@ public final class ControlServer {
   }
 
   private void confirmIfDue(long nowMs, List<ControlRecord> records) {
-    if (nowMs >= confirmAtMs && confirm(reports.all(), records)) {
+    if ((nowMs >= confirmAtMs || isAwaitedByAHub()) && confirm(reports.all(), records)) {
       confirmAtMs = nowMs + CONFIRM_EVERY_MS;
     }
   }
@@ -377,7 +417,13 @@ public final class ControlServer {
     PartitionReport report = call.report;
     PartitionStanding standing = report.standing();
     ControlAnswer answer =
-        refusal().<ControlAnswer>map(refusal -> refusal).orElseGet(() -> termsFor(report, nowMs));
+        refusal()
+            .or(
+                () ->
+                    Optional.of(BUSY)
+                        .filter(_ -> lossFound != null || awaitsConfirmation(report.partition())))
+            .<ControlAnswer>map(refusal -> refusal)
+            .orElseGet(() -> termsFor(report, nowMs));
     boolean isNews =
         switch (answer) {
           case Terms terms ->

@@ -1,7 +1,7 @@
 package obligo.control;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -17,9 +17,10 @@ final class LatestReports {
   private final long[] heardMs;
 
   /**
-   * The partitions whose last report to arrive said so. It has fewer commands than earlier ones.
+   * The last to arrive. That of a partition which has gone back has fewer commands than earlier
+   * ones.
    */
-  private final BitSet halted = new BitSet();
+  private final SortedMap<Integer, PartitionReport> last = new TreeMap<>();
 
   LatestReports(int partitions, long nowMs) {
     heardMs = new long[partitions];
@@ -31,7 +32,7 @@ final class LatestReports {
       throw new BadInput("The verdict log has no partition " + report.partition());
     }
     heardMs[report.partition()] = nowMs;
-    halted.set(report.partition(), report.standing().hasHalted());
+    last.put(report.partition(), report);
     reports.merge(
         report.partition(),
         report,
@@ -47,7 +48,35 @@ final class LatestReports {
   }
 
   boolean hasHalted(int partition) {
-    return halted.get(partition);
+    PartitionReport report = last.get(partition);
+    return report != null && report.standing().hasHalted();
+  }
+
+  /** Forgets what partitions said before they went back. */
+  void keepOnlyTheLast() {
+    reports.putAll(last);
+  }
+
+  boolean haveAllToldTheirLineage() {
+    return unheard().isEmpty()
+        && last.values().stream().allMatch(it -> it.lineage().version() == it.standing().version());
+  }
+
+  /** Names two, of the partitions and the control log, that have other rules for some epoch. */
+  Optional<String> whoDisagree(Lineage ofControlLog) {
+    Optional<PartitionReport> ahead =
+        last.values().stream()
+            .filter(it -> it.lineage().version() > ofControlLog.version())
+            .max(Comparator.comparingInt(it -> it.lineage().version()));
+    Lineage longest = ahead.map(PartitionReport::lineage).orElse(ofControlLog);
+    String holder = ahead.map(it -> "partition " + it.partition()).orElse("the control log");
+    if (!ofControlLog.leadsTo(longest, 0)) {
+      return Optional.of(holder + " and the control log");
+    }
+    return last.values().stream()
+        .filter(it -> !it.lineage().leadsTo(longest, it.standing().limit()))
+        .findFirst()
+        .map(it -> "partition " + it.partition() + " and " + holder);
   }
 
   List<Integer> unheard() {

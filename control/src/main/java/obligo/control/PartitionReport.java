@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
  * one.
  *
  * @param wanted the limit that the partition should have
- * @param isFirst whether the hub has had no terms yet, and so wants them even if nothing is new
+ * @param isFirst whether the hub is starting. It then wants terms even if nothing is new, and gets
+ *     them only once its commands are confirmed in the log
  * @param offered a version from before the cluster had a control log, which that has asked for
+ * @param lineage the partition's, if the control log's last answer was a refusal
  */
 public record PartitionReport(
     int partition,
     PartitionStanding standing,
     long wanted,
     boolean isFirst,
-    @Nullable RuleVersion offered) {
+    @Nullable RuleVersion offered,
+    Lineage lineage) {
   public static final int EVERY_MS = 1_000;
 
   /** Throws {@link obligo.model.BadInput} if the bytes are no report. */
@@ -31,7 +34,8 @@ public record PartitionReport(
             PartitionStanding.read(in),
             in.readAtMost(Epochs.FOREVER),
             in.readBool(),
-            RuleVersion.readOptional(in));
+            RuleVersion.readOptional(in),
+            Lineage.read(in));
     in.expectEnd();
     return report;
   }
@@ -43,6 +47,7 @@ public record PartitionReport(
     out.writeVarint(wanted);
     out.writeBool(isFirst);
     RuleVersion.writeOptional(offered, out);
+    lineage.write(out);
     return out.toByteArray();
   }
 }

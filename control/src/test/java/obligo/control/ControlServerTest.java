@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import obligo.language.LookBacks;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test plays both partitions. Each has been granted the epochs before 600. */
 class ControlServerTest {
@@ -61,7 +65,8 @@ class ControlServerTest {
   void aPartitionThatExpectedAChangeInVainGetsItsGrantAgainThoughItWantsLess() {
     var standing =
         new PartitionStanding(++commands, 1, state.grantOf(0).mark(), 70, true, 20, false, 0);
-    server.receive(new PartitionReport(0, standing, 500, false, null), nowMs, _ -> {});
+    server.receive(
+        new PartitionReport(0, standing, 500, false, null, Lineage.NONE), nowMs, _ -> {});
     pass(0);
 
     assertThat(state.grantOf(0).follows()).isEqualTo(standing.grant());
@@ -100,6 +105,88 @@ class ControlServerTest {
     assertThat(server.whyUnavailable(nowMs).orElseThrow()).contains("other seats");
   }
 
+  @Test
+  void aHubThatStartsGetsNoTermsUntilItsCommandsAreInTheLog() {
+    List<Runnable> commits = new ArrayList<>();
+    server =
+        new ControlServer(
+            state,
+            Samples.ROSTER,
+            1,
+            nowMs,
+            (command, done) -> commits.add(() -> done.accept(state.apply(command))));
+    List<ControlAnswer> answers = new ArrayList<>();
+    var standing = new PartitionStanding(50, 1, state.grantOf(0).mark(), 600, false, 0, false, 0);
+
+    server.receive(
+        new PartitionReport(0, standing, 600, true, null, Lineage.NONE), nowMs, answers::add);
+    pass(0);
+    assertThat(answers).isEmpty();
+    commits.getFirst().run();
+    pass(0);
+
+    assertThat(answers).singleElement().isInstanceOf(ControlAnswer.Terms.class);
+  }
+
+  @Test
+  void aGrantIsKeptBackIfAWitnessIsAheadOfIt() {
+    List<Runnable> commits = new ArrayList<>();
+    server =
+        new ControlServer(
+            state,
+            Samples.ROSTER,
+            1,
+            nowMs,
+            (command, done) -> commits.add(() -> done.accept(state.apply(command))));
+    List<ControlAnswer> answers = new ArrayList<>();
+    var standing = new PartitionStanding(50, 1, state.grantOf(0).mark(), 600, false, 0, false, 0);
+    server.receive(
+        new PartitionReport(0, standing, 900, false, null, Lineage.NONE), nowMs, answers::add);
+    pass(0);
+
+    server.witnessed("a", new ControlPosition(1, new ChainMark(1_000, 0)));
+    commits.getFirst().run();
+    pass(PartitionReport.EVERY_MS);
+
+    assertThat(answers).singleElement().isInstanceOf(ControlAnswer.Refusal.class);
+  }
+
+  /** Partition 0 has the control log's second version, which begins at 600. */
+  @ParameterizedTest
+  @CsvSource({"'', 600, true", "'', 601, false", "second, 900, true", "undone, 900, false"})
+  void aLossIsAcceptedOnlyIfAllHaveTheSameRulesForEachEpoch(
+      String rule, long limit, boolean agree) {
+    propose("second");
+    expectChange(0, 70);
+    expectChange(1, 60);
+    server.witnessed("a", new ControlPosition(1, new ChainMark(1_000, 0)));
+    pass(0);
+    List<Optional<String>> answers = new ArrayList<>();
+
+    server.acceptLoss(new LossAcceptance(5_000, OptionalLong.of(900), answers::add));
+    reportWithLineage(0, "second", 900);
+    reportWithLineage(1, rule, limit);
+    pass(0);
+
+    assertThat(state.haltReason().isEmpty()).isEqualTo(agree);
+    if (!agree) {
+      assertThat(answers.getFirst().orElseThrow())
+          .startsWith("partition 1 and the control log have other rules");
+    }
+  }
+
+  private void reportWithLineage(int partition, String rule, long limit) {
+    Lineage lineage =
+        rule.isEmpty()
+            ? Lineage.NONE
+            : Lineage.NONE.with(new RuleVersion(2, 600, 600, Samples.changeTo(rule)));
+    var standing =
+        new PartitionStanding(
+            ++commands, lineage.version(), new ChainMark(900, 0), limit, false, limit, false, 0);
+    server.receive(
+        new PartitionReport(partition, standing, limit, false, null, lineage), nowMs, _ -> {});
+  }
+
   private ControlServer lead(Roster roster) {
     return new ControlServer(
         state,
@@ -123,7 +210,8 @@ class ControlServerTest {
 
   private void report(int partition, ChainMark grant, long limit, boolean expectsChange) {
     var standing = new PartitionStanding(++commands, 1, grant, limit, expectsChange, 0, false, 0);
-    server.receive(new PartitionReport(partition, standing, 600, false, null), nowMs, _ -> {});
+    server.receive(
+        new PartitionReport(partition, standing, 600, false, null, Lineage.NONE), nowMs, _ -> {});
     pass(0);
   }
 

@@ -20,6 +20,8 @@ import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenControlLogTest {
   private static final Golden GOLDEN = Golden.of(Format.CONTROL_LOG.id());
@@ -56,9 +58,10 @@ class GoldenControlLogTest {
     assertThat(loaded.rulebook().inForceAt(301).ruleSet().rulesByName()).containsOnlyKeys("second");
   }
 
-  @Test
-  void theFirstVersionIsStillRead() {
-    Golden old = Golden.of("control-log.1");
+  @ParameterizedTest
+  @ValueSource(strings = {"control-log.1", "control-log.2"})
+  void earlierVersionsAreStillRead(String id) {
+    Golden old = Golden.of(id);
     ControlState replayed =
         empty
             .apply(old.sample("first-command", Assertions::fail))
@@ -86,7 +89,9 @@ class GoldenControlLogTest {
     var grant = new EpochGrant(new ChainMark(7, 8), mark, 9, 10, 11);
     var out = new ByteWriter();
     out.writeBytes(
-        PartitionReport.parse(new PartitionReport(1, standing, 12, true, second).toBytes())
+        PartitionReport.parse(
+                new PartitionReport(1, standing, 12, true, second, Lineage.NONE.with(second))
+                    .toBytes())
             .toBytes());
     for (ControlAnswer answer :
         List.of(

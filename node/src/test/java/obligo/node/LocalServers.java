@@ -161,7 +161,7 @@ final class LocalServers implements AutoCloseable {
 
   private void whileStopped(List<String> processes, Change change) throws IOException {
     Deployment deployment = deployment();
-    processes.parallelStream().forEach(this::stop);
+    stopAtOnce(processes);
     for (String process : processes) {
       change.make(Path.of(deployment.process(process).data()));
     }
@@ -244,10 +244,14 @@ final class LocalServers implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
-    // Each mostly waits, so all close at once, however few the cores.
+    stopAtOnce(List.copyOf(running.keySet()));
+  }
+
+  /** Each mostly waits, so all close at once, however few the cores. */
+  void stopAtOnce(List<String> processes) {
     try (var closers = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
-      running.values().stream()
-          .map(server -> CompletableFuture.runAsync(server::close, closers))
+      processes.stream()
+          .map(process -> CompletableFuture.runAsync(() -> stop(process), closers))
           .toList()
           .forEach(CompletableFuture::join);
     }

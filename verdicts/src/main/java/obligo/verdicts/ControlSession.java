@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import obligo.control.ChainMark;
 import obligo.control.ControlAnswer;
 import obligo.control.ControlLink;
+import obligo.control.Lineage;
 import obligo.control.PartitionReport;
 import obligo.control.PartitionStanding;
 import obligo.control.RuleVersion;
@@ -50,6 +51,12 @@ final class ControlSession {
    */
   private ControlAnswer.@Nullable Terms proposed;
 
+  private Lineage lineage = Lineage.NONE;
+
+  /** How many commands the partition had when this hub began. */
+  private long commandsAtFirst;
+
+  private boolean hasMarkedItsStart;
   private int newestVersion;
   private long reached;
   private long beganMs;
@@ -82,15 +89,28 @@ final class ControlSession {
 
   /** Takes what the partition's state machine has committed. */
   void stand(PartitionStanding committed) {
+    commandsAtFirst = standing == null ? committed.commands() : commandsAtFirst;
     standing = committed;
     reach(committed.furthest());
+  }
+
+  /**
+   * Whether the partition is level, and the control log has confirmed a command of this hub. Any
+   * copy from before the hub began is then found out, however soon it is put back.
+   */
+  boolean isVouchedFor() {
+    return isLevel() && isStartConfirmed();
+  }
+
+  private boolean isStartConfirmed() {
+    return terms != null && terms.confirmed() > commandsAtFirst;
   }
 
   /**
    * Whether the control log has answered this hub, knows of nothing that the partition lacks, and
    * has made its grant. One that it has not made may be for the rules of a history that was undone.
    */
-  boolean isLevel() {
+  private boolean isLevel() {
     return standing != null
         && terms != null
         && !standing.hasHalted()
@@ -150,7 +170,13 @@ final class ControlSession {
     if (reported == null || (!isCold && reached <= own.limit())) {
       unhinderedMs = nowMs;
     }
-    var report = new PartitionReport(partition, own, wanted(), terms == null, offer());
+    boolean hasCommitted = own.commands() > commandsAtFirst;
+    if (isCold && !hasCommitted && !hasMarkedItsStart && isLevel()) {
+      hasMarkedItsStart = true; // These terms change nothing, but count as a command.
+      toTheLog.accept(new Message.FromControl(Objects.requireNonNull(terms)));
+    }
+    boolean isFirst = terms == null || (isCold && hasCommitted && !isStartConfirmed());
+    var report = new PartitionReport(partition, own, wanted(), isFirst, offer(), lineageIfOfUse());
     boolean isUrgent = report.isFirst() || own.expectsChange() || report.wanted() > own.limit();
     int everyMs = isUrgent ? URGENT_EVERY_MS : PartitionReport.EVERY_MS;
     if (reported == null || differ(reported, report) || nowMs - reportedMs >= everyMs) {
@@ -165,6 +191,17 @@ final class ControlSession {
   private long wanted() {
     long ahead = Math.ceilDiv(reached + leadEpochs, renewEpochs) * renewEpochs;
     return reached == 0 ? 0 : Math.min(ahead, Epochs.FOREVER - 1);
+  }
+
+  /** Only a control log that has halted needs it. */
+  private Lineage lineageIfOfUse() {
+    if (refusal == null) {
+      return Lineage.NONE;
+    }
+    while (lineage.version() <= versions.size()) {
+      lineage = lineage.with(versions.get(lineage.version() - 1).content());
+    }
+    return lineage;
   }
 
   private @Nullable RuleVersion offer() {

@@ -225,7 +225,7 @@ public final class VerdictLogServer {
   public long step(long nowMs) {
     lastMs = nowMs;
     long controlMs = control.step(nowMs, cold != null);
-    if (cold != null && hasBegun && !cold.awaitsNodes(audit, nowMs) && control.isLevel()) {
+    if (cold != null && hasBegun && !cold.awaitsNodes(audit, nowMs) && control.isVouchedFor()) {
       cold.finish(this::gather);
       cold = null;
     }

@@ -20,6 +20,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
 import obligo.storage.ControlLog;
 import obligo.storage.Store;
 import obligo.storage.Transport;
@@ -70,9 +71,13 @@ final class ControlCalls {
   }
 
   /** Starts this process's replica, if it has a seat. */
-  void open(Store store, boolean isRestored) {
+  void open(Store store, Deployment deployment) {
     if (seats.contains(self)) {
-      replica = new ControlReplica(cluster.seats().roster(), cluster.rulebook(), store, isRestored);
+      boolean isRestored = !deployment.settings().incarnation().isEmpty();
+      RollCall rollCall = RollCall.of(deployment, seats, transport);
+      replica =
+          new ControlReplica(
+              cluster.seats().roster(), cluster.rulebook(), store, rollCall, isRestored);
     }
   }
 
@@ -137,6 +142,13 @@ final class ControlCalls {
           }
           onSighting.accept(new Sighting(reached, haltReason, lost, cuts));
         });
+  }
+
+  /** Has the next call go to that process first, if it has a seat. */
+  void prefer(String process) {
+    if (seats.contains(process)) {
+      seatToCall.set(seats.indexOf(process));
+    }
   }
 
   /** Answers a request that it {@link #takes}. Never blocks. */

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -40,6 +42,13 @@ import org.slf4j.LoggerFactory;
 public final class ControlReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlReplica.class);
   private static final Duration AMENDING = Duration.ofSeconds(8);
+
+  /** How long a command waits for witnesses. Two such waits must fit well in a grant. */
+  private static final int ROLL_CALL_MS = 500;
+
+  /** The same for a new leader, which may have no links yet. */
+  private static final int FIRST_ROLL_CALL_MS = 1_500;
+
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final ScheduledThreadPoolExecutor thread =
@@ -48,16 +57,21 @@ public final class ControlReplica implements AutoCloseable {
           Thread.ofPlatform().name("control log").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final Roster roster;
+  private final RollCall rollCall;
   private final boolean isRestored;
 
   /** The store may report a lead before it has returned the log. */
   private final CompletableFuture<ControlLog> log = new CompletableFuture<>();
 
   // Only the thread uses these.
+  private final Map<String, ControlPosition> shownEarly = new HashMap<>();
+  private OptionalLong termLed = OptionalLong.empty();
   private @Nullable ControlServer server;
   private @Nullable ScheduledFuture<?> alarm;
 
-  ControlReplica(Roster roster, Rulebook first, Store store, boolean isRestored) {
+  ControlReplica(
+      Roster roster, Rulebook first, Store store, RollCall rollCall, boolean isRestored) {
+    this.rollCall = rollCall;
     this.isRestored = isRestored;
     this.roster = roster;
     thread.setRemoveOnCancelPolicy(true);
@@ -148,7 +162,14 @@ public final class ControlReplica implements AutoCloseable {
 
   /** See {@link ControlServer#witnessed}. It does nothing unless this replica leads. */
   void witnessed(String process, ControlPosition position) {
-    var _ = post((leading, _) -> leading.witnessed(process, position));
+    run(
+        () -> {
+          if (server != null) {
+            server.witnessed(process, position);
+          } else if (termLed.isPresent()) {
+            shownEarly.put(process, position);
+          }
+        });
   }
 
   @Override
@@ -206,8 +227,30 @@ public final class ControlReplica implements AutoCloseable {
             .thenAccept(
                 state -> {
                   state.haltReason().ifPresent(why -> LOG.error("This cluster stops: {}", why));
-                  run(() -> whenCommitted.accept(state));
+                  onceWitnessed(state, ROLL_CALL_MS, () -> whenCommitted.accept(state));
                 });
+  }
+
+  private void onceWitnessed(ControlState state, int patienceMs, Runnable task) {
+    var _ = rollCall.show(state.position(), patienceMs).thenRun(() -> run(task));
+  }
+
+  private void serve(long term) {
+    if (!termLed.equals(OptionalLong.of(term))) {
+      return;
+    }
+    server =
+        new ControlServer(
+            state(),
+            roster,
+            new SecureRandom().nextLong(),
+            nowMs(),
+            (command, whenCommitted) -> append(term, command, whenCommitted));
+    if (isRestored) {
+      server.requireAPast();
+    }
+    shownEarly.forEach(server::witnessed);
+    shownEarly.clear();
   }
 
   private static long nowMs() {
@@ -220,23 +263,20 @@ public final class ControlReplica implements AutoCloseable {
       LOG.info("Leading the control log in term {}", term);
       run(
           () -> {
-            server =
-                new ControlServer(
-                    log.join().state(),
-                    roster,
-                    new SecureRandom().nextLong(),
-                    nowMs(),
-                    (command, whenCommitted) -> append(term, command, whenCommitted));
-            if (isRestored) {
-              server.requireAPast();
-            }
+            termLed = OptionalLong.of(term);
+            onceWitnessed(state(), FIRST_ROLL_CALL_MS, () -> serve(term));
           });
     }
 
     @Override
     public void lost() {
       LOG.info("No longer leading the control log");
-      run(() -> server = null);
+      run(
+          () -> {
+            termLed = OptionalLong.empty();
+            server = null;
+            shownEarly.clear();
+          });
     }
   }
 }

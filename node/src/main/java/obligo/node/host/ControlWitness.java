@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -104,6 +105,22 @@ final class ControlWitness implements AutoCloseable {
     return Optional.empty();
   }
 
+  /**
+   * Looks at once, at that replica. Completes once it has saved that position or a later one, or
+   * has heard of a halt, which may be never.
+   */
+  CompletableFuture<?> lookAt(String replica, ControlPosition position) {
+    var done = new CompletableFuture<Boolean>();
+    calls.prefer(replica);
+    show(
+        () -> {
+          if (seen.mark().index() >= position.mark().index() || !haltReason.isEmpty()) {
+            done.complete(true);
+          }
+        });
+    return done;
+  }
+
   /** Present if the control log had halted when this process last heard from it. */
   Optional<String> haltReason() {
     return Optional.of(haltReason).filter(reason -> !reason.isEmpty());
@@ -161,12 +178,12 @@ final class ControlWitness implements AutoCloseable {
       lost.heard(sighting.lost());
     }
     haltReason = sighting.haltReason();
-    isAnswered = true;
-    isSilent = false;
     if (haltReason.isEmpty() && sighting.position().mark().index() > seen.mark().index()) {
       seen = sighting.position();
       save();
     }
+    isAnswered = true;
+    isSilent = false;
   }
 
   /** Every other process is a witness too, so this one works on if its disk will not. */

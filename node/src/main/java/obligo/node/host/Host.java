@@ -195,7 +195,7 @@ public final class Host implements AutoCloseable {
                 ? serve(name, request, opened)
                 : calls.call(process, group, request);
     calls.listen((caller, request) -> serve(caller, request, opened));
-    control.open(opened, !deployment.settings().incarnation().isEmpty());
+    control.open(opened, deployment);
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
     ownWitness.start();
@@ -276,6 +276,12 @@ public final class Host implements AutoCloseable {
   private CompletableFuture<byte[]> serve(String caller, byte[] request, Store opened) {
     if (ClockCalls.takes(request)) {
       return clockCalls.serve();
+    }
+    if (RollCall.takes(request)) {
+      ControlWitness own = witness;
+      return own == null
+          ? CompletableFuture.failedFuture(new IOException("it is starting"))
+          : RollCall.serve(caller, request, own);
     }
     StandIns own = standIns;
     if (own != null && HandoverCalls.takes(request)) {
