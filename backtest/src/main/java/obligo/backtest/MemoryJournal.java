@@ -132,6 +132,16 @@ public final class MemoryJournal {
     }
   }
 
+  public Optional<byte[]> checkpoint() {
+    return checkpoint;
+  }
+
+  /** Takes a checkpoint that was recorded elsewhere, and forgets the epochs that it had let go. */
+  public void adopt(byte[] recorded, long firstEpoch) {
+    checkpoint = Optional.of(recorded);
+    first = firstEpoch;
+  }
+
   MemoryJournal copy() {
     var copy = new MemoryJournal(first);
     copy.batches.addAll(batches);

@@ -76,7 +76,7 @@ public final class ClusterOptions {
       names = "--core",
       paramLabel = "old|new",
       description =
-          "The new core knows the whole language. A cluster keeps its core for life. Default: old.")
+          "The new core knows the whole language. It takes over a cluster of the old one, for good. Default: old.")
   @Nullable Core core;
 
   @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import obligo.engine.Core;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.formats.PrivateFiles;
@@ -114,9 +115,9 @@ public record DataFolder(Path path) {
     requireSameCluster(workload.ruleSet(), settings);
     updateSources(workload);
     Deployment written = DeploymentFile.readAsWritten(deploymentFile());
-    if (!written.settings().limits().equals(settings.limits())) {
-      DeploymentFile.write(
-          written.withSettings(written.settings().withLimits(settings.limits())), deploymentFile());
+    Settings wanted = written.settings().withLimits(settings.limits()).withCore(settings.core());
+    if (!written.settings().equals(wanted)) {
+      DeploymentFile.write(written.withSettings(wanted), deploymentFile());
     }
     return certified();
   }
@@ -264,11 +265,10 @@ public record DataFolder(Path path) {
       String mode = deployment.settings().journal().name().toLowerCase(Locale.ROOT);
       throw new BadInput(path + " holds " + mode + " journals; keep that, or use another --data");
     }
-    if (deployment.settings().core() != settings.core()) {
-      String core = deployment.settings().core().name().toLowerCase(Locale.ROOT);
+    if (deployment.settings().core() == Core.NEW && settings.core() == Core.OLD) {
       throw new BadInput(
-          "%s holds a cluster of the %s core, which the other cannot take over; keep that, or use another --data"
-              .formatted(path, core));
+          path
+              + " holds a cluster of the new core, which the old one cannot take over; keep that, or use another --data");
     }
     long firstEpoch = deployment.settings().timetable().firstEpoch();
     if (firstEpoch != settings.timetable().firstEpoch()) {

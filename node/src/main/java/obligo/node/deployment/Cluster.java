@@ -33,6 +33,7 @@ import obligo.sources.Sources;
  * @param enginePlans the same for the new core
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
+ * @param formerDigest the one that it had, or would have had, on the old core
  */
 public record Cluster(
     Layout layout,
@@ -45,7 +46,8 @@ public record Cluster(
     EpochOffset offset,
     EpochTimes times,
     Sources sources,
-    byte[] digest) {
+    byte[] digest,
+    byte[] formerDigest) {
 
   /** Reads states from the checkpoints of this cluster's core. */
   public StateReader.Opener stateReaders() {
@@ -81,7 +83,8 @@ public record Cluster(
         deployment.settings().timetable().offset(),
         new EpochTimes(deployment.settings().timetable().originMs(), rules.epochMillis()),
         sources,
-        digest(deployment, folder, sources));
+        digest(deployment, folder, sources, core == Core.NEW),
+        digest(deployment, folder, sources, /* isOnNewCore= */ false));
   }
 
   /** Compiles a version for this cluster's core, before a monitor needs it. */
@@ -124,7 +127,8 @@ public record Cluster(
         : vocabulary.nodeName(participant);
   }
 
-  private static byte[] digest(Deployment deployment, WorkloadFolder folder, Sources sources) {
+  private static byte[] digest(
+      Deployment deployment, WorkloadFolder folder, Sources sources, boolean isOnNewCore) {
     MessageDigest sha = Sha256.begin();
     // With another secret a process would take every key for one that it has never seen.
     sha.update(deployment.digestSecret().getBytes(UTF_8));
@@ -137,7 +141,7 @@ public record Cluster(
       // Were it turned on later, a process could take an added event for payload as it starts.
       sha.update("undeclared types\n".getBytes(UTF_8));
     }
-    if (deployment.settings().core() == Core.NEW) {
+    if (isOnNewCore) {
       sha.update("new core\n".getBytes(UTF_8));
     }
     if (!deployment.settings().incarnation().isEmpty()) {

@@ -34,10 +34,9 @@ import obligo.transport.Address;
  *     certificate. That gain was not measured, and has no journal entry. It is off because anybody
  *     on the way could read a token. Turn it on only if something else encrypts the traffic
  * @param datagrams whether monitors' packets may go by UDP, which costs fewer bytes
- * @param core {@code NEW} monitors the whole language. It is off because it sends more bytes, has
- *     no {@code explain} or {@code find}, does not ration its heap, and cannot take over a cluster
- *     of the old core. Turn it on, when a cluster is born, to try rules that only it knows
- *     (journal/new-core-on-real-processes.md)
+ * @param core {@code NEW} monitors the whole language, and takes over a cluster of the old core. It
+ *     is off because it sends more bytes, and a few of its verdicts are late. Turn it on for rules
+ *     that only it knows, or that stay open for days (journal/new-core-on-real-processes.md)
  * @param incarnation empty, or a random text that {@code restore} has drawn. Processes and data
  *     folders of another are refused
  */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,14 +64,22 @@ public final class FolderClaim {
   private FolderClaim() {}
 
   public static void claim(Path folder, String process, byte[] clusterDigest) {
+    claim(folder, process, clusterDigest, clusterDigest);
+  }
+
+  /**
+   * The same, but a folder with the former digest is taken over. Whatever runs with that digest
+   * refuses it from then on.
+   */
+  static void claim(Path folder, String process, byte[] clusterDigest, byte[] formerDigest) {
     Path file = folder.resolve("owner");
-    String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process;
+    String owner = ownerLine(clusterDigest, process);
     var label = new Label(owner, Format.manifest(Format.Scope.STORED));
     try {
       if (DurableFiles.exists(file)) {
         Optional<Label> found = Label.parse(Files.readString(file, ISO_8859_1));
         if (found.isPresent()) {
-          check(folder, found.get(), owner);
+          check(folder, found.get(), List.of(owner, ownerLine(formerDigest, process)));
           if (found.get().equals(label)) {
             return;
           }
@@ -86,16 +95,20 @@ public final class FolderClaim {
     }
   }
 
-  private static void check(Path folder, Label found, String owner) {
+  private static String ownerLine(byte[] digest, String process) {
+    return "obligo " + HexFormat.of().formatHex(digest) + " " + process;
+  }
+
+  private static void check(Path folder, Label found, List<String> owners) {
     try {
       Format.requireReadable(found.manifest());
     } catch (UnreadableData e) {
       throw new UnreadableData(folder + " cannot be read: " + e.getMessage() + ADVICE);
     }
-    if (!found.owner().equals(owner)) {
+    if (!owners.contains(found.owner())) {
       throw new BadInput(
           folder
-              + " was written by another process, on the other core, on the other side of a restore, or with other rules, nodes, seats or undeclared_types. Start"
+              + " was written by another process, on the new core, on the other side of a restore, or with other rules, nodes, seats or undeclared_types. Start"
               + " with the ones that the cluster began with, or with an empty folder");
     }
   }

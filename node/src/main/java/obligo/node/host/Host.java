@@ -169,7 +169,7 @@ public final class Host implements AutoCloseable {
         new PacketProtocol(monitoring, cluster.seats(), this::hasAStandIn, this::deliver);
     Path folder = Path.of(deployment.process(name).data());
     makePrivate(folder);
-    FolderClaim.claim(folder, name, cluster.digest());
+    FolderClaim.claim(folder, name, cluster.digest(), cluster.formerDigest());
     replacements.review();
     List<Address> seats = cluster.seats().heldBy(name);
     long heapBytes = Runtime.getRuntime().maxMemory();

@@ -73,18 +73,27 @@ class StoredClustersTest {
   void theNewCoreTakesOverAClusterOfTheOld(String name, String journal, boolean isKilled)
       throws Exception {
     unpack(name);
-    switchToTheNewCore();
     if (isKilled) {
       killInTheMiddle(journal);
     }
     goOn(journal, "new");
+
+    Path file = data().resolve("deployment.json");
+    JsonNode deployment = JsonMapper.shared().readTree(file);
+    ((ObjectNode) deployment.get("settings")).put("core", "old");
+    JsonMapper.shared().writeValue(file, deployment);
+    String process = deployment.get("processes").get(0).get("name").asString();
+    try (var commands = new Commands(sample)) {
+      assertThat(commands.refusal("node", file, process)).contains("on the new core");
+    }
   }
 
   @ParameterizedTest
   @CsvSource({
     "level-1/local, local, true",
     "level-1/postponed, local, false",
-    "level-2/replicated, replicated, false"
+    "level-2/replicated, replicated, false",
+    "level-3/replicated, replicated, true"
   })
   @EnabledIfSystemProperty(
       named = "stored.all",
@@ -114,17 +123,6 @@ class StoredClustersTest {
   private void unpack(String name) throws IOException {
     unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
     moveToFreePorts();
-  }
-
-  /** No command does this. A process writes its label anew if it has none. */
-  private void switchToTheNewCore() throws IOException {
-    Path file = data().resolve("deployment.json");
-    JsonNode deployment = JsonMapper.shared().readTree(file);
-    ((ObjectNode) deployment.get("settings")).put("core", "new");
-    JsonMapper.shared().writeValue(file, deployment);
-    for (JsonNode process : deployment.get("processes")) {
-      Files.delete(data().resolve("data/" + process.get("name").asString() + "/owner"));
-    }
   }
 
   private void goOn(String journal, String core) throws Exception {

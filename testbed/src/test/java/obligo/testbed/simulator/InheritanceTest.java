@@ -9,10 +9,15 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.engine.Core;
 import obligo.engine.Tuning;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.golden.Golden;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
@@ -40,27 +45,34 @@ class InheritanceTest {
   private final RuleSet rules =
       Rules.compile(RULES, new Topology(List.of("till", "bank"), Map.of()));
   private final List<String> verdicts = new ArrayList<>();
-  private final VirtualCluster cluster =
-      new VirtualCluster(
-          new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 1, false),
-          new VirtualTime(),
-          new Conditions() {
-            @Override
-            public void carry(Address from, Address to, byte[] packet, LongConsumer afterMs) {
-              afterMs.accept(5);
-            }
-          },
-          (_, _, epoch, index, verdict, _) -> verdicts.add(epoch + "/" + index + " " + verdict));
+  private VirtualCluster cluster = newCluster(EpochOffset.NONE);
   private long next;
+
+  private VirtualCluster newCluster(EpochOffset offset) {
+    return new VirtualCluster(
+        new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 1, false),
+        offset,
+        new VirtualTime(),
+        new Conditions() {
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer afterMs) {
+            afterMs.accept(5);
+          }
+        },
+        (_, _, epoch, index, verdict, _) -> verdicts.add(epoch + "/" + index + " " + verdict));
+  }
 
   @Test
   void anInstanceWithNoDeadlineMovesToTheStoreAndHoldsNoJournalBack() {
-    cluster.start();
-    seal(List.of(event("pay", 1), event("pay", 2)), List.of());
-    idleUntil(2_000);
+    takeOver(
+        "no-deadline",
+        EpochOffset.NONE,
+        () -> {
+          seal(List.of(event("pay", 1), event("pay", 2)), List.of());
+          idleUntil(2_000);
+        });
     assertThat(cluster.journal(TILL).first()).as("trimmed by the old core").isPositive();
 
-    restartOnTheNewCore(1);
     idleUntil(4_000);
     assertThat(cluster.journal(TILL).first()).isGreaterThan(2_000);
     assertThat(cluster.journal(BANK).first()).isGreaterThan(2_000);
@@ -73,20 +85,72 @@ class InheritanceTest {
 
   @Test
   void aKeyThatIsSetAgainInTheEpochOfARestateStaysOn() {
-    cluster.start();
-    cluster.save(BANK, new Batch(0, 0, List.of(), Batch.End.GAP, 0, false, false));
-    cluster.save(TILL, Batch.sealed(next++, List.of()));
-    seal(List.of(), List.of(event("freeze", 1), event("freeze", 2)));
-    cluster.save(
-        BANK, new Batch(2, 0, List.of(event("freeze", 1)), Batch.End.SEAL, 2, true, false));
-    cluster.save(TILL, Batch.sealed(next++, List.of()));
-    idleUntil(400);
+    takeOver(
+        "restate",
+        EpochOffset.NONE,
+        () -> {
+          cluster.save(BANK, new Batch(0, 0, List.of(), Batch.End.GAP, 0, false, false));
+          cluster.save(TILL, Batch.sealed(next++, List.of()));
+          seal(List.of(), List.of(event("freeze", 1), event("freeze", 2)));
+          cluster.save(
+              BANK, new Batch(2, 0, List.of(event("freeze", 1)), Batch.End.SEAL, 2, true, false));
+          cluster.save(TILL, Batch.sealed(next++, List.of()));
+          idleUntil(400);
+        });
 
-    restartOnTheNewCore(1);
     seal(List.of(event("use", 1), event("use", 2)), List.of());
     idleUntil(500);
     assertThat(verdicts)
         .containsExactlyInAnyOrder("400/0 " + Verdict.BROKEN, "400/1 " + Verdict.MET);
+  }
+
+  @Test
+  void aKeyThatWasNotSetSinceALaterFirstEpochStaysUnknown() {
+    takeOver(
+        "has-past",
+        new EpochOffset(5_000, /* hasPast= */ true),
+        () -> {
+          seal(List.of(event("pay", 1)), List.of(event("freeze", 1), event("thaw", 2)));
+          idleUntil(7_000);
+        });
+
+    seal(List.of(event("use", 1), event("use", 2), event("use", 3)), List.of(event("refund", 1)));
+    idleUntil(7_100);
+    assertThat(verdicts)
+        .containsExactlyInAnyOrder(
+            "5000/0 " + Verdict.BROKEN,
+            "7000/0 " + Verdict.BROKEN,
+            "7000/1 " + Verdict.MET,
+            "7000/2 " + Verdict.UNDECIDED);
+  }
+
+  /** Saves a trace with no monitor, and starts from what the old core had stored after it. */
+  private void takeOver(String sample, EpochOffset offset, Runnable trace) {
+    var stored =
+        new ByteReader(Golden.of("checkpoint.11").sample(sample, () -> record(offset, trace)));
+    cluster = newCluster(offset);
+    next = offset.firstEpoch();
+    trace.run();
+    for (int node : List.of(TILL, BANK)) {
+      cluster.journal(node).adopt(stored.readBytes(), stored.readVarint());
+    }
+    cluster.partitionOf(TILL).restore(stored.readBytes()); cluster.control().restore(stored.readBytes());
+    restartOnTheNewCore(1);
+  }
+
+  private byte[] record(EpochOffset offset, Runnable trace) {
+    cluster = newCluster(offset);
+    cluster.use(Core.OLD);
+    cluster.start();
+    next = offset.firstEpoch();
+    trace.run();
+    var out = new ByteWriter();
+    for (int node : List.of(TILL, BANK)) {
+      out.writeBytes(cluster.journal(node).checkpoint().orElseThrow());
+      out.writeVarint(cluster.journal(node).first());
+    }
+    out.writeBytes(cluster.partitionOf(TILL).copy()); out.writeBytes(cluster.control().copy());
+    return out.toByteArray();
   }
 
   private void restartOnTheNewCore(long term) {

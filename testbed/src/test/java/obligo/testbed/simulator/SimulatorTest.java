@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import obligo.cli.traffic.Sites;
-import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
@@ -25,7 +24,7 @@ class SimulatorTest {
   void aSiteThatIsCutOffOrLostBreaksNoPromise() {
     for (Mode mode : List.of(Mode.SITES, Mode.LOST_SITE)) {
       List<Campaign.Failure> failures = new ArrayList<>();
-      new Campaign(Core.OLD, Optional.of(mode), failures::add).run(1, 12);
+      new Campaign(Optional.of(mode), failures::add).run(1, 12);
       assertThat(failures).isEmpty();
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Trace;
@@ -44,7 +45,7 @@ class UpgradeTest {
   }
 
   private static Scenario upgraded(long seed, Mode mode) {
-    Scenario scenario = Scenario.of(seed, mode);
+    Scenario scenario = Scenario.of(seed, mode).on(Core.OLD);
     var dice = new Dice(seed + 4);
     int epochs = new Trace(scenario.workload().batches()).length();
     long atMs = Ledger.endMs(dice.between(epochs / 3, epochs));
