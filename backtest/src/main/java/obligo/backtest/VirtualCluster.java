@@ -413,13 +413,22 @@ public final class VirtualCluster {
     return hub;
   }
 
-  /** A monitor that is given a small heap has the rooms that such a process would give it. */
+  /**
+   * A monitor that is given a small heap has the rooms that such a process would give it, and one
+   * with little work a step takes steps that are as much smaller.
+   */
   private CatchUpLimits limitsOf(Address seat) {
     Budget budget = conditions.budgetOf(seat);
     CatchUpLimits given = conditions.catchUpLimits();
-    return given.equals(CatchUpLimits.USUAL) && budget.heapBytes() < Budget.DEFAULT.heapBytes()
-        ? CatchUpLimits.of(budget.heap().process())
-        : given;
+    if (!given.equals(CatchUpLimits.USUAL)) {
+      return given;
+    }
+    CatchUpLimits sized =
+        budget.heapBytes() < Budget.DEFAULT.heapBytes()
+            ? CatchUpLimits.of(budget.heap().process())
+            : given;
+    double share = Math.min(1, (double) budget.workAStep() / Budget.DEFAULT.workAStep());
+    return sized.withWorkAStep((int) Math.ceil(share * given.workAStep()));
   }
 
   private Monitor ofOldCore(VirtualMonitor replica, Rulebook known, Wire wire) {

@@ -54,6 +54,20 @@ public record CatchUpLimits(
         () -> heap.roomOfAMonitor(HeapShare.INSTANCES), () -> SettlerLimits.of(heap));
   }
 
+  public CatchUpLimits withWorkAStep(int work) {
+    return new CatchUpLimits(
+        work,
+        instancesASlice,
+        mostBacklog,
+        absentEpochs,
+        graceMs,
+        handBackBelow,
+        foldEvery,
+        opensLive,
+        instanceBytes,
+        ofSettler);
+  }
+
   public CatchUpLimits withoutLivePath() {
     return new CatchUpLimits(
         workAStep,

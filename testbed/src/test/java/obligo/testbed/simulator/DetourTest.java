@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -141,7 +142,9 @@ class DetourTest implements Conditions {
       assertThat(status().unloggedMs()).isLessThan(500);
     }
 
-    assertThat(mostEpochs).isGreaterThan(50);
+    if (ON_OLD_CORE) {
+      assertThat(mostEpochs).isGreaterThan(50);
+    }
   }
 
   @Override

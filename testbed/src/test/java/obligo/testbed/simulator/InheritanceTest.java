@@ -134,7 +134,8 @@ class InheritanceTest {
     for (int node : List.of(TILL, BANK)) {
       cluster.journal(node).adopt(stored.readBytes(), stored.readVarint());
     }
-    cluster.partitionOf(TILL).restore(stored.readBytes()); cluster.control().restore(stored.readBytes());
+    cluster.partitionOf(TILL).restore(stored.readBytes());
+    cluster.control().restore(stored.readBytes());
     restartOnTheNewCore(1);
   }
 
@@ -149,7 +150,8 @@ class InheritanceTest {
       out.writeBytes(cluster.journal(node).checkpoint().orElseThrow());
       out.writeVarint(cluster.journal(node).first());
     }
-    out.writeBytes(cluster.partitionOf(TILL).copy()); out.writeBytes(cluster.control().copy());
+    out.writeBytes(cluster.partitionOf(TILL).copy());
+    out.writeBytes(cluster.control().copy());
     return out.toByteArray();
   }
 

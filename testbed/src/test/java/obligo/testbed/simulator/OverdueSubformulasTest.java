@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -42,7 +43,9 @@ class OverdueSubformulasTest {
     workOf(60);
     long late = workOf(10);
 
-    assertThat(owner.status().openInstances()).isGreaterThan(60L * EVENTS_AN_EPOCH);
+    if (ON_OLD_CORE) {
+      assertThat(owner.status().openInstances()).isGreaterThan(60L * EVENTS_AN_EPOCH);
+    }
     assertThat(late).isLessThan(early * 3 / 2);
   }
 

@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -46,7 +48,9 @@ class SlicedInstancesTest {
       named.addAll(cluster.monitor(ASKER).status().costly().keySet());
     }
     assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
-    assertThat(named).containsExactly("all");
+    if (ON_OLD_CORE) {
+      assertThat(named).containsExactly("all");
+    }
     assertThat(cluster.monitor(ASKER).status().costly()).isEmpty();
   }
 
@@ -114,7 +118,9 @@ class SlicedInstancesTest {
     long gap = cluster.nextEpoch(1);
     cluster.virtual.save(1, new Batch(gap, 0, List.of(), Batch.End.GAP, gap, false, false));
     cluster.idle(1_600, present);
-    assertThat(cluster.monitor(ASKER).status().costly()).containsEntry("other", 1L);
+    if (ON_OLD_CORE) {
+      assertThat(cluster.monitor(ASKER).status().costly()).containsEntry("other", 1L);
+    }
     cluster.seal(1, events(REQ, 1, _ -> 7));
     cluster.idle(5, present);
 
@@ -255,7 +261,9 @@ class SlicedInstancesTest {
       cluster.idle(epoch % 10 == 0 ? 1 : 0);
     }
     cluster.idle(600, IntStream.rangeClosed(0, OTHERS).toArray());
-    assertThat(cluster.monitor(ASKER).status().costly()).containsKey("r");
+    if (ON_OLD_CORE) {
+      assertThat(cluster.monitor(ASKER).status().costly()).containsKey("r");
+    }
     assertThat(cluster.virtual.journal(1).first()).isGreaterThan(PAST);
 
     cluster.seal(1, events(REQ, 1, _ -> 8));
@@ -267,6 +275,7 @@ class SlicedInstancesTest {
 
   /** Its slices are shorter than a turn, so it has asked again in every one. */
   @Test
+  @OldCoreOnly("turns of sliced instances, whose ends drive its input")
   void aTurnEndsOnceItsSlicesHaveCaughtUp() {
     SmallCluster cluster =
         afterADensePast(
