@@ -4,7 +4,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import obligo.model.BadInput;
 import obligo.model.EpochTimes;
 
@@ -20,7 +19,7 @@ public record TimeRange(Optional<Instant> since, Optional<Instant> until) {
   }
 
   /** Reads a parameter of a URL, where a plus sign that was not escaped has become a space. */
-  static Instant parse(String name, String text) {
+  public static Instant parse(String name, String text) {
     try {
       return Instant.ofEpochMilli(
           OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli());
@@ -33,18 +32,22 @@ public record TimeRange(Optional<Instant> since, Optional<Instant> until) {
     }
   }
 
-  /** Tells the epochs that lie in it, in whole or in part. */
-  LongPredicate epochs(Optional<EpochTimes> timetable) {
-    if (equals(ALL)) {
-      return _ -> true;
-    }
-    EpochTimes times =
-        timetable.orElseThrow(
+  /** The first epoch that lies in it, in whole or in part. */
+  public long firstEpoch(Optional<EpochTimes> timetable) {
+    return since.map(time -> epochAt(time.toEpochMilli(), timetable)).orElse(Long.MIN_VALUE);
+  }
+
+  /** The last such epoch. */
+  public long lastEpoch(Optional<EpochTimes> timetable) {
+    return until.map(time -> epochAt(time.toEpochMilli() - 1, timetable)).orElse(Long.MAX_VALUE);
+  }
+
+  private static long epochAt(long timeMs, Optional<EpochTimes> timetable) {
+    return timetable
+        .orElseThrow(
             () ->
                 new BadInput(
-                    "this cluster's epochs are not times of day; that takes sources.json or --first-epoch now when it is born"));
-    long from = since.map(time -> times.epochAt(time.toEpochMilli())).orElse(Long.MIN_VALUE);
-    long through = until.map(time -> times.epochAt(time.toEpochMilli() - 1)).orElse(Long.MAX_VALUE);
-    return epoch -> epoch >= from && epoch <= through;
+                    "this cluster's epochs are not times of day; that takes sources.json or --first-epoch now when it is born"))
+        .epochAt(timeMs);
   }
 }

@@ -80,6 +80,24 @@ public final class VerdictBlock {
     new Reader().replay(sink);
   }
 
+  /** Is asked about each stretch in turn. */
+  @FunctionalInterface
+  public interface Stretches {
+    boolean isWanted(int node, long epoch, Verdict verdict);
+  }
+
+  /** Replays some stretches, and passes over the others unread. */
+  public void replay(Stretches which, VerdictSink sink) {
+    Reader reader = new Reader();
+    while (reader.beginStretch()) {
+      if (which.isWanted(reader.node, reader.epoch, reader.verdict)) {
+        reader.replayStretch(sink);
+      } else {
+        reader.passOver();
+      }
+    }
+  }
+
   /** The latest epoch of its verdicts, or -1 if it has none. This reads them all. */
   public long newestEpoch() {
     long[] newest = {-1};
@@ -139,6 +157,11 @@ public final class VerdictBlock {
       lastRule = rule;
       lastIndex = index;
       stepCount++;
+    }
+
+    /** Notes that so many verdicts come next, and are left out. */
+    public void leaveOut(int verdicts) {
+      leaveOutUpTo(span() + verdicts);
     }
 
     /** Goes on with what {@link VerdictBlock#select} would leave of a block. */

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
@@ -169,7 +168,8 @@ public record VerdictQuery(
     if (only.isEmpty() && rules.isEmpty() && nodes.isEmpty() && times.equals(TimeRange.ALL)) {
       return VerdictFilter.ALL;
     }
-    LongPredicate epochs = times.epochs(vocabulary.timetable());
+    long firstEpoch = times.firstEpoch(vocabulary.timetable());
+    long lastEpoch = times.lastEpoch(vocabulary.timetable());
     BitSet wanted = new BitSet();
     boolean wantsNoNode = nodes.contains(NO_NODE);
     for (String name : nodes.stream().filter(name -> !name.equals(NO_NODE)).toList()) {
@@ -191,7 +191,8 @@ public record VerdictQuery(
         boolean some =
             (nodes.isEmpty() || (node == VerdictSink.NONE ? wantsNoNode : wanted.get(node)))
                 && (only.isEmpty() || only.contains(verdict))
-                && epochs.test(epoch);
+                && epoch >= firstEpoch
+                && epoch <= lastEpoch;
         return !some ? Passing.NONE : rules.isEmpty() ? Passing.ALL : Passing.UNKNOWN;
       }
     };

@@ -4,6 +4,7 @@ import java.util.Optional;
 import obligo.model.EpochTimes;
 import obligo.model.Schema;
 import obligo.model.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What it takes to read or write an event: the declarations, and the names of the nodes.
@@ -32,6 +33,11 @@ public record Vocabulary(
 
   public Vocabulary withTimetable(Optional<EpochTimes> other) {
     return new Vocabulary(schema, topology, allowsUndeclared, other);
+  }
+
+  /** When an epoch begins, as JSON gives it. Null if epochs are no times of day. */
+  public @Nullable String timeOf(long epoch) {
+    return timetable.map(times -> times.startText(epoch)).orElse(null);
   }
 
   public String nodeName(int node) {

@@ -143,6 +143,39 @@ paths:
         "429": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/failures:
+    get:
+      operationId: failures
+      summary: The newest broken and undecided instances of some time, and how many each rule has.
+      x-role: reader
+      parameters:
+        - {name: since, in: query, description: "Only instances from this time on. The cluster's epochs must be times of day.", schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Only instances before this time., schema: {type: string, format: date-time}}
+        - {name: rule, in: query, description: List only this rule's instances. All rules are still counted., schema: {type: string}, example: answered}
+        - {name: limit, in: query, description: How many instances., schema: {type: integer, minimum: 1, maximum: 200, default: 50}}
+      responses:
+        "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/inquiries/unmet:
+    post:
+      operationId: inquireUnmet
+      tags: [internal]
+      summary: A step of `failures`, for one partition. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [partition, rule, from, to, limit]}
+            example: {partition: 0, rule: "", from: 0, to: 9, limit: 5}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/event:
     post:
       operationId: inquireEvent
@@ -261,10 +294,10 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [nodes, key, from, to, limit, forward]}
-            example: {nodes: [a], key: "2", from: 0, to: 9, limit: 5, forward: false}
+            schema: {type: object, required: [nodes, key, from, to, limit, before]}
+            example: {nodes: [a], key: "2", from: 0, to: 9, limit: 5, before: 1000}
       responses:
-        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [events, stopped_near]}}}}
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [events, unread]}}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -793,10 +826,45 @@ components:
         events: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/FoundEvent"}}
         notes: {$ref: "#/components/schemas/Texts"}
 
+    Failures:
+      type: object
+      required: [newest, rules, notes]
+      properties:
+        newest:
+          type: array
+          description: The latest epochs first.
+          items:
+            type: object
+            required: [rule, epoch, verdict, version]
+            properties:
+              rule: {type: string}
+              node: {type: [string, "null"]}
+              epoch: {type: integer, format: int64}
+              time: {type: [string, "null"], format: date-time}
+              index: {type: [integer, "null"]}
+              verdict: {enum: [broken, undecided]}
+              version: {type: integer}
+              trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
+              reason: {type: [string, "null"]}
+        rules:
+          type: array
+          description: Each rule that has any, with the epoch and the time of its latest. The latest come first.
+          items:
+            type: object
+            required: [rule, broken, undecided, epoch]
+            properties:
+              rule: {type: string}
+              broken: {type: integer, format: int64}
+              undecided: {type: integer, format: int64}
+              epoch: {type: integer, format: int64}
+              time: {type: [string, "null"], format: date-time}
+        notes: {$ref: "#/components/schemas/Texts"}
+
     FoundEvent:
       type: object
       required: [node, epoch, index, event, instances]
       properties:
+        time: {type: [string, "null"], format: date-time}
         node: {type: string}
         epoch: {type: integer, format: int64}
         index: {type: integer}
@@ -808,7 +876,7 @@ components:
             required: [rule]
             properties:
               rule: {type: string}
-              verdict: {enum: [met, broken, undecided, unknown, null], description: Null if the log has none. Unknown if only part of the log could be searched.}
+              verdict: {enum: [met, broken, undecided, unknown, null], description: Null if the log has none. Unknown if it may have had one.}
               reason: {type: [string, "null"]}
 
     Batch:

@@ -66,6 +66,19 @@ public interface LogPartition {
   List<StoredBlock> peek(long from, int maxBytes) throws IOException;
 
   /**
+   * The next verdicts that may have what the probe wants. None from {@code from} up to their start
+   * has it, and all of those are confirmed. The range may begin before {@code from}, but not after
+   * {@code limit}. It throws as {@link #read} does.
+   */
+  LogRange nextRange(VerdictProbe probe, long from, long limit) throws IOException;
+
+  /**
+   * The last such verdicts that end no later than {@code before}, which is an {@link #end} or the
+   * start of a range.
+   */
+  Optional<LogRange> previousRange(VerdictProbe probe, long before) throws IOException;
+
+  /**
    * Completes, on the store's thread, once this replica can read verdict {@code number}, or sooner:
    * read again, and wait again.
    */

@@ -127,8 +127,7 @@ final class BacktestSources implements Sources {
   }
 
   @Override
-  public Optional<LogSearch.Entry> logged(
-      int rule, int node, long epoch, int index, long decidedFrom) {
+  public Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index) {
     return Optional.ofNullable(verdict);
   }
 

@@ -45,8 +45,12 @@ final class InquiryText {
     }
     for (Findings.Event found : findings.events()) {
       text.line(
-          "--node %s --epoch %d --index %d  %s",
-          found.node(), found.epoch(), found.index(), event(found.event()));
+          "--node %s --epoch %d --index %d  %s%s",
+          found.node(),
+          found.epoch(),
+          found.index(),
+          event(found.event()),
+          found.time() == null ? "" : "  " + found.time());
       for (Findings.Instance instance : found.instances()) {
         text.line(
             "  %-10s  %s%s",

@@ -2,8 +2,10 @@ package obligo.engine.explain;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -55,6 +57,7 @@ public final class Search {
   private final String key;
   private final EventJson json;
   private final BytePatterns stored;
+  private final Set<Literal> inEvidence = new HashSet<>();
   private final List<List<Wanted>> byType = new ArrayList<>();
 
   /** The key is taken as a value of each type that it can be read as. */
@@ -71,6 +74,10 @@ public final class Search {
       for (Wanted each : wanted) {
         Event example = type.blank();
         each.value.putIn(example, each.field);
+        inEvidence.add(
+            each.value instanceof Literal.Text
+                ? new Literal.Text(EvidenceTexts.cut(key, example))
+                : each.value);
         forms.addAll(BatchBytes.storedForms(example, each.field));
       }
       byType.add(wanted);
@@ -164,6 +171,11 @@ public final class Search {
       }
     }
     return new Result(journal.first(), -1, hits);
+  }
+
+  /** An event that {@link #matchesEvidence} has one of these in a field. */
+  public Set<Literal> valuesInEvidence() {
+    return Set.copyOf(inEvidence);
   }
 
   /** Whether an event from the verdict log has the value, though its long texts are cut. */

@@ -45,7 +45,9 @@ public final class Api {
             host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
-    Verdicts verdicts = new Verdicts(host, peers, new RuleNames(host, overviews));
+    var ruleNames = new RuleNames(host, overviews);
+    Verdicts verdicts = new Verdicts(host, peers, ruleNames);
+    var failures = new FailureLists(host.cluster(), leaders, ruleNames);
     Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
@@ -91,6 +93,8 @@ public final class Api {
             get("/v1/counts", READER, (request, _) -> overviews.counts(request)),
             get("/v1/explain", READER, (request, _) -> explanations.explain(request)),
             get("/v1/instances", READER, (request, _) -> finder.find(request)),
+            get("/v1/failures", READER, (request, _) -> failures.list(request)),
+            post(Inquiry.Unmet.PATH, READER, (request, _) -> records.unmet(request)),
             post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),
             post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
             post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),

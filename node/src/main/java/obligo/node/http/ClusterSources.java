@@ -111,13 +111,10 @@ record ClusterSources(
   }
 
   @Override
-  public Optional<LogSearch.Entry> logged(
-      int rule, int node, long epoch, int index, long decidedFrom) {
+  public Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index) {
     return Optional.ofNullable(
         records
-            .read(
-                mayGoOn ->
-                    new LogSearch(log, node, epoch, index, mayGoOn).find(Set.of(rule), decidedFrom))
+            .read(mayGoOn -> new LogSearch(log, node, epoch, index, mayGoOn).find(Set.of(rule)))
             .get(rule));
   }
 }

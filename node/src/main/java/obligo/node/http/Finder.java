@@ -1,13 +1,10 @@
 package obligo.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +23,6 @@ import obligo.engine.explain.Search;
 import obligo.model.Epochs;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.EvidenceSearch;
-import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ReportJson;
@@ -43,8 +39,8 @@ final class Finder {
   /** How far from a first hit the other events of the same matter are looked for. */
   private static final long NEAR_EPOCHS = 100;
 
-  /** No explanation is waited for once a search has taken this long. The console waits 15 s. */
-  private static final Duration TIME_TO_EXPLAIN = Duration.ofSeconds(10);
+  /** No partition is asked to go on once a search has taken this long. */
+  private static final Duration TIME_TO_SEARCH = Duration.ofSeconds(8);
 
   /** {@code logged} has the verdicts that led to the event, if it was found in the log. */
   private record Found(int node, Search.Hit hit, List<Findings.Instance> logged) {}
@@ -79,7 +75,6 @@ final class Finder {
     private final long from;
     private final long to;
     private final int limit;
-    private final boolean hasFrom;
     private final List<String> notes = new ArrayList<>();
     private final SortedSet<Found> newest = new TreeSet<>(OLDEST_FIRST);
     private long bytes;
@@ -98,7 +93,6 @@ final class Finder {
               .toList();
       from =
           Math.max(cluster.offset().firstEpoch(), query.number("from", 0, Epochs.MAX).orElse(0L));
-      hasFrom = query.text("from").isPresent();
       to = query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX);
       limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
     }
@@ -137,33 +131,36 @@ final class Finder {
               .collect(
                   groupingBy(
                       cluster.layout()::hubOf, TreeMap::new, mapping(cluster::nameOf, toList())));
-      Map<Integer, Long> stoppedNear =
+      Map<Integer, Boolean> finished =
           leaders.askEach(
               List.copyOf(byHub.keySet()),
-              hub -> {
-                // One more than the limit shows that there are more.
-                var inquiry =
-                    new Inquiry.Evidence(
-                        byHub.getOrDefault(hub, List.of()), key, from, to, limit + 1, hasFrom);
-                return leaders
-                    .ask(
-                        hub,
-                        Inquiry.Evidence.PATH,
-                        inquiry,
-                        request.token(),
-                        EvidenceSearch.Result.class)
-                    .map(this::keepLogged);
-              });
+              hub -> searchPartition(hub, byHub.getOrDefault(hub, List.of())));
       for (int hub : byHub.keySet()) {
-        Long epoch = stoppedNear.get(hub);
-        if (epoch == null) {
+        if (!finished.containsKey(hub)) {
           notes.add("No answer came from " + cluster.nameOf(hub) + " of the verdict log.");
-        } else if (epoch >= 0) {
+        } else if (!finished.get(hub)) {
           notes.add(
-              "The search of %s of the verdict log stopped near epoch %d. To read another part, give the epoch to search from."
-                  .formatted(cluster.nameOf(hub), epoch));
+              "The search of %s of the verdict log ran out of time. Try again, or give fewer epochs to search."
+                  .formatted(cluster.nameOf(hub)));
         }
       }
+    }
+
+    /** Gives whether all was searched. A partition serves others between two of these inquiries. */
+    private Optional<Boolean> searchPartition(int hub, List<String> names) {
+      long unread = Long.MAX_VALUE;
+      do {
+        // One more than the limit shows that there are more.
+        var inquiry = new Inquiry.Evidence(names, key, from, to, limit + 1, unread);
+        Optional<EvidenceSearch.Result> result =
+            leaders.ask(
+                hub, Inquiry.Evidence.PATH, inquiry, request.token(), EvidenceSearch.Result.class);
+        if (result.isEmpty()) {
+          return Optional.empty();
+        }
+        unread = keepLogged(result.get());
+      } while (unread > 0 && System.nanoTime() - beganNanos < TIME_TO_SEARCH.toNanos());
+      return Optional.of(unread == 0);
     }
 
     private Map<Integer, Search.Result> search(
@@ -191,7 +188,7 @@ final class Finder {
         var hit = new Search.Hit(each.epoch(), each.index(), each.event());
         keep(new Found(numberOf(each.node()), hit, each.instances()));
       }
-      return result.stoppedNear();
+      return result.unread();
     }
 
     private synchronized void keep(Found found) {
@@ -208,46 +205,8 @@ final class Finder {
         notes.add("The verdict log did not answer, so some events lack their instances.");
       }
       return found.stream()
-          .map(
-              each ->
-                  answers
-                      .getOrDefault(each, bare(each))
-                      .withLateVerdicts(
-                          rule -> loggedVerdict(each, rule).or(() -> explainedVerdict(each, rule))))
+          .map(each -> answers.getOrDefault(each, bare(each)).knowing(each.logged))
           .toList();
-    }
-
-    private static Optional<Explanation.Logged> loggedVerdict(Found found, String rule) {
-      return found.logged.stream()
-          .filter(each -> each.rule().equals(rule))
-          .findFirst()
-          .map(
-              each ->
-                  new Explanation.Logged(
-                      rule, requireNonNull(each.verdict()), each.reason(), null));
-    }
-
-    /** These are asked for one at a time, since a partition makes only a few at once. */
-    private Optional<Explanation.Logged> explainedVerdict(Found found, String rule) {
-      long leftMs = TIME_TO_EXPLAIN.minusNanos(System.nanoTime() - beganNanos).toMillis();
-      if (leftMs <= 0) {
-        return Optional.empty();
-      }
-      String path =
-          "/v1/explain?rule=%s&node=%s&epoch=%d&index=%d"
-              .formatted(
-                  URLEncoder.encode(rule, UTF_8),
-                  URLEncoder.encode(cluster.nameOf(found.node), UTF_8),
-                  found.hit.epoch(),
-                  found.hit.index());
-      try {
-        return leaders
-            .get(cluster.layout().hubOf(found.node), path, request, (int) leftMs)
-            .map(text -> ReportJson.read(text, Explanation.class).logged());
-      } catch (Problem noRoom) {
-        // All else that was found is still worth giving, and this verdict is shown as unknown.
-        return Optional.empty();
-      }
     }
 
     private Optional<Findings.Event> instancesOf(Found found) {
@@ -262,7 +221,12 @@ final class Finder {
     private Findings.Event bare(Found found) {
       Search.Hit hit = found.hit;
       return new Findings.Event(
-          cluster.nameOf(found.node), hit.epoch(), hit.index(), hit.event(), found.logged);
+          cluster.nameOf(found.node),
+          hit.epoch(),
+          cluster.vocabulary().timeOf(hit.epoch()),
+          hit.index(),
+          hit.event(),
+          found.logged);
     }
 
     private void noteWhatIsLeft(Map<Integer, Search.Result> results) {

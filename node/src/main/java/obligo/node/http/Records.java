@@ -33,6 +33,7 @@ import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
 import obligo.node.host.PartitionReplica;
 import obligo.node.inquiry.EvidenceSearch;
+import obligo.node.inquiry.FailureSearch;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.LateSearch;
@@ -207,6 +208,22 @@ final class Records {
         .send();
   }
 
+  void unmet(Request request) throws IOException {
+    Inquiry.Unmet asked = parse(request, Inquiry.Unmet.class);
+    if (asked.partition() < 0 || asked.partition() >= cluster.layout().partitions()) {
+      throw Problem.notFound("there is no partition " + asked.partition());
+    }
+    int hub = cluster.layout().hub(asked.partition());
+    Optional<LogPartition> log = logOf(hub);
+    if (log.isEmpty()) {
+      leaders.passOn(request, hub, ReportJson.write(asked), Leaders.INQUIRY_MS);
+      return;
+    }
+    int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
+    var search = new FailureSearch(log.get(), vocabulary(), cluster.offset(), asked, limit);
+    read(mayGoOn -> request.prepareJson(ReportJson.write(search.run(mayGoOn)))).send();
+  }
+
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = new EventJson(vocabulary()).of(hit.event());
     long epoch = Math.max(0, cluster.offset().internal(hit.epoch()));
@@ -222,8 +239,7 @@ final class Records {
         read(
             mayGoOn -> {
               var search = new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn);
-              Map<Integer, LogSearch.Entry> logged =
-                  search.find(Set.copyOf(triggered), hit.epoch());
+              Map<Integer, LogSearch.Entry> logged = search.find(Set.copyOf(triggered));
               return triggered.stream()
                   .map(
                       rule ->
@@ -235,7 +251,12 @@ final class Records {
                   .toList();
             });
     return new Findings.Event(
-        cluster.nameOf(node), hit.epoch(), hit.index(), hit.event(), instances);
+        cluster.nameOf(node),
+        hit.epoch(),
+        cluster.vocabulary().timeOf(hit.epoch()),
+        hit.index(),
+        hit.event(),
+        instances);
   }
 
   /** The partition that logs a participant's verdicts, if this process leads it. */
@@ -282,8 +303,7 @@ final class Records {
     return cluster.vocabulary().widened(host.newestRules().schema());
   }
 
-  private static <I extends Record & Inquiry> I parse(Request request, Class<I> type)
-      throws IOException {
+  private static <I extends Record> I parse(Request request, Class<I> type) throws IOException {
     byte[] body =
         request.body(MAX_INQUIRY_BYTES, "an inquiry holds at most " + MAX_INQUIRY_BYTES + " bytes");
     request.memory().reserve(DECODED_BYTES_PER_BYTE * body.length);

@@ -60,12 +60,22 @@ public sealed interface Inquiry {
   }
 
   /**
+   * To a partition, for its broken and undecided verdicts of some epochs. The answer is {@link
+   * Failures}.
+   *
+   * @param rule the only one whose instances are listed, unless this is empty
+   */
+  record Unmet(int partition, String rule, long from, long to, int limit) {
+    public static final String PATH = "/v1/inquiries/unmet";
+  }
+
+  /**
    * To the partition of some nodes, for the verdicts whose evidence has a value. The answer is an
    * {@link EvidenceSearch.Result}.
    *
-   * @param forward whether to read on from {@code from}, and not back from the log's end
+   * @param before the number of the verdict from which to search back
    */
-  record Evidence(List<String> nodes, String key, long from, long to, int limit, boolean forward)
+  record Evidence(List<String> nodes, String key, long from, long to, int limit, long before)
       implements Inquiry {
     public static final String PATH = "/v1/inquiries/evidence";
 

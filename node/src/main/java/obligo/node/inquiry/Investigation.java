@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import obligo.engine.Core;
@@ -141,13 +140,13 @@ public final class Investigation {
   private Explanation tell(Event trigger) {
     InstanceExplainer explainer = explainerOf(trigger);
     InstanceHistory story = explainer.tell(NEAR_EPOCHS);
-    LogSearch.Entry logged = logged(Objects.requireNonNullElse(story.decidedAt(), epoch));
+    LogSearch.Entry logged = logged();
     return explanation(trigger, story, travel(), logged, lateEvents(explainer));
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
   private Explanation fromTheLog(String why, Travel travel) {
-    LogSearch.Entry logged = logged(epoch);
+    LogSearch.Entry logged = logged();
     Evidence evidence = logged == null ? null : logged.evidence();
     Event trigger = evidence == null ? null : evidence.trigger();
     // Other nodes must not be asked about a text that was cut: they would know nothing of it.
@@ -190,9 +189,9 @@ public final class Investigation {
     return new InstanceExplainer(subject, nodes, changedAt());
   }
 
-  private LogSearch.@Nullable Entry logged(long decidedFrom) {
+  private LogSearch.@Nullable Entry logged() {
     int number = version.ruleSet().rules().indexOf(ruleIn(version).orElseThrow());
-    return sources.logged(number, wanted.node, epoch, wanted.index, decidedFrom).orElse(null);
+    return sources.logged(number, wanted.node, epoch, wanted.index).orElse(null);
   }
 
   private Travel travel() {
@@ -214,7 +213,8 @@ public final class Investigation {
     if (logged == null && mayNotExist(story)) {
       notes.add("No node that it reads has ended this epoch, so the instance may not exist.");
     } else if (logged == null && !story.outcome().equals("open")) {
-      notes.add("The log has no verdict near these epochs: none is logged yet, or it came late.");
+      notes.add(
+          "No verdict was found in the log: none is logged yet, it is no longer kept, or the search ran out of time.");
     }
     return new Explanation(
         wanted.rule,
@@ -222,7 +222,7 @@ public final class Investigation {
         version.number(),
         wanted.node == NONE ? null : sources.nameOf(wanted.node),
         epoch,
-        sources.vocabulary().timetable().map(times -> times.startText(epoch)).orElse(null),
+        sources.vocabulary().timeOf(epoch),
         wanted.node == NONE ? null : wanted.index,
         sources.nameOf(wanted.owner(sources.layout())),
         rule.triggerText(),

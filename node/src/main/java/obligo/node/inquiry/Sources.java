@@ -50,10 +50,6 @@ public interface Sources {
     return Recollection.NONE;
   }
 
-  /**
-   * An instance's verdict, if the log has it.
-   *
-   * @param decidedFrom it was decided no earlier than this epoch
-   */
-  Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index, long decidedFrom);
+  /** An instance's verdict, if the log has it. */
+  Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index);
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
+import obligo.formats.TimeRange;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
@@ -20,10 +22,14 @@ import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
+import obligo.model.EpochTimes;
+import obligo.model.Verdict;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.PartitionReplica;
 import obligo.storage.LogPartition;
+import obligo.storage.LogRange;
 import obligo.storage.StoredBlock;
+import obligo.storage.VerdictProbe;
 
 /**
  * A replica in this process. It serves only while it leads: a follower hears of a commit a message
@@ -80,16 +86,21 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private final Versions versions = new Versions();
     private final Queue<VerdictFrame> ready = new ArrayDeque<>();
     private final VerdictFilter filter;
+    private final Optional<VerdictProbe> probe;
     private final long end;
     private final VerdictBlock.Builder unsent = new VerdictBlock.Builder();
 
     /** After all that has been read. Of what is unsent, only the last block has verdicts left. */
     private LogPosition position;
 
+    /** The index has been asked about the verdicts before this one. */
+    private long askedUntil;
+
     private int versionsSent;
 
     Reader(VerdictQuery query, LogPosition from, long end) {
       this.filter = query.filter(cluster.vocabulary(), versions);
+      this.probe = probeOf(query);
       this.position = from;
       this.end = end;
       if (!query.startIn(replica.number()).hasBegun()) {
@@ -140,7 +151,22 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       }
     }
 
+    /** Leaves out, unread, what the index rules out. Nothing but left-out verdicts is unsent. */
+    private void skip(VerdictProbe wanted) throws IOException {
+      long from = position.count();
+      LogRange next = log.nextRange(wanted, from, from + MOST_LEFT_OUT - unsent.span());
+      askedUntil = next.end();
+      if (next.start().count() > from) {
+        requireInHistory(position);
+        unsent.leaveOut(Math.toIntExact(next.start().count() - from));
+        position = next.start();
+      }
+    }
+
     private void read() throws IOException {
+      if (probe.isPresent() && position.count() >= askedUntil) {
+        skip(probe.get());
+      }
       List<StoredBlock> blocks = log.read(position.count(), READ_BYTES);
       // The replica may have started again on another disk while a slow subscriber held this up.
       requireInHistory(position);
@@ -162,6 +188,18 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
         position = new LogPosition(block.end(), block.history());
       }
     }
+  }
+
+  private Optional<VerdictProbe> probeOf(VerdictQuery query) {
+    if (query.only().isEmpty() && query.times().equals(TimeRange.ALL)) {
+      return Optional.empty();
+    }
+    Optional<EpochTimes> timetable = cluster.vocabulary().timetable();
+    return Optional.of(
+        new VerdictProbe(
+            query.only().isEmpty() ? Set.of(Verdict.values()) : query.only(),
+            query.times().firstEpoch(timetable),
+            query.times().lastEpoch(timetable)));
   }
 
   /** Verdicts of the version before must not wait while a new one is compiled. */

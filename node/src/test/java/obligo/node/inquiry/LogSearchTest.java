@@ -2,141 +2,191 @@ package obligo.node.inquiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import obligo.formats.EvidenceTexts;
 import obligo.formats.VerdictBlock;
-import obligo.golden.KnownBug;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.model.EpochOffset;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Topology;
 import obligo.model.Verdict;
+import obligo.node.Await;
 import obligo.storage.LogPartition;
-import obligo.storage.StoredBlock;
+import obligo.storage.VerdictProbe;
+import obligo.storage.disk.Archive;
+import obligo.storage.disk.Disk;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A log of a billion verdicts. In each block, two nodes log one epoch; node 1 is far behind. */
-class LogSearchTest {
-  private static final int EVENTS = 5000;
-  private static final int BLOCK = 2 * EVENTS;
-  private static final long BLOCKS = 100_000;
-  private static final long BEHIND = 20_000;
+/**
+ * An archive with a chunk for each epoch. Its first event breaks the rule r, and the others meet
+ * it. The rule late has two verdicts of epoch 1, in the chunk of epoch 150.
+ */
+class LogSearchTest implements Archive.Repairs {
+  private static final long EPOCHS = 200;
+  private static final int LATE = 1;
+  private static final String LONG = "x".repeat(400);
+  private static final RuleSet RULES =
+      Rules.compile(
+          """
+          event pay(id: uuid, amount: int, note: text)
+          rule r on p: pay at a expect pay at a
+          rule late on p: pay at a expect pay at a
+          """,
+          new Topology(List.of("a"), Map.of()));
+  private static final Vocabulary VOCABULARY = new Vocabulary(RULES.schema(), RULES.topology());
 
-  /** One instance of this rule, of epoch 1, waited until that block. */
-  private static final int LATE_RULE = 2;
-
-  private static final long LATE_BLOCK = 2_000;
-
-  private long first;
-  private long blocks = BLOCKS;
+  @AutoClose private Archive archive;
+  private LogPartition log;
   private int reads;
-  private final LogPartition log =
-      (LogPartition)
-          Proxy.newProxyInstance(
-              getClass().getClassLoader(),
-              new Class<?>[] {LogPartition.class},
-              (_, method, arguments) ->
-                  switch (method.getName()) {
-                    case "first" -> first;
-                    case "end" -> blocks * BLOCK;
-                    case "read" -> List.of(block((long) arguments[0] / BLOCK));
-                    default -> throw new AssertionError(method);
-                  });
 
-  @Test
-  void aVerdictIsFoundAfterFewReadsHoweverFarItsNodeIsBehind() {
-    for (int node : List.of(0, 1)) {
-      reads = 0;
-      assertThat(new LogSearch(log, node, 54_321, 7, () -> true).find(Set.of(0), 54_321))
-          .containsOnlyKeys(0);
-      assertThat(reads).isLessThan(100);
-    }
-  }
-
-  @Test
-  void theSearchForAVerdictThatIsNotThereIsBounded() {
-    assertThat(new LogSearch(log, 0, 54_321, 7, () -> true).find(Set.of(1), 54_321)).isEmpty();
-    assertThat(reads).isLessThan(1500);
-  }
-
-  @Test
-  void onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict() {
-    assertThat(verdictOfAbsentRule(() -> true)).as("in a long log").isEqualTo("unknown");
-    blocks = 3;
-    assertThat(verdictOfAbsentRule(() -> true)).isNull();
-    assertThat(verdictOfAbsentRule(() -> false)).as("out of time").isEqualTo("unknown");
-    first = BLOCK;
-    assertThat(verdictOfAbsentRule(() -> true)).as("with retention").isEqualTo("unknown");
-  }
-
-  @Test
-  void aVerdictThatWasLoggedLongAfterItsEventIsFound() {
-    var search = new LogSearch(log, 1, 1, 7, () -> true);
-    var nearTheEvent =
-        Findings.Instance.of("late", search.find(Set.of(LATE_RULE), 1).get(LATE_RULE), search);
-    var sources = new LateReply(log, LATE_BLOCK);
-
-    Findings.Event found =
-        new Findings.Event("b", 1, 7, Map.of(), List.of(nearTheEvent))
-            .withLateVerdicts(sources::explainedVerdict);
-
-    assertThat(nearTheEvent.verdict()).isEqualTo("unknown");
-    assertThat(found.instances()).containsExactly(new Findings.Instance("late", "met", null));
-    assertThat(reads).isLessThan(1500);
-  }
-
-  /** As when a node was away for long, while the others went on logging. */
-  @Test
-  @KnownBug("U6")
-  void aVerdictThatWasLoggedLongAfterItWasDecidedIsFound() {
-    var sources = new LateReply(log, 2);
-
-    assertThat(sources.explainedVerdict("late")).isPresent();
-  }
-
-  @Test
-  void onlyUnknownVerdictsAreExplainedAndThoseThatAreStillNotFoundStayUnknown() {
-    var event =
-        new Findings.Event(
-            "b",
-            1,
-            7,
-            Map.of(),
-            List.of(
-                new Findings.Instance("decided", "met", null),
-                new Findings.Instance("open", null, null),
-                new Findings.Instance("lost", "unknown", "not found")));
-    List<String> explained = new ArrayList<>();
-
-    Findings.Event after =
-        event.withLateVerdicts(
-            rule -> {
-              explained.add(rule);
-              return Optional.empty();
-            });
-
-    assertThat(after).isEqualTo(event);
-    assertThat(explained).containsExactly("lost");
-  }
-
-  private @Nullable String verdictOfAbsentRule(BooleanSupplier mayGoOn) {
-    var search = new LogSearch(log, 1, 1, 7, mayGoOn);
-    return Findings.Instance.of("r", search.find(Set.of(1), 1).get(1), search).verdict();
-  }
-
-  private StoredBlock block(long number) {
-    reads++;
-    var block = new VerdictBlock.Builder();
-    for (int i = 0; i < BLOCK; i++) {
-      int node = i / EVENTS;
-      if (number == LATE_BLOCK && i == BLOCK - 1) {
-        block.accept(LATE_RULE, 1, 1, 7, Verdict.MET, null);
-      } else {
-        block.accept(0, node, number + (node == 0 ? BEHIND : 0), i % EVENTS, Verdict.MET, null);
+  @BeforeEach
+  void fill(@TempDir Path root) throws IOException {
+    var disk = new Disk(root, RaftGroupId.emptyGroupId());
+    archive = new Archive(disk, disk.recover().catalog(), 8, this);
+    for (long epoch = 0; epoch < EPOCHS; epoch++) {
+      var block = new VerdictBlock.Builder();
+      block.accept(0, 0, epoch, 0, Verdict.BROKEN, evidence(epoch));
+      block.accept(0, 0, epoch, 1, Verdict.MET, null);
+      if (epoch == 150) {
+        block.accept(LATE, 0, 1, 0, Verdict.UNDECIDED, evidence(1));
+        block.accept(LATE, 0, 1, 1, Verdict.MET, null);
       }
+      archive.seal(Long.MAX_VALUE);
+      archive.append(block.build(), 1);
     }
-    return new StoredBlock(number * BLOCK, BLOCK, 1, block.build().bytes());
+    log = partitionOf(archive);
+    Await.until(
+        "the index is made",
+        () -> {
+          reads = 0;
+          return find("none", Long.MAX_VALUE, () -> true).events().isEmpty() && reads == 1;
+        });
+    reads = 0;
+  }
+
+  @Test
+  void aVerdictThatWasLoggedLongAfterItWasDecidedIsFoundAfterFewReads() {
+    assertThat(verdictOfLate(1, 0, () -> true)).isEqualTo("undecided");
+    assertThat(verdictOfLate(1, 1, () -> true)).isEqualTo("met");
+    assertThat(reads).isLessThan(8);
+  }
+
+  @Test
+  void onlyAFinishedSearchOfAWholeLogSaysThatAnInstanceHasNoVerdict() throws IOException {
+    assertThat(verdictOfLate(190, 0, () -> true)).isNull();
+    assertThat(verdictOfLate(190, 0, () -> false)).as("out of time").isEqualTo("unknown");
+    archive.seal(10_000);
+    assertThat(verdictOfLate(190, 0, () -> true)).as("with retention").isEqualTo("unknown");
+  }
+
+  @Test
+  void anEventIsFoundByAnyFieldWithAllItsVerdictsAfterFewReads() {
+    for (String key : List.of(LONG + 1, "1001", "00000000-0000-0007-0000-000000000001")) {
+      reads = 0;
+      EvidenceSearch.Result result = find(key, Long.MAX_VALUE, () -> true);
+      assertThat(result.events())
+          .flatExtracting(Findings.Event::instances)
+          .containsExactlyInAnyOrder(
+              new Findings.Instance("r", "broken", "in 1"),
+              new Findings.Instance("late", "undecided", "in 1"));
+      assertThat(result.unread()).isZero();
+      assertThat(reads).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aSearchThatRunsOutOfTimeGoesOnWhereItStopped() {
+    List<Findings.Event> found = new ArrayList<>();
+    for (long unread = Long.MAX_VALUE; unread > 0; reads = 0) {
+      EvidenceSearch.Result result = find("1001", unread, () -> reads == 0);
+      found.addAll(result.events());
+      unread = result.unread();
+    }
+    assertThat(found)
+        .extracting(it -> it.instances().getFirst().rule())
+        .containsExactly("late", "r");
+  }
+
+  @Test
+  void failuresAreListedNewestFirstAndCountedByRule() {
+    Failures all = failures("", 1, 20);
+    assertThat(all.newest()).extracting(Failures.Instance::epoch).containsExactly(20L, 19L, 18L);
+    assertThat(all.rules())
+        .containsExactly(
+            new Failures.Rule("r", 20, 0, 20, null), new Failures.Rule("late", 0, 1, 1, null));
+    assertThat(all.notes()).isEmpty();
+    assertThat(failures("late", 0, EPOCHS).newest())
+        .extracting(Failures.Instance::verdict)
+        .containsExactly("undecided");
+  }
+
+  private Failures failures(String rule, long from, long to) {
+    var asked = new Inquiry.Unmet(0, rule, from, to, 3);
+    return Failures.NONE.plus(
+        new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3).run(() -> true), 3);
+  }
+
+  private EvidenceSearch.Result find(String key, long before, BooleanSupplier mayGoOn) {
+    var asked = new Inquiry.Evidence(List.of("a"), key, 0, EPOCHS, 5, before);
+    return new EvidenceSearch(log, VOCABULARY, EpochOffset.NONE, Set.of(0), asked).run(5, mayGoOn);
+  }
+
+  private @Nullable String verdictOfLate(long epoch, int index, BooleanSupplier mayGoOn) {
+    var search = new LogSearch(log, 0, epoch, index, mayGoOn);
+    return Findings.Instance.of("late", search.find(Set.of(LATE)).get(LATE), search).verdict();
+  }
+
+  private static Evidence evidence(long epoch) {
+    var trigger = new Event(0, new long[] {7, epoch, 1000 + epoch}, new String[] {LONG + epoch});
+    return new Evidence(EvidenceTexts.cut(trigger), "in " + epoch);
+  }
+
+  private LogPartition partitionOf(Archive held) {
+    return (LogPartition)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {LogPartition.class},
+            (_, method, given) ->
+                switch (method.getName()) {
+                  case "first" -> held.first();
+                  case "end" -> held.end();
+                  case "lossCut" -> 0L;
+                  case "rulebook" -> Rulebook.of(RULES);
+                  case "nextRange" ->
+                      held.nextRange((VerdictProbe) given[0], (long) given[1], (long) given[2]);
+                  case "previousRange" ->
+                      held.previousRange((VerdictProbe) given[0], (long) given[1]);
+                  case "read" -> {
+                    reads++;
+                    yield held.read((long) given[0], (int) given[1]);
+                  }
+                  default -> throw new AssertionError(method);
+                });
+  }
+
+  @Override
+  public void refetch(long verdict) {
+    throw new AssertionError("no chunk is damaged");
+  }
+
+  @Override
+  public void rebuild(IOException cause) {
+    throw new AssertionError(cause);
   }
 }

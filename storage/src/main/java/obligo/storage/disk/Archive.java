@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteWriter;
@@ -22,7 +23,9 @@ import obligo.formats.CursorRefused;
 import obligo.formats.Format;
 import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
+import obligo.storage.LogRange;
 import obligo.storage.StoredBlock;
+import obligo.storage.VerdictProbe;
 
 /**
  * A partition's verdicts: sealed chunks, and one that grows. That one is never synced, since the
@@ -35,6 +38,7 @@ import obligo.storage.StoredBlock;
 public final class Archive implements AutoCloseable {
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int LONGEST_HOLE = 1 << 29;
+  private static final int SCAN_BYTES = 256 << 10;
   private static final int CACHED_INDEXES = 4;
   private static final byte[] FILE_HEADER = fileHeader();
 
@@ -94,6 +98,7 @@ public final class Archive implements AutoCloseable {
   private final int filesInList;
   private final SequencedMap<ArchiveFile, Index> indexes = new LinkedHashMap<>();
   private final CRC32C checksum = new CRC32C();
+  private final ArchiveIndex summaries;
   private Catalog sealed;
   private Index growing;
   private LogPosition last;
@@ -108,6 +113,8 @@ public final class Archive implements AutoCloseable {
     this.growing = new Index(sealed.end().count());
     this.last = sealed.end().position();
     this.out = new FileOutputStream(disk.chunkFile(growing.first()).toFile());
+    summaries = new ArchiveIndex(disk, from -> read(runFrom(from, SCAN_BYTES)));
+    summaries.follow(sealed);
   }
 
   private static byte[] fileHeader() {
@@ -211,7 +218,36 @@ public final class Archive implements AutoCloseable {
       out = new FileOutputStream(disk.chunkFile(chunk.end()).toFile());
     }
     sealed = sealed.keeping(Math.min(keepBytes, sealed.bytesAfter(keepAfter, disk)), disk, repairs);
+    summaries.follow(sealed);
     return sealed;
+  }
+
+  /** As {@link LogPartition#nextRange}. */
+  public LogRange nextRange(VerdictProbe probe, long from, long limit) throws IOException {
+    Catalog catalog = catalog();
+    if (from < catalog.first().count()) {
+      throw CursorRefused.olderThan(catalog.first().count());
+    }
+    return search(catalog, probe)
+        .next(from, limit)
+        .map(Archive::rangeOf)
+        .orElseGet(() -> new LogRange(catalog.end().position(), end()));
+  }
+
+  /** As {@link LogPartition#previousRange}. */
+  public Optional<LogRange> previousRange(VerdictProbe probe, long before) throws IOException {
+    Catalog catalog = catalog();
+    return before > catalog.end().count()
+        ? Optional.of(new LogRange(catalog.end().position(), before))
+        : search(catalog, probe).previous(before).map(Archive::rangeOf);
+  }
+
+  private ArchiveSearch search(Catalog catalog, VerdictProbe probe) {
+    return new ArchiveSearch(catalog, disk, repairs, summaries, probe);
+  }
+
+  private static LogRange rangeOf(ArchiveFile chunk) {
+    return new LogRange(chunk.start().position(), chunk.end());
   }
 
   /** As {@link LogPartition#read}. */
@@ -336,6 +372,7 @@ public final class Archive implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    summaries.close();
     out.close();
   }
 }

@@ -124,7 +124,7 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
     }
   }
 
-  private static long checksumOf(byte[] content) {
+  static long checksumOf(byte[] content) {
     CRC32C crc = new CRC32C();
     crc.update(content);
     return crc.getValue();

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  * snapshot               where the log begins
  * archive/FIRST.chunk    a partition's verdicts
  * archive/LAST.listN     the catalog's lists of level N
+ * index/                 a summary of each file of the archive
  * shelf/N-CRC.shelf      a partition's old open instances
  * raft/ID/current/       Ratis's log and its term
  * sealed/                the older files of a long log, which Ratis no longer has
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
-  private static final Pattern ARCHIVED = Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+)");
+  private static final Pattern ARCHIVED =
+      Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+|summary\\d+)");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
 
   private final Path root;
@@ -65,6 +67,14 @@ public final class Disk {
 
   public Path root() {
     return root;
+  }
+
+  Path indexFolder() {
+    return root.resolve("index");
+  }
+
+  Path summaryOf(ArchiveFile file) {
+    return indexFolder().resolve(file.namedAfter() + ".summary" + file.level());
   }
 
   public Path ratisRoot() {
@@ -271,12 +281,15 @@ public final class Disk {
    * since a chunk may have come and gone between two saved snapshots, and a list may be damaged.
    */
   private void keepInArchive(LongPredicate verdicts) throws IOException {
-    deleteFrom(
-        archive,
+    DirectoryStream.Filter<Path> unwanted =
         file -> {
           Matcher name = ARCHIVED.matcher(file.getFileName().toString());
           return name.matches() && !verdicts.test(Long.parseLong(name.group(1)));
-        });
+        };
+    deleteFrom(archive, unwanted);
+    if (DurableFiles.exists(indexFolder())) {
+      deleteFrom(indexFolder(), unwanted);
+    }
   }
 
   /** One at a time, since the names of a whole archive need not fit in the heap. */

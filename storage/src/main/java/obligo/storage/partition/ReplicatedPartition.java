@@ -12,9 +12,11 @@ import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
 import obligo.storage.LogPartition;
+import obligo.storage.LogRange;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
+import obligo.storage.VerdictProbe;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
@@ -172,6 +174,17 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   @Override
   public List<StoredBlock> peek(long from, int maxBytes) throws IOException {
     return serving().archive().read(from, maxBytes);
+  }
+
+  @Override
+  public LogRange nextRange(VerdictProbe probe, long from, long limit) throws IOException {
+    PartitionMachine current = serving();
+    return current.archive().nextRange(probe, from, Math.min(limit, current.confirmedEnd()));
+  }
+
+  @Override
+  public Optional<LogRange> previousRange(VerdictProbe probe, long before) throws IOException {
+    return serving().archive().previousRange(probe, before);
   }
 
   private PartitionMachine serving() throws IOException {

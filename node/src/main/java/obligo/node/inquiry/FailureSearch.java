@@ -1,0 +1,140 @@
+package obligo.node.inquiry;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import obligo.formats.EventJson;
+import obligo.formats.VerdictJson;
+import obligo.formats.Vocabulary;
+import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.storage.LogPartition;
+import obligo.storage.VerdictProbe;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link Failures} of one partition, from the end of its log back. */
+public final class FailureSearch {
+  /** After so many it reads only the chunks that could change the list of the newest. */
+  private static final long MOST_COUNTED = 2_000_000;
+
+  private record Logged(
+      long epoch, int node, int index, int rule, Verdict verdict, @Nullable Evidence evidence) {}
+
+  private static final class Count {
+    long broken;
+    long undecided;
+    long epoch;
+  }
+
+  private final LogPartition log;
+  private final Vocabulary vocabulary;
+  private final EpochOffset offset;
+  private final Inquiry.Unmet asked;
+  private final int limit;
+  private final Map<String, Count> counts = new HashMap<>();
+  private final NavigableSet<Logged> newest =
+      new TreeSet<>(
+          Comparator.comparingLong(Logged::epoch)
+              .thenComparingInt(Logged::node)
+              .thenComparingInt(Logged::index)
+              .thenComparingInt(each -> -each.rule));
+  private long counted;
+  private boolean hasStoppedCounting;
+
+  public FailureSearch(
+      LogPartition log, Vocabulary vocabulary, EpochOffset offset, Inquiry.Unmet asked, int limit) {
+    this.log = log;
+    this.vocabulary = vocabulary;
+    this.offset = offset;
+    this.asked = asked;
+    this.limit = limit;
+  }
+
+  public Failures run(BooleanSupplier mayGoOn) {
+    long unread =
+        new LogScan(log, _ -> true, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE);
+    List<String> notes = new ArrayList<>();
+    if (unread > 0) {
+      notes.add("The search ran out of time, so verdicts may be missing. Choose a shorter time.");
+    } else if (hasStoppedCounting) {
+      notes.add("There are too many to count, so there may be more. Choose a shorter time.");
+    }
+    List<Failures.Rule> rules = new ArrayList<>();
+    counts.forEach(
+        (name, it) ->
+            rules.add(
+                new Failures.Rule(
+                    name, it.broken, it.undecided, it.epoch, vocabulary.timeOf(it.epoch))));
+    var json = new EventJson(vocabulary);
+    return new Failures(
+        newest.reversed().stream().map(each -> shown(each, json)).toList(), rules, notes);
+  }
+
+  private VerdictProbe probe() {
+    hasStoppedCounting = counted > MOST_COUNTED;
+    long from = hasStoppedCounting && newest.size() == limit ? newest.first().epoch : asked.from();
+    return new VerdictProbe(
+        VerdictProbe.UNMET, from, asked.to(), hasStoppedCounting ? keysOfTheRule() : List.of());
+  }
+
+  /** Each version numbers its rules anew. */
+  private List<List<Long>> keysOfTheRule() {
+    return log.rulebook().versions().stream()
+        .map(
+            it ->
+                it.ruleSet().rules().stream()
+                    .map(rule -> rule.name())
+                    .toList()
+                    .indexOf(asked.rule()))
+        .filter(number -> number >= 0)
+        .distinct()
+        .map(number -> List.of(VerdictProbe.keyOfRule(number)))
+        .toList();
+  }
+
+  private void keep(
+      int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
+    String name = versionAt(epoch).ruleSet().rules().get(rule).name();
+    Count count = counts.computeIfAbsent(name, _ -> new Count());
+    count.broken += verdict == Verdict.BROKEN ? 1 : 0;
+    count.undecided += verdict == Verdict.UNDECIDED ? 1 : 0;
+    count.epoch = Math.max(count.epoch, epoch);
+    counted++;
+    if ((asked.rule().isEmpty() || asked.rule().equals(name))
+        && (newest.size() < limit || epoch >= newest.first().epoch)) {
+      newest.add(new Logged(epoch, node, index, rule, verdict, evidence));
+      if (newest.size() > limit) {
+        newest.pollFirst();
+      }
+    }
+  }
+
+  private Rulebook.Version versionAt(long epoch) {
+    return log.rulebook().inForceAt(offset.internal(epoch));
+  }
+
+  private Failures.Instance shown(Logged logged, EventJson json) {
+    Rulebook.Version version = versionAt(logged.epoch);
+    boolean hasEvent = logged.node != VerdictSink.NONE;
+    Event trigger = logged.evidence == null ? null : logged.evidence.trigger();
+    return new Failures.Instance(
+        version.ruleSet().rules().get(logged.rule).name(),
+        hasEvent ? vocabulary.nodeName(logged.node) : null,
+        logged.epoch,
+        vocabulary.timeOf(logged.epoch),
+        hasEvent ? logged.index : null,
+        VerdictJson.word(logged.verdict),
+        version.number(),
+        trigger == null ? null : json.members(trigger),
+        logged.evidence == null ? null : logged.evidence.reason());
+  }
+}

@@ -1,0 +1,79 @@
+package obligo.node.inquiry;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import obligo.formats.VerdictBlock;
+import obligo.model.VerdictSink;
+import obligo.storage.LogPartition;
+import obligo.storage.LogRange;
+import obligo.storage.StoredBlock;
+import obligo.storage.VerdictProbe;
+
+/**
+ * Reads the parts of a partition that its index does not rule out. The sink gets each of their
+ * verdicts that is of these nodes, and of the probe's epochs and kinds, whatever its keys.
+ */
+record LogScan(LogPartition log, IntPredicate nodes, VerdictSink sink, BooleanSupplier mayGoOn) {
+  private static final int READ_BYTES = 256 << 10;
+
+  /** Begins with the oldest part. Returns whether it has read them all. */
+  boolean forward(VerdictProbe probe) {
+    try {
+      long end = log.end();
+      for (long next = log.first(); next < end; ) {
+        LogRange range = log.nextRange(probe, next, end);
+        if (!read(Math.max(next, range.start().count()), Math.min(end, range.end()), probe)) {
+          return false;
+        }
+        next = Math.max(range.end(), log.first());
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Goes back from the log's end, or from what an earlier call has returned. That is the number
+   * before which it has not read all, or 0. The probe may narrow as verdicts are found.
+   */
+  long backward(Supplier<VerdictProbe> probes, long from) {
+    try {
+      for (long before = Math.min(from, log.end()); ; ) {
+        VerdictProbe probe = probes.get();
+        Optional<LogRange> range = log.previousRange(probe, before);
+        if (range.isEmpty()) {
+          return 0;
+        }
+        before = range.get().start().count();
+        if (!read(Math.max(before, log.first()), range.get().end(), probe)) {
+          return range.get().end();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean read(long from, long end, VerdictProbe probe) throws IOException {
+    for (long next = from; next < end; ) {
+      if (!mayGoOn.getAsBoolean()) {
+        return false;
+      }
+      List<StoredBlock> blocks = log.read(next, READ_BYTES);
+      for (StoredBlock block : blocks) {
+        if (block.first() < end) {
+          new VerdictBlock(block.bytes())
+              .replay((node, epoch, kind) -> probe.covers(epoch, kind) && nodes.test(node), sink);
+        }
+      }
+      next = blocks.isEmpty() ? end : blocks.getLast().end();
+    }
+    return true;
+  }
+}
