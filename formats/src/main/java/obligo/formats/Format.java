@@ -80,8 +80,8 @@ public enum Format {
   /** Version 1 named no history. */
   CURSOR(Scope.EXTERNAL, 'c', 2),
 
-  /** The cursor file of {@code obligo alert}. */
-  ALERT_FILE(Scope.EXTERNAL, 'A', 1),
+  /** The cursor file of {@code obligo alert}. Version 2 adds each rule's newest instance. */
+  ALERT_FILE(Scope.EXTERNAL, 'A', 1, 2),
 
   /** The manifest of a backup. The files that it lists are in the stored formats. */
   BACKUP(Scope.EXTERNAL, 'b', 1),

@@ -98,11 +98,13 @@ public final class VerdictBlock {
     }
   }
 
-  /** The latest epoch of its verdicts, or -1 if it has none. This reads them all. */
+  /** The latest epoch of its verdicts, or -1 if it has none. */
   public long newestEpoch() {
-    long[] newest = {-1};
-    replay((_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch));
-    return newest[0];
+    long newest = -1;
+    for (Reader reader = new Reader(); reader.beginStretch(); reader.passOver()) {
+      newest = Math.max(newest, reader.epoch);
+    }
+    return newest;
   }
 
   public Reader reader() {

@@ -151,6 +151,7 @@ paths:
       parameters:
         - {name: since, in: query, description: "Only instances from this time on. The cluster's epochs must be times of day.", schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Only instances before this time., schema: {type: string, format: date-time}}
+        - {name: by, in: query, description: "With `log`, earlier instances count too if they were logged after the first verdict from `since` on, and the order is about that of the log.", schema: {type: string, enum: [event, log], default: event}}
         - {name: rule, in: query, description: List only this rule's instances. All rules are still counted., schema: {type: string}, example: answered}
         - {name: limit, in: query, description: How many instances., schema: {type: integer, minimum: 1, maximum: 200, default: 50}}
       responses:
@@ -168,8 +169,8 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [partition, rule, from, to, limit]}
-            example: {partition: 0, rule: "", from: 0, to: 9, limit: 5}
+            schema: {type: object, required: [partition, rule, from, to, by_log, limit]}
+            example: {partition: 0, rule: "", from: 0, to: 9, by_log: false, limit: 5}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
         "429": {$ref: "#/components/responses/Later"}
@@ -832,7 +833,7 @@ components:
       properties:
         newest:
           type: array
-          description: The latest epochs first.
+          description: The latest first.
           items:
             type: object
             required: [rule, epoch, verdict, version]
@@ -843,6 +844,7 @@ components:
               time: {type: [string, "null"], format: date-time}
               index: {type: [integer, "null"]}
               verdict: {enum: [broken, undecided]}
+              rank: {type: integer, format: int64, description: What the list is sorted by.}
               version: {type: integer}
               trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
               reason: {type: [string, "null"]}
@@ -856,6 +858,7 @@ components:
               rule: {type: string}
               broken: {type: integer, format: int64}
               undecided: {type: integer, format: int64}
+              rank: {type: integer, format: int64}
               epoch: {type: integer, format: int64}
               time: {type: [string, "null"], format: date-time}
         notes: {$ref: "#/components/schemas/Texts"}

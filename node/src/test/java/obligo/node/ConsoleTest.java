@@ -156,6 +156,23 @@ class ConsoleTest {
   }
 
   @Test
+  void anAlertsLinkOutlastsSigningInAndLeadsToWhatElseIsBroken() {
+    browser.open(URI.create(home + "#/broken"));
+    browser.enter("#token", cluster.token);
+    browser.sees(".by-rule tbody tr", "answered");
+    browser.sees(".feed li:last-child", "askid2");
+    browser.click(".feed li:last-child .explain a");
+    browser.sees(".lane .decided", "broken");
+    assertThat(browser.url()).contains("#/instance/rule%3Danswered%26node%3Da%26epoch%3D");
+
+    browser.click("#sign-out");
+    browser.enter("#token", cluster.token);
+    browser.sees(".lane .decided", "broken");
+    browser.click(".banner .explain a");
+    browser.sees(".by-rule .chosen", "answered");
+  }
+
+  @Test
   void aMalformedAddressStillShowsAPage() {
     signIn(home);
     browser.sees("#role", "operator");

@@ -51,6 +51,13 @@ public final class AlertCommand implements Subcommand {
       description = "Where a new cursor file begins. Default: the start of the log.")
   @Nullable String after;
 
+  @Option(
+      names = "--console",
+      paramLabel = "URL",
+      description =
+          "Where people open the console, for the alerts' links. Default: the first process.")
+  @Nullable String console;
+
   @Option(names = "--label", paramLabel = "NAME=VALUE", description = "Goes on every alert.")
   Map<String, String> labels = new LinkedHashMap<>();
 
@@ -76,7 +83,8 @@ public final class AlertCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     check();
-    var _ = cluster.endpoints();
+    String firstUrl = cluster.endpoints().urls().getFirst().toString();
+    String consoleUrl = (console == null ? firstUrl : console).replaceFirst("/*$", "");
     Bookmark from = Bookmark.read(file).orElseGet(() -> new Bookmark(after, List.of()));
     var timing =
         new Alerter.Timing(
@@ -85,7 +93,7 @@ public final class AlertCommand implements Subcommand {
       System.err.printf(
           "alerting from %s. Ctrl-C stops it%n",
           from.after().map(cursor -> "cursor " + cursor).orElse("the start of the log"));
-      new Alerter(cluster::endpoints, alertmanagers, timing).run(from, file);
+      new Alerter(cluster::endpoints, alertmanagers, timing, consoleUrl).run(from, file);
     }
     return 0;
   }
@@ -96,6 +104,11 @@ public final class AlertCommand implements Subcommand {
     }
     if (Files.isDirectory(file) || !Files.isWritable(file.toAbsolutePath().resolveSibling(""))) {
       throw new BadInput("cannot write the cursor file " + file);
+    }
+    // Alertmanager refuses all alerts of a request in which one has a malformed link.
+    if (console != null
+        && !console.matches("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:[0-9]+)?(/[\\w./~-]*)?")) {
+      throw new BadInput("--console must be a URL such as https://obligo.example.com:4000");
     }
     for (String name : labels.keySet()) {
       if (!Names.isValid(name)) {

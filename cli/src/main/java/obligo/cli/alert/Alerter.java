@@ -47,10 +47,12 @@ final class Alerter {
   private final Access access;
   private final Alertmanagers alertmanagers;
   private final Timing timing;
+  private final String consoleUrl;
   private volatile Optional<Alert> cursorRefused = Optional.empty();
   private String trouble = "";
 
-  Alerter(Access access, Alertmanagers alertmanagers, Timing timing) {
+  Alerter(Access access, Alertmanagers alertmanagers, Timing timing, String consoleUrl) {
+    this.consoleUrl = consoleUrl;
     this.access = access;
     this.alertmanagers = alertmanagers;
     this.timing = timing;
@@ -158,7 +160,8 @@ final class Alerter {
       boolean taken =
           send(
               Stream.concat(
-                      due.stream().map(each -> each.alert(labels.of(each, nowMs), endsMs)),
+                      due.stream()
+                          .map(each -> each.alert(labels.of(each, nowMs), endsMs, consoleUrl)),
                       cursorRefused.filter(alert -> all && alert.endsMs() > nowMs).stream())
                   .toList());
       if (taken) {

@@ -74,6 +74,9 @@ final class Alertmanagers implements AutoCloseable {
     out.writeStartObject();
     write("labels", labels, out);
     write("annotations", alert.annotations(), out);
+    if (alert.annotations().containsKey(Episode.LINK)) {
+      out.writeStringProperty("generatorURL", alert.annotations().get(Episode.LINK));
+    }
     out.writeStringProperty("startsAt", Instant.ofEpochMilli(alert.startsMs()).toString());
     out.writeStringProperty("endsAt", Instant.ofEpochMilli(alert.endsMs()).toString());
     out.writeEndObject();

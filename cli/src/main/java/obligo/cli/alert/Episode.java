@@ -1,7 +1,9 @@
 package obligo.cli.alert;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the newest version of the rules that any of them belongs to
  * @param latest a line for each of the last few, newest first
  * @param endsMs absent until Alertmanager has heard of them all, so that none expires unheard
+ * @param newest the query that names its newest instance. Cursor files of version 1 lack it
  */
 record Episode(
     String rule,
@@ -23,11 +26,16 @@ record Episode(
     long broken,
     List<String> latest,
     long startsMs,
-    @Nullable Long endsMs) {
+    @Nullable Long endsMs,
+    @Nullable String newest) {
+  /** The annotation with the address of the newest one's story. */
+  static final String LINK = "link";
+
   private static final int LINES = 3;
 
   static Episode of(LoggedVerdict verdict, long nowMs) {
-    return new Episode(verdict.rule(), verdict.version(), 1, List.of(line(verdict)), nowMs, null);
+    return new Episode(
+        verdict.rule(), verdict.version(), 1, List.of(line(verdict)), nowMs, null, query(verdict));
   }
 
   Episode followedBy(Episode next) {
@@ -37,11 +45,12 @@ record Episode(
         broken + next.broken,
         Stream.concat(next.latest.stream(), latest.stream()).limit(LINES).toList(),
         startsMs,
-        null);
+        null,
+        next.newest);
   }
 
   Episode endingAt(long atMs) {
-    return new Episode(rule, version, broken, latest, startsMs, atMs);
+    return new Episode(rule, version, broken, latest, startsMs, atMs, newest);
   }
 
   boolean unheard() {
@@ -53,16 +62,31 @@ record Episode(
   }
 
   /** The end is for an episode that has none yet. */
-  Alert alert(RuleCatalog.Entry entry, long orEndsMs) {
+  Alert alert(RuleCatalog.Entry entry, long orEndsMs, String consoleUrl) {
     Map<String, String> labels = new HashMap<>(entry.labels());
     labels.put("alertname", "ObligoRuleBroken");
     labels.put("rule", rule);
     Map<String, String> annotations =
-        Map.of(
-            "summary", "Broken: " + (entry.description().isEmpty() ? rule : entry.description()),
-            "broken", String.valueOf(broken),
-            "description", String.join("\n", latest));
+        new HashMap<>(
+            Map.of(
+                "summary",
+                    "Broken: " + (entry.description().isEmpty() ? rule : entry.description()),
+                "broken", String.valueOf(broken),
+                "description", String.join("\n", latest)));
+    if (newest != null) {
+      annotations.put(LINK, consoleUrl + "/#/instance/" + URLEncoder.encode(newest, UTF_8));
+    }
     return new Alert(labels, annotations, startsMs, endsMs != null ? endsMs : orEndsMs);
+  }
+
+  /** Names of rules and nodes have nothing that a query must escape. */
+  private static String query(LoggedVerdict verdict) {
+    return "rule="
+        + verdict.rule()
+        + verdict.node().map(node -> "&node=" + node).orElse("")
+        + "&epoch="
+        + verdict.epoch()
+        + (verdict.index().isPresent() ? "&index=" + verdict.index().getAsInt() : "");
   }
 
   private static String line(LoggedVerdict verdict) {

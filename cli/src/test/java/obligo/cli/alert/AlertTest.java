@@ -148,6 +148,10 @@ class AlertTest {
               assertThat(texts(alert, "annotations").get("summary")).contains("Every ask");
               assertThat(texts(alert, "annotations").get("description"))
                   .contains("a, epoch 10, index ", "no reply", "type=ask id=");
+              assertThat(alert.get("generatorURL").text())
+                  .matches(
+                      "http://.*/#/instance/rule%3D\\w+%26node%3Da%26epoch%3D10%26index%3D\\d+")
+                  .isEqualTo(texts(alert, "annotations").get("link"));
             });
   }
 

@@ -17,11 +17,17 @@ class GoldenBookmarkTest {
   void aCursorFileIsWrittenAndReadAsItWas(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("alerts.json");
     var bookmark =
-        new Bookmark("a cursor", List.of(new Episode("r", 2, 30, List.of("why"), 400, 500L)));
+        new Bookmark(
+            "a cursor",
+            List.of(new Episode("r", 2, 30, List.of("why"), 400, 500L, "rule=r&epoch=3")));
     bookmark.write(file);
 
     Golden.of(Format.ALERT_FILE.id()).pin("alerts.json", Files.readAllBytes(file));
     assertThat(Bookmark.read(file)).contains(bookmark);
+
+    assertThat(
+            Bookmark.read(Golden.DATA.resolve("alert-file.1/alerts.json")).orElseThrow().episodes())
+        .containsExactly(new Episode("r", 2, 30, List.of("why"), 400, 500L, null));
 
     new Bookmark(99, null, List.of()).write(file);
     assertThatThrownBy(() -> Bookmark.read(file)).hasMessageContaining("version 99");

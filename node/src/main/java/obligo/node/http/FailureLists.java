@@ -32,7 +32,7 @@ final class FailureLists {
   }
 
   void list(Request request) throws IOException {
-    var query = new Query(request, "since", "until", "rule", "limit");
+    var query = new Query(request, "since", "until", "by", "rule", "limit");
     var times =
         new TimeRange(
             query.text("since").map(text -> TimeRange.parse("since", text)),
@@ -41,11 +41,16 @@ final class FailureLists {
     long from = times.firstEpoch(timetable);
     long to = times.lastEpoch(timetable);
     int limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
+    String by = query.text("by").orElse("event");
+    if (!by.equals("event") && !by.equals("log")) {
+      throw Problem.badRequest("by must be event or log");
+    }
     String rule = query.text("rule").orElse("");
     ruleNames.requireKnown(rule.isEmpty() ? Set.of() : Set.of(rule), request);
     List<Inquiry.Unmet> inquiries =
         IntStream.range(0, cluster.layout().partitions())
-            .mapToObj(partition -> new Inquiry.Unmet(partition, rule, from, to, limit))
+            .mapToObj(
+                partition -> new Inquiry.Unmet(partition, rule, from, to, by.equals("log"), limit))
             .toList();
     listing.json(request, () -> ReportJson.write(gather(inquiries, limit, request)));
   }

@@ -72,7 +72,7 @@ public final class EvidenceSearch {
     var scan =
         new LogScan(
             log,
-            nodes::contains,
+            (node, _, _) -> nodes.contains(node),
             (rule, node, epoch, index, verdict, evidence) -> {
               keep(rule, new Place(epoch, node, index), verdict, evidence);
               if (found.size() > limit) {
@@ -87,7 +87,8 @@ public final class EvidenceSearch {
               return new VerdictProbe(
                   keys.isEmpty() ? Set.of() : VerdictProbe.UNMET, from, asked.to(), keys);
             },
-            asked.before());
+            asked.before(),
+            0);
     return new Result(List.copyOf(found.values()), unread);
   }
 

@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import obligo.formats.EventJson;
+import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictJson;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
@@ -27,12 +28,19 @@ public final class FailureSearch {
   private static final long MOST_COUNTED = 2_000_000;
 
   private record Logged(
-      long epoch, int node, int index, int rule, Verdict verdict, @Nullable Evidence evidence) {}
+      long rank,
+      long epoch,
+      int node,
+      int index,
+      int rule,
+      Verdict verdict,
+      @Nullable Evidence evidence) {}
 
   private static final class Count {
     long broken;
     long undecided;
     long epoch;
+    long rank;
   }
 
   private final LogPartition log;
@@ -43,11 +51,13 @@ public final class FailureSearch {
   private final Map<String, Count> counts = new HashMap<>();
   private final NavigableSet<Logged> newest =
       new TreeSet<>(
-          Comparator.comparingLong(Logged::epoch)
+          Comparator.comparingLong(Logged::rank)
+              .thenComparingLong(Logged::epoch)
               .thenComparingInt(Logged::node)
               .thenComparingInt(Logged::index)
               .thenComparingInt(each -> -each.rule));
   private long counted;
+  private long newestInChunk;
   private boolean hasStoppedCounting;
 
   public FailureSearch(
@@ -60,8 +70,14 @@ public final class FailureSearch {
   }
 
   public Failures run(BooleanSupplier mayGoOn) {
+    long floor = asked.byLog() ? LogScan.firstReaching(log, asked.from(), mayGoOn) : 0;
+    VerdictBlock.Stretches all =
+        (_, epoch, _) -> {
+          newestInChunk = Math.max(newestInChunk, epoch);
+          return true;
+        };
     long unread =
-        new LogScan(log, _ -> true, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE);
+        new LogScan(log, all, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE, floor);
     List<String> notes = new ArrayList<>();
     if (unread > 0) {
       notes.add("The search ran out of time, so verdicts may be missing. Choose a shorter time.");
@@ -73,7 +89,12 @@ public final class FailureSearch {
         (name, it) ->
             rules.add(
                 new Failures.Rule(
-                    name, it.broken, it.undecided, it.epoch, vocabulary.timeOf(it.epoch))));
+                    name,
+                    it.broken,
+                    it.undecided,
+                    it.epoch,
+                    vocabulary.timeOf(it.epoch),
+                    it.rank)));
     var json = new EventJson(vocabulary);
     return new Failures(
         newest.reversed().stream().map(each -> shown(each, json)).toList(), rules, notes);
@@ -81,9 +102,14 @@ public final class FailureSearch {
 
   private VerdictProbe probe() {
     hasStoppedCounting = counted > MOST_COUNTED;
-    long from = hasStoppedCounting && newest.size() == limit ? newest.first().epoch : asked.from();
+    newestInChunk = 0;
+    boolean isFull = hasStoppedCounting && newest.size() == limit;
+    long from = asked.byLog() ? 0 : asked.from();
     return new VerdictProbe(
-        VerdictProbe.UNMET, from, asked.to(), hasStoppedCounting ? keysOfTheRule() : List.of());
+        VerdictProbe.UNMET,
+        isFull ? newest.first().rank : from,
+        asked.to(),
+        hasStoppedCounting ? keysOfTheRule() : List.of());
   }
 
   /** Each version numbers its rules anew. */
@@ -108,10 +134,12 @@ public final class FailureSearch {
     count.broken += verdict == Verdict.BROKEN ? 1 : 0;
     count.undecided += verdict == Verdict.UNDECIDED ? 1 : 0;
     count.epoch = Math.max(count.epoch, epoch);
+    long rank = asked.byLog() ? newestInChunk : epoch;
+    count.rank = Math.max(count.rank, rank);
     counted++;
     if ((asked.rule().isEmpty() || asked.rule().equals(name))
-        && (newest.size() < limit || epoch >= newest.first().epoch)) {
-      newest.add(new Logged(epoch, node, index, rule, verdict, evidence));
+        && (newest.size() < limit || rank >= newest.first().rank)) {
+      newest.add(new Logged(rank, epoch, node, index, rule, verdict, evidence));
       if (newest.size() > limit) {
         newest.pollFirst();
       }
@@ -135,6 +163,7 @@ public final class FailureSearch {
         VerdictJson.word(logged.verdict),
         version.number(),
         trigger == null ? null : json.members(trigger),
-        logged.evidence == null ? null : logged.evidence.reason());
+        logged.evidence == null ? null : logged.evidence.reason(),
+        logged.rank);
   }
 }

@@ -18,9 +18,13 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
   public static final Failures NONE = new Failures(List.of(), List.of(), List.of());
 
   private static final Comparator<Instance> NEWEST_FIRST =
-      Comparator.comparingLong(Instance::epoch).reversed();
+      Comparator.comparingLong(Instance::rank).reversed();
 
-  /** One verdict, with the members that {@code GET /v1/verdicts} gives it. */
+  /**
+   * One verdict, with the members that {@code GET /v1/verdicts} gives it.
+   *
+   * @param rank its epoch; or, by the log, the latest epoch that its partition had logged by then
+   */
   public record Instance(
       String rule,
       @Nullable String node,
@@ -30,14 +34,21 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
       String verdict,
       int version,
       @Nullable Map<String, Object> trigger,
-      @Nullable String reason) {}
+      @Nullable String reason,
+      long rank) {}
 
-  /** How many one rule has, and the epoch and the time of its latest. */
-  public record Rule(String rule, long broken, long undecided, long epoch, @Nullable String time) {
+  /** How many one rule has, and the epoch, the time and the rank of its latest. */
+  public record Rule(
+      String rule, long broken, long undecided, long epoch, @Nullable String time, long rank) {
     Rule plus(Rule other) {
-      Rule later = epoch < other.epoch ? other : this;
+      Rule later = rank < other.rank ? other : this;
       return new Rule(
-          rule, broken + other.broken, undecided + other.undecided, later.epoch, later.time);
+          rule,
+          broken + other.broken,
+          undecided + other.undecided,
+          later.epoch,
+          later.time,
+          later.rank);
     }
   }
 
@@ -52,7 +63,7 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
             .limit(limit)
             .toList(),
         byName.values().stream()
-            .sorted(Comparator.comparingLong(Rule::epoch).reversed().thenComparing(Rule::rule))
+            .sorted(Comparator.comparingLong(Rule::rank).reversed().thenComparing(Rule::rule))
             .toList(),
         Stream.concat(notes.stream(), other.notes.stream()).distinct().toList());
   }

@@ -64,8 +64,10 @@ public sealed interface Inquiry {
    * Failures}.
    *
    * @param rule the only one whose instances are listed, unless this is empty
+   * @param byLog whether earlier instances count too, if they were logged after the first verdict
+   *     of {@code from} or later
    */
-  record Unmet(int partition, String rule, long from, long to, int limit) {
+  record Unmet(int partition, String rule, long from, long to, boolean byLog, int limit) {
     public static final String PATH = "/v1/inquiries/unmet";
   }
 

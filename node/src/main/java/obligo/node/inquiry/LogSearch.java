@@ -42,7 +42,7 @@ public final class LogSearch {
     var scan =
         new LogScan(
             log,
-            itsNode -> itsNode == node,
+            (itsNode, _, _) -> itsNode == node,
             (rule, _, _, itsIndex, verdict, evidence) -> {
               if (itsIndex == index && rules.contains(rule)) {
                 found.put(rule, new Entry(verdict, evidence));

@@ -46,12 +46,14 @@ export async function get(path, signal) {
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** Asks again and again until the signal, but not while the tab is hidden. */
+/** Asks again and again until the signal, but not while the tab is hidden. The path may be a function. */
 export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
     if (!document.hidden) {
       const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
-      await get(path, limited).then(onAnswer).catch((error) => signal.aborted || onFailure(error));
+      await get(typeof path === "function" ? path() : path, limited)
+        .then(onAnswer)
+        .catch((error) => signal.aborted || onFailure(error));
     }
     await sleep(document.hidden ? RETRY_MS : everyMs);
   }

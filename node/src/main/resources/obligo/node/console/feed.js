@@ -2,12 +2,12 @@
 
 import { catalog, follow, get } from "./api.js";
 import { card, event, html, instanceLink, link, show } from "./dom.js";
-import { whole } from "./format.js";
+import { when } from "./format.js";
 
 const SHOWN = 100;
 const DRAW_MS = 500;
 
-function row(verdict, rules) {
+export function verdictRow(verdict, rules) {
   return html(
     `li.${verdict.verdict}`,
     html(
@@ -17,7 +17,7 @@ function row(verdict, rules) {
       html(
         "span.where",
         verdict.node && [link("node", verdict.node), " · "],
-        `epoch ${whole(verdict.epoch)}`,
+        when(verdict),
       ),
       html("span.explain", instanceLink(verdict, "Explain")),
     ),
@@ -67,7 +67,7 @@ export function feed(signal, filter = {}) {
     const verdicts = fresh.slice(-SHOWN).reverse();
     fresh = [];
     rules = await catalog(verdicts[0].version).catch(() => rules);
-    list.prepend(...verdicts.map((verdict) => row(verdict, rules)));
+    list.prepend(...verdicts.map((verdict) => verdictRow(verdict, rules)));
     while (list.children.length > SHOWN) list.lastChild.remove();
   }
 

@@ -4,6 +4,14 @@ const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignif
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const PERCENT = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 3 });
 const CLOCK = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const MOMENT = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric",
+  month: "short",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  fractionalSecondDigits: 1,
+});
 
 const known = (write) => (value) => (Number.isFinite(value) ? write(value) : "–");
 
@@ -12,6 +20,9 @@ export const whole = known(WHOLE.format);
 export const percent = known(PERCENT.format);
 export const clock = known(CLOCK.format);
 export const duration = known((ms) => (ms < 1000 ? `${whole(ms)} ms` : `${compact(ms / 1000)} s`));
+
+/** The time of day of a verdict or an event, in the browser's zone, or else its epoch. */
+export const when = ({ time, epoch }) => (time ? MOMENT.format(new Date(time)) : `epoch ${whole(epoch)}`);
 
 export function counted(number, one, many = `${one}s`) {
   return `${whole(number)} ${number === 1 ? one : many}`;

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { card, event, html, instanceLink, link, show } from "./dom.js";
-import { counted, whole } from "./format.js";
+import { counted, when, whole } from "./format.js";
 import { relative, timeline } from "./timeline.js";
 
 function answering(path, signal, title, draw) {
@@ -63,9 +63,11 @@ export function instancePage(signal, query) {
       badge(story.logged?.verdict ?? story.outcome),
       html("h1", link("rule", story.rule)),
       story.description,
+      html("span.explain", link("broken", new URLSearchParams({ rule: story.rule }), "What else broke this rule")),
       html(
         "span.where",
         story.node ? [link("node", story.node), ` · index ${story.index}`] : story.owner,
+        story.time && ` · ${when(story)}`,
         ` · epoch ${whole(story.epoch)} · version ${story.version}`,
       ),
     ),
@@ -75,7 +77,7 @@ export function instancePage(signal, query) {
   ]);
 }
 
-function found({ node, epoch, index, event: fields, instances }) {
+function found({ node, epoch, time, index, event: fields, instances }) {
   const row = ({ rule, verdict, reason }) =>
     html(
       "li",
@@ -85,7 +87,7 @@ function found({ node, epoch, index, event: fields, instances }) {
     );
   return card(
     [fields.type, " at ", link("node", node)],
-    html("span.where", `epoch ${whole(epoch)} · index ${index}`),
+    html("span.where", `${when({ time, epoch })} · index ${index}`),
     event(fields),
     html("ul.blame", instances.map(row)),
   );

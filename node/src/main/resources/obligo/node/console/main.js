@@ -1,6 +1,7 @@
 // Signs in, and shows the page that the address names.
 
 import { get, session } from "./api.js";
+import { brokenPage } from "./broken.js";
 import { address, html, show } from "./dom.js";
 import { findPage, instancePage } from "./instance.js";
 import { nodePage } from "./node.js";
@@ -8,6 +9,7 @@ import { overviewPage } from "./overview.js";
 import { rulePage, rulesPage } from "./rules.js";
 
 const PAGES = {
+  broken: brokenPage,
   rules: rulesPage,
   rule: rulePage,
   node: nodePage,

@@ -125,19 +125,28 @@ class LogSearchTest implements Archive.Repairs {
 
   @Test
   void failuresAreListedNewestFirstAndCountedByRule() {
-    Failures all = failures("", 1, 20);
+    Failures all = failures("", 1, 20, false);
     assertThat(all.newest()).extracting(Failures.Instance::epoch).containsExactly(20L, 19L, 18L);
     assertThat(all.rules())
         .containsExactly(
-            new Failures.Rule("r", 20, 0, 20, null), new Failures.Rule("late", 0, 1, 1, null));
+            new Failures.Rule("r", 20, 0, 20, null, 20),
+            new Failures.Rule("late", 0, 1, 1, null, 1));
     assertThat(all.notes()).isEmpty();
-    assertThat(failures("late", 0, EPOCHS).newest())
+    assertThat(failures("late", 0, EPOCHS, false).newest())
         .extracting(Failures.Instance::verdict)
         .containsExactly("undecided");
   }
 
-  private Failures failures(String rule, long from, long to) {
-    var asked = new Inquiry.Unmet(0, rule, from, to, 3);
+  @Test
+  void byTheLogAnOldInstanceThatHasJustFailedIsAmongTheNewest() {
+    assertThat(failures("", 149, 151, true).newest())
+        .extracting(Failures.Instance::epoch)
+        .containsExactly(151L, 150L, 1L);
+    assertThat(failures("late", 151, EPOCHS, true).newest()).isEmpty();
+  }
+
+  private Failures failures(String rule, long from, long to, boolean byLog) {
+    var asked = new Inquiry.Unmet(0, rule, from, to, byLog, 3);
     return Failures.NONE.plus(
         new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3).run(() -> true), 3);
   }

@@ -1,0 +1,124 @@
+// For whoever is on call: what is broken or undecided in some time, newest first and by rule.
+
+import { catalog, get, poll } from "./api.js";
+import { address, card, html, show } from "./dom.js";
+import { verdictRow } from "./feed.js";
+import { counted, when, whole } from "./format.js";
+
+const EVERY_MS = 10_000;
+const LISTED = 100;
+const MINUTES = { "15 minutes": 15, hour: 60, day: 24 * 60, week: 7 * 24 * 60 };
+const USUAL_MINUTES = "60";
+
+// A view is the page's address: `last` minutes or "all", or else `since` and `until`; and a `rule`.
+const given = (view) => new URLSearchParams(Object.entries(view).filter(([, value]) => value));
+const addressOf = (view) => address("broken", given(view));
+
+/** A deadline of days breaks long after its event, so recent times go by when it was logged. */
+function pathOf({ last, since, until, rule }) {
+  const recent = last > 0 && { since: new Date(Date.now() - last * 60_000).toJSON(), by: "log" };
+  return `v1/failures?${given({ since, until, ...recent, rule, limit: LISTED })}`;
+}
+
+function timeInput(name, label, time) {
+  const input = html("input", { type: "datetime-local", step: "1", name });
+  const date = new Date(time);
+  input.valueAsNumber = Math.floor(date / 1000) * 1000 - date.getTimezoneOffset() * 60_000;
+  return html("label", label, input);
+}
+
+function ranges(view) {
+  const preset = (text, last) =>
+    html("a", { href: addressOf({ rule: view.rule, last }), "aria-current": view.last === last }, text);
+  function onsubmit(event) {
+    event.preventDefault();
+    const time = (name) => new Date(event.target.elements[name].value).toJSON();
+    location.hash = addressOf({ rule: view.rule, since: time("since"), until: time("until") });
+  }
+  return html(
+    "form.ranges",
+    { onsubmit },
+    Object.entries(MINUTES).map(([text, minutes]) => preset(`Last ${text}`, String(minutes))),
+    preset("All", "all"),
+    timeInput("since", "Events from", view.since),
+    timeInput("until", "until", view.until),
+    html("button", "Show"),
+    html("span.note", Intl.DateTimeFormat().resolvedOptions().timeZone),
+  );
+}
+
+function ruleTable(counts, view, rules) {
+  const number = (kind, count) => html(`td.number.${count > 0 ? kind : "zero"}`, whole(count));
+  const row = (each) =>
+    html(
+      each.rule === view.rule ? "tr.chosen" : "tr",
+      html(
+        "td",
+        html("b", html("a", { href: addressOf({ ...view, rule: each.rule }) }, each.rule)),
+        html("p.described", rules.get(each.rule)?.description),
+      ),
+      html("td.note", when(each)),
+      number("broken", each.broken),
+      number("undecided", each.undecided),
+    );
+  const headings = [html("th", "rule"), html("th", "latest"), html("th.number", "broken"), html("th.number", "undecided")];
+  return [
+    html("table", html("thead", html("tr", headings)), html("tbody", counts.slice(0, LISTED).map(row))),
+    counts.length > LISTED && html("p.note", `and ${counted(counts.length - LISTED, "more rule")}`),
+  ];
+}
+
+function headline({ rules, notes }) {
+  const total = (kind) => rules.reduce((sum, each) => sum + each[kind], 0);
+  const partial = notes.length > 0;
+  if (rules.length === 0) {
+    return [html(`span.dot.${partial ? "behind" : "well"}`), html("h1", partial ? "Not known" : "No verdict is broken or undecided")];
+  }
+  const text = `${whole(total("broken"))} broken and ${whole(total("undecided"))} undecided, in ${counted(rules.length, "rule")}`;
+  return [html(`span.dot.${total("broken") > 0 ? "broken" : "undecided"}`), html("h1", partial && "At least ", text)];
+}
+
+/** The oldest epoch of a list may have been cut, so it is shown again unless it fills the list. */
+function earlier(newest, view) {
+  const oldest = newest.at(-1);
+  if (newest.length < LISTED || !oldest.time) return null;
+  const until = new Date(Date.parse(oldest.time) + (newest[0].epoch > oldest.epoch ? 1 : 0)).toJSON();
+  return html("li", html("a.explain", { href: addressOf({ rule: view.rule, until }) }, "Earlier ones"));
+}
+
+export function brokenPage(signal, argument) {
+  const view = Object.fromEntries(new URLSearchParams(argument));
+  const banner = html("div.banner", { role: "status" }, "Reading the log…");
+  const [byRule, list] = [html("div.by-rule"), html("ol.feed", { "data-empty": "None." })];
+  const allRules = view.rule && html("a.explain", { href: addressOf({ ...view, rule: null }) }, "All rules");
+  const page = html(
+    "div.page",
+    banner,
+    html("div.halves", card("By rule", null, byRule), card(view.rule ?? "Newest first", allRules, list)),
+  );
+
+  async function onAnswer(answer) {
+    const rules = await catalog(Math.max(0, ...answer.newest.map((each) => each.version))).catch(() => new Map());
+    page.classList.remove("stale");
+    show(banner, headline(answer), answer.notes.map((note) => html("span.complaint", note)));
+    show(byRule, ruleTable(answer.rules, view, rules));
+    // Rows hold still under the pointer, or nobody could click one.
+    if (!list.matches(":has(li:hover), :focus-within")) {
+      show(list, answer.newest.map((each) => verdictRow(each, rules)), earlier(answer.newest, view));
+    }
+  }
+
+  function onFailure(error) {
+    page.classList.add("stale");
+    show(banner, html("span.dot.absent"), html("h1", "The log was not read"), html("span.complaint", error.message));
+  }
+
+  get("v1/schema", signal).then((schema) => {
+    if (schema.epoch_ms) {
+      if (!view.since && !view.until) view.last ??= USUAL_MINUTES;
+      banner.after(ranges(view));
+    }
+    poll(() => pathOf(view), EVERY_MS, signal, { onAnswer, onFailure });
+  }, onFailure);
+  return page;
+}
