@@ -14,9 +14,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.ServiceLoader.Provider;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import obligo.language.BadRules;
@@ -70,7 +72,7 @@ public final class Obligo {
   static int run(OutputStream results, String... arguments) {
     var output = new StandardOutput(results);
     System.setOut(new PrintStream(new BufferedOutputStream(output), true, StandardCharsets.UTF_8));
-    int status = commandLine().execute(arguments);
+    int status = commandLine(neededFor(arguments)).execute(arguments);
     System.out.flush();
     Optional<IOException> loss = output.loss();
     loss.ifPresent(
@@ -80,8 +82,23 @@ public final class Obligo {
 
   /** Every command, ready to execute. */
   public static CommandLine commandLine() {
+    return commandLine(neededFor());
+  }
+
+  /** To describe every command to picocli takes longer than most commands do. */
+  private static List<Provider<Subcommand>> neededFor(String... arguments) {
+    List<Provider<Subcommand>> all = ServiceLoader.load(Subcommand.class).stream().toList();
+    String name = arguments.length == 0 || arguments[0].equals("completion") ? "" : arguments[0];
+    List<Provider<Subcommand>> named =
+        all.stream()
+            .filter(it -> it.type().getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return named.isEmpty() ? all : named;
+  }
+
+  private static CommandLine commandLine(List<Provider<Subcommand>> commands) {
     var line = new CommandLine(new Obligo());
-    ServiceLoader.load(Subcommand.class).stream()
+    commands.stream()
         .sorted(Comparator.comparing(command -> !isForOperators(command.type())))
         .forEach(command -> line.addSubcommand(command.get()));
     line.getCommandSpec().version("obligo " + version()).usageMessage().footer(FOOTER);

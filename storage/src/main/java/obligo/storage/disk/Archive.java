@@ -113,7 +113,7 @@ public final class Archive implements AutoCloseable {
     this.growing = new Index(sealed.end().count());
     this.last = sealed.end().position();
     this.out = new FileOutputStream(disk.chunkFile(growing.first()).toFile());
-    summaries = new ArchiveIndex(disk, from -> read(runFrom(from, SCAN_BYTES)));
+    summaries = new ArchiveIndex(disk, from -> blocksFrom(from, SCAN_BYTES));
     summaries.follow(sealed);
   }
 

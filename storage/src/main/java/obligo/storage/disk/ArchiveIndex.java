@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import obligo.formats.VerdictBlock;
+import obligo.model.Epochs;
 import obligo.model.Verdict;
 import obligo.storage.StoredBlock;
 import obligo.storage.VerdictProbe;
@@ -107,7 +108,12 @@ final class ArchiveIndex implements AutoCloseable {
     FileSummary.Subject subject = subject(file);
     var summary = new FileSummary();
     var keys = new KeyPages(0);
-    if (file.isChunk()) {
+    if (disk.isLost(file)) {
+      // Another replica's copy may yet take its place, so nothing is ruled out.
+      for (Verdict kind : Verdict.values()) {
+        summary.epochsOf(kind).add(0, Epochs.FOREVER);
+      }
+    } else if (file.isChunk()) {
       var counted = new LongSummaryStatistics();
       scan(file, summary, counted);
       if (counted.getCount() > 0) {

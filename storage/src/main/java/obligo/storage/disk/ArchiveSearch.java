@@ -43,7 +43,9 @@ final class ArchiveSearch {
     for (ArchiveFile file : backward ? files.reversed() : files) {
       if (file.end() > catalog.first().count() && wanted.test(file)) {
         Optional<ArchiveFile> chunk =
-            file.isChunk() ? Optional.of(file) : find(listedIn(file), backward, wanted);
+            file.isChunk() || disk.isLost(file)
+                ? Optional.of(file)
+                : find(listedIn(file), backward, wanted);
         if (chunk.isPresent()) {
           return chunk;
         }
