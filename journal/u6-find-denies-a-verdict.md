@@ -18,3 +18,5 @@ from the journals when the instance was decided, and searches the log there. It 
 **What is left.** A verdict that `explain` does not find stays `unknown`: one whose story the journals no longer have, or one that was logged far from the epoch that decided it. An index by node and epoch
 would not bound that search, since a chunk may hold verdicts of any earlier epoch. It would take an entry for each instance.
 `LogSearchTest.aVerdictThatWasLoggedLongAfterItWasDecidedIsFound` shows it, and is expected to fail.
+
+[An index](an-index-of-the-log.md) has since replaced this search.

@@ -1,6 +1,7 @@
 package obligo.cli;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ public final class ConnectionOptions {
 
   public Endpoints endpoints() throws IOException {
     if (data != null && urls.isEmpty() && tokenFile == null) {
+      // The JDK's HTTP client takes a fifth of a second to load, as does the deployment's parser.
+      Thread.ofPlatform().daemon().start(() -> HttpClient.newHttpClient().close());
       return Connection.to(new DataFolder(data)).any();
     }
     if (data != null || urls.isEmpty() || tokenFile == null) {

@@ -160,6 +160,7 @@ class ConsoleTest {
     browser.open(URI.create(home + "#/broken"));
     browser.enter("#token", cluster.token);
     browser.sees(".by-rule tbody tr", "answered");
+    browser.sees(".health:not([hidden])", "Behind: b");
     browser.sees(".feed li:last-child", "askid2");
     browser.click(".feed li:last-child .explain a");
     browser.sees(".lane .decided", "broken");

@@ -4,8 +4,11 @@ import { catalog, get, poll } from "./api.js";
 import { address, card, html, show } from "./dom.js";
 import { verdictRow } from "./feed.js";
 import { counted, when, whole } from "./format.js";
+import { summary } from "./health.js";
 
 const EVERY_MS = 10_000;
+// A longer time may take each partition a second to read.
+const LONGER_EVERY_MS = 120_000;
 const LISTED = 100;
 const MINUTES = { "15 minutes": 15, hour: 60, day: 24 * 60, week: 7 * 24 * 60 };
 const USUAL_MINUTES = "60";
@@ -83,7 +86,21 @@ function earlier(newest, view) {
   const oldest = newest.at(-1);
   if (newest.length < LISTED || !oldest.time) return null;
   const until = new Date(Date.parse(oldest.time) + (newest[0].epoch > oldest.epoch ? 1 : 0)).toJSON();
-  return html("li", html("a.explain", { href: addressOf({ rule: view.rule, until }) }, "Earlier ones"));
+  return html("li", html("a.explain", { href: addressOf({ rule: view.rule, since: view.since, until }) }, "Earlier ones"));
+}
+
+/** An empty list is no good news while verdicts wait. */
+function health(signal) {
+  const line = html("p.complaint.health", { hidden: true });
+  function say({ level, text }) {
+    line.hidden = level === "well" || level === "closed";
+    show(line, html("a", { href: "#/" }, `${text}. Recent verdicts may still be missing.`));
+  }
+  poll("v1/overview", EVERY_MS, signal, {
+    onAnswer: (overview) => say(summary(overview)),
+    onFailure: () => say({ text: "The cluster's health is not known" }),
+  });
+  return line;
 }
 
 export function brokenPage(signal, argument) {
@@ -94,6 +111,7 @@ export function brokenPage(signal, argument) {
   const page = html(
     "div.page",
     banner,
+    health(signal),
     html("div.halves", card("By rule", null, byRule), card(view.rule ?? "Newest first", allRules, list)),
   );
 
@@ -118,7 +136,7 @@ export function brokenPage(signal, argument) {
       if (!view.since && !view.until) view.last ??= USUAL_MINUTES;
       banner.after(ranges(view));
     }
-    poll(() => pathOf(view), EVERY_MS, signal, { onAnswer, onFailure });
+    poll(() => pathOf(view), view.last <= 60 ? EVERY_MS : LONGER_EVERY_MS, signal, { onAnswer, onFailure });
   }, onFailure);
   return page;
 }
