@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
-import obligo.language.Literal;
 import obligo.model.DeclaredType;
 import obligo.model.Event;
 import obligo.model.EventType;
@@ -43,9 +42,17 @@ public record Projection(EventType type, List<Field> fields, EventType packed) {
       if (from.get(i).isAbsentIn(source)) {
         to.get(i).leaveOutOf(blank);
       } else {
-        Literal.of(source, from.get(i)).putIn(blank, to.get(i));
+        copy(source, from.get(i), blank, to.get(i).slot());
       }
     }
     return blank;
+  }
+
+  private static void copy(Event source, Field field, Event blank, int slot) {
+    switch (field.type()) {
+      case INT, BOOL, NODE -> blank.words()[slot] = source.words()[field.slot()];
+      case UUID -> System.arraycopy(source.words(), field.slot(), blank.words(), slot, 2);
+      case TEXT -> blank.texts()[slot] = source.texts()[field.slot()];
+    }
   }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Event;
+import obligo.model.Field;
+import obligo.model.FieldType;
 
 /** The exact values of a key, or of a query's arguments. Nobody changes the arrays. */
 public record Values(long[] words, String[] texts) {
@@ -25,6 +27,11 @@ public record Values(long[] words, String[] texts) {
     @Override
     public void text(String text) {
       texts.add(text);
+    }
+
+    /** Where the next value of such a field would be. */
+    int nextSlot(Field field) {
+      return field.type() == FieldType.TEXT ? texts.size() : words.size();
     }
 
     public Values build() {

@@ -8,6 +8,11 @@ public interface Answerer {
   interface Reply {
     void send(Answers answers);
 
+    /** Sends an answer with no match and no gap, as most are. */
+    default void sendSilence(Coverage coverage) {
+      send(Answers.silence(coverage));
+    }
+
     /**
      * Sends one more answer and gives the batch up, for want of room. The asker soon asks for the
      * rest. False if this asker cannot, in which case nothing is sent.

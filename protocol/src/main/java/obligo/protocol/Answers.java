@@ -20,6 +20,10 @@ import obligo.model.Epochs;
  * @param gaps those that no earlier answer to this batch has told
  */
 public record Answers(Matches matches, List<Gap> gaps, Coverage coverage) {
+  public static Answers silence(Coverage coverage) {
+    return new Answers(new Matches(), List.of(), coverage);
+  }
+
   /** Whether it has a match beyond its coverage. */
   public boolean isAhead() {
     for (int row = 0; row < matches.size(); row++) {

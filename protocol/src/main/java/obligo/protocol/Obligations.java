@@ -2,7 +2,6 @@ package obligo.protocol;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * place, in a window of epochs. In a <b>mixed</b> batch, which only a hub can be asked, each row
  * has a place of its own. Nobody changes a batch once it has been asked.
  *
+ * <p>Neighbouring rows with one key and place are a <b>bundle</b>. An owner puts all that an event
+ * asks about a key at a place into one, so that it is routed, sent and looked up once.
+ *
  * <pre>
- * row | key, high 64 | question 24, bits of a prefix 6, flags 2, key, low 32 | from 64 | to 64 |
+ * row | key, high 64 | unused 24, bits of a prefix 6, flags 2, key, low 32 | from 64 | to 64 |
  * </pre>
  */
 public final class Obligations {
@@ -27,18 +29,15 @@ public final class Obligations {
   private static final long DUE_AT_END = 1L << 32;
   private static final long NEEDS_ANY = 1L << 33;
   private static final int PREFIX_SHIFT = 34;
-  private static final int QUESTION_SHIFT = 40;
-
-  /** So few questions are searched one by one. */
-  private static final int FEW = 8;
+  private static final long KEY_BITS = ~(DUE_AT_END | NEEDS_ANY);
+  private static final Question[] NO_QUESTIONS = {};
 
   private final boolean isMixed;
-  private final List<Question> questions = new ArrayList<>(2);
 
-  /** An open hash table of the first so many questions' numbers, plus one. */
-  private int @Nullable [] numbers;
+  /** Null until somebody wants its questions numbered. */
+  private @Nullable QuestionNumbers numbers;
 
-  private int hashed;
+  private Question[] questions = NO_QUESTIONS;
   private long[] words = NO_WORDS;
   private @Nullable Values @Nullable [] arguments;
   private int @Nullable [][] places;
@@ -68,53 +67,46 @@ public final class Obligations {
   public void reserve(int rows) {
     if (rows * WIDTH > words.length) {
       words = Arrays.copyOf(words, rows * WIDTH);
+      questions = Arrays.copyOf(questions, rows);
     }
   }
 
   /** The number of a question in this batch. It is added if it is new. */
   public int number(Question question) {
-    if (questions.size() <= FEW) {
-      int known = questions.indexOf(question);
-      return known >= 0 ? known : append(question);
-    }
-    if (numbers == null || 2 * questions.size() > numbers.length) {
-      numbers = new int[8 * Integer.highestOneBit(questions.size())];
-      hashed = 0;
-    }
-    for (; hashed < questions.size(); hashed++) {
-      numbers[find(numbers, questions.get(hashed))] = hashed + 1;
-    }
-    int known = numbers[find(numbers, question)] - 1;
-    return known >= 0 ? known : append(question);
+    return numbers().numberOf(question);
   }
 
-  private int find(int[] table, Question question) {
-    int at = HashCommon.mix(question.hashCode()) & (table.length - 1);
-    while (table[at] != 0 && !questions.get(table[at] - 1).equals(question)) {
-      at = (at + 1) & (table.length - 1);
+  private QuestionNumbers numbers() {
+    if (numbers == null) {
+      numbers = new QuestionNumbers();
     }
-    return at;
+    numbers.follow(questions, size);
+    return numbers;
   }
 
   /** Numbers a question that the batch is known to lack. */
   int append(Question question) {
-    questions.add(question);
-    return questions.size() - 1;
+    return numbers().append(question);
+  }
+
+  /** Adds a row by its question's {@link #number}. */
+  public int add(int question, long keyHigh, long keyLow, Values values, long from, long to) {
+    return add(numbers().addRow(question), keyHigh, keyLow, values, from, to);
   }
 
   /**
    * Adds a row and returns its number. The window has {@code 0 <= from <= to}, and {@code to} may
    * be {@link obligo.model.Epochs#FOREVER}.
    */
-  public int add(int question, long keyHigh, long keyLow, Values values, long from, long to) {
+  public int add(Question question, long keyHigh, long keyLow, Values values, long from, long to) {
     int at = size * WIDTH;
     if (at == words.length) {
       reserve(Math.max(4, 2 * size));
     }
-    long needsAny = questions.get(question).need() == Need.ANY ? NEEDS_ANY : 0;
+    questions[size] = question;
+    long needsAny = question.need() == Need.ANY ? NEEDS_ANY : 0;
     words[at] = keyHigh;
-    words[at + 1] =
-        (long) question << QUESTION_SHIFT | needsAny | Integer.toUnsignedLong((int) keyLow);
+    words[at + 1] = needsAny | Integer.toUnsignedLong((int) keyLow);
     setWindow(size, from, to);
     if (!values.isEmpty()) {
       if (arguments == null || size >= arguments.length) {
@@ -253,7 +245,7 @@ public final class Obligations {
   }
 
   public List<Question> questions() {
-    return questions;
+    return numbers().all();
   }
 
   public int size() {
@@ -262,11 +254,33 @@ public final class Obligations {
 
   /** The place of a row's question in {@link #questions}. */
   public int question(int row) {
-    return (int) (words[row * WIDTH + 1] >>> QUESTION_SHIFT);
+    return numbers().ofRow(row);
+  }
+
+  public Question questionOf(int row) {
+    return questions[row];
+  }
+
+  /** Whether a row has the key, or the prefix, and the place of the row before it. */
+  public boolean continuesBundle(int row) {
+    int at = row * WIDTH;
+    return row > 0
+        && words[at] == words[at - WIDTH]
+        && ((words[at + 1] ^ words[at + 1 - WIDTH]) & KEY_BITS) == 0
+        && (places == null || Arrays.equals(places[row], places[row - 1]));
+  }
+
+  /** The row after the last of this row's bundle. */
+  public int bundleEnd(int row) {
+    int end = row + 1;
+    while (end < size && continuesBundle(end)) {
+      end++;
+    }
+    return end;
   }
 
   public Need need(int row) {
-    return needsAny(row) ? Need.ANY : questions.get(question(row)).need();
+    return needsAny(row) ? Need.ANY : questions[row].need();
   }
 
   /** Whether a row's need is {@link Need#ANY}, without a look at its question. */

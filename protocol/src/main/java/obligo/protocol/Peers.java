@@ -6,6 +6,11 @@ public interface Peers {
   interface Listener {
     void answered(Answers answers);
 
+    /** Takes an answer with no match and no gap, as most are. */
+    default void heardSilence(Coverage coverage) {
+      answered(Answers.silence(coverage));
+    }
+
     /**
      * The hub that was asked is lost. Forget all that it answered: the batch is being asked again
      * from its start. It is never called for a batch that was asked of a node.

@@ -23,8 +23,10 @@ import obligo.planner.RulePlan;
  * numbers. They know it by a hash of its content, and never by the version of the rules.
  */
 public final class Vocabulary {
+  private static final int NEEDS = Need.values().length;
+
   static final int ABSENT = -1;
-  static final Vocabulary EMPTY = new Vocabulary(List.of());
+  static final Vocabulary EMPTY = new Vocabulary(new Question[0], List.of());
 
   /** {@code offset} is the window's first epoch, counted from the instance's. */
   record Entry(Question question, long epochs, boolean isDueAtEnd, long layout, long offset) {}
@@ -33,7 +35,11 @@ public final class Vocabulary {
   private final Map<Question, IntList> byQuestion = new HashMap<>();
   private final long id;
 
-  private Vocabulary(List<Entry> entries) {
+  /** By query, and then by need. */
+  private final Question[] questions;
+
+  private Vocabulary(Question[] questions, List<Entry> entries) {
+    this.questions = questions;
     this.entries = entries;
     var hash = new Check();
     for (int number = 0; number < entries.size(); number++) {
@@ -50,25 +56,40 @@ public final class Vocabulary {
   }
 
   public static Vocabulary of(Plan plan) {
+    Question[] questions =
+        plan.queries().stream()
+            .flatMap(
+                query ->
+                    Stream.of(Need.values())
+                        .map(need -> new Question(query.name(), need, false, query)))
+            .toArray(Question[]::new);
     Set<Entry> entries = new LinkedHashSet<>();
     for (RulePlan rule : plan.rules()) {
       Stream.concat(rule.lookups().stream(), rule.steps().templates().stream())
           .filter(lookup -> lookup.first() <= lookup.last() && Math.abs(lookup.first()) < FOREVER)
-          .forEach(lookup -> entries.add(entryOf(lookup)));
+          .forEach(lookup -> entries.add(entryOf(lookup, questions)));
     }
-    return new Vocabulary(new ArrayList<>(entries));
+    return new Vocabulary(questions, new ArrayList<>(entries));
   }
 
-  private static Entry entryOf(Lookup lookup) {
+  private static Entry entryOf(Lookup lookup, Question[] questions) {
     Event arguments = lookup.parameters().fields().packed().blank();
     return new Entry(
-        new Question(lookup.query().name(), lookup.need()),
+        questions[lookup.query().id() * NEEDS + lookup.need().ordinal()],
         lookup.last() == FOREVER ? 0 : lookup.last() - lookup.first() + 1,
         lookup.isDueAtEnd() || lookup.need() == Need.ANY,
         ValuesCodec.layoutOf(
             arguments.words().length + (lookup.parameters().positioned() ? 3 : 0),
             arguments.texts().length),
         lookup.first());
+  }
+
+  /**
+   * The one object for a need and the query with this {@linkplain obligo.planner.Query#id id} in
+   * its plan.
+   */
+  public Question question(int query, Need need) {
+    return questions[query * NEEDS + need.ordinal()];
   }
 
   long id() {
