@@ -2,11 +2,11 @@ package obligo.engine.catchup;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import obligo.engine.live.Chosen;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.OpenInstance;
@@ -130,6 +130,7 @@ public final class EventOwner {
     boolean isLeft = false;
     if (mayOpenOld || pending.firstIncomplete() >= oldBefore) {
       isLeft = repeat(budget / 2, () -> declareSome(end, budget / 2, nowMs));
+      paths.openChosen();
     }
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
@@ -279,7 +280,7 @@ public final class EventOwner {
     if (instances == null) {
       return 1;
     }
-    var chosen = new IntArrayList();
+    var chosen = new Chosen(instances, entriesAndRules.size() / 2);
     for (int i = 0; i < entriesAndRules.size(); i += 2) {
       int entry = entriesAndRules.getInt(i);
       int rule = entriesAndRules.getInt(i + 1);
@@ -288,13 +289,13 @@ public final class EventOwner {
           && instances.isOpen(entry, slot)
           && !isDurable(epoch, rule)
           && (areAdmitted || paths.held.admit(versionAt(epoch), rule, epoch, entry))) {
-        chosen.add(entry);
-        chosen.add(slot);
+        chosen.add(entry, slot, rule);
       }
     }
-    List<Event> events = chosen.isEmpty() ? List.of() : eventsIfKept(epoch);
-    open(instances, events, chosen, areAdmitted && epoch >= firstOwnEpoch);
-    return 1L + events.size() + entriesAndRules.size() / 2;
+    chosen.events = chosen.size() == 0 ? List.of() : eventsIfKept(epoch);
+    open(chosen, areAdmitted && epoch >= firstOwnEpoch);
+    paths.openChosen();
+    return 1L + chosen.events.size() + entriesAndRules.size() / 2;
   }
 
   private int versionAt(long epoch) {
@@ -358,24 +359,25 @@ public final class EventOwner {
 
   private long open(Owed owed, int budget, boolean checksTriggers) {
     EpochInstances instances = pending.epochInstances(owed.epoch);
+    if (instances == null) {
+      owed.next = owed.end;
+      return 1;
+    }
     int version = versionAt(owed.epoch);
-    var chosen = new IntArrayList();
+    boolean mayBeDurable = owed.epoch < durable.before();
+    var chosen = new Chosen(instances, Math.min(budget, instances.instances()));
+    chosen.events = owed.events;
     long work = 1;
     for (; owed.next < owed.end && work < budget; owed.next++) {
       int entry = owed.next;
-      if (instances == null || !instances.isOpen(entry)) {
-        continue;
-      }
-      int index = instances.index(entry);
-      Event trigger = triggerAt(owed.epoch, index, owed.events);
-      boolean isLost =
-          checksTriggers && trigger != null && !pending.triggers(instances, entry, trigger);
-      for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++, work++) {
+      int slots = instances.isOpen(entry) ? instances.slots(entry) : 0;
+      boolean isLost = checksTriggers && slots > 0 && !hasItsTrigger(instances, entry, owed.events);
+      for (int slot = 0; slot < slots; slot++, work++) {
         int rule = instances.rule(entry, slot);
-        if (!instances.isOpen(entry, slot) || isDurable(owed.epoch, rule)) {
+        if (!instances.isOpen(entry, slot) || (mayBeDurable && isDurable(owed.epoch, rule))) {
           continue;
         }
-        if (trigger == null || isLost) {
+        if (isLost) {
           pending.decide(
               instances,
               entry,
@@ -383,32 +385,29 @@ public final class EventOwner {
               Verdict.UNDECIDED,
               new Evidence(null, PendingInstances.TRIGGER_LOST));
         } else if (paths.held.admit(version, rule, owed.epoch, entry)) {
-          chosen.add(entry);
-          chosen.add(slot);
+          chosen.add(entry, slot, rule);
         }
       }
     }
-    if (instances != null) {
-      open(instances, owed.events, chosen, !checksTriggers);
-    }
+    open(chosen, !checksTriggers);
     return work;
   }
 
-  /** {@code chosen} has an entry and then a slot for each instance. */
-  private void open(
-      EpochInstances instances, List<Event> events, IntList chosen, boolean mayBeLive) {
+  private boolean hasItsTrigger(EpochInstances instances, int entry, List<Event> events) {
+    Event trigger = triggerAt(instances.epoch(), instances.index(entry), events);
+    return trigger != null && pending.triggers(instances, entry, trigger);
+  }
+
+  private void open(Chosen chosen, boolean mayBeLive) {
     if (mayBeLive && limits.opensLive()) {
-      paths.open(instances, events, chosen);
+      paths.choose(chosen);
       return;
     }
-    long epoch = instances.epoch();
-    for (int at = 0; at < chosen.size(); at += 2) {
-      int entry = chosen.getInt(at);
-      int index = instances.index(entry);
-      int rule = instances.rule(entry, chosen.getInt(at + 1));
-      paths.jobs.add(
-          new OpenInstance(
-              epoch, entry, index, rule, requireNonNull(triggerAt(epoch, index, events))));
+    long epoch = chosen.declared.epoch();
+    for (int at = 0; at < chosen.size(); at++) {
+      int index = chosen.declared.index(chosen.entry(at));
+      Event trigger = requireNonNull(triggerAt(epoch, index, chosen.events));
+      paths.jobs.add(new OpenInstance(epoch, chosen.entry(at), index, chosen.rule(at), trigger));
     }
   }
 }

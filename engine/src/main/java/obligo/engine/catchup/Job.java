@@ -22,8 +22,11 @@ import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.model.Epochs;
 import obligo.model.Verdict;
+import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
+import obligo.protocol.Question;
+import obligo.protocol.Vocabulary;
 
 /**
  * Some open instances of one version of the rules, which ask their questions together. An instance
@@ -37,6 +40,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private final OwnerContext owner;
   private final int version;
   private final Plan plan;
+  private final Vocabulary vocabulary;
   private final Facts facts;
   private final Consumer<Job> whenWoken;
   private final InstanceRows rows = new InstanceRows();
@@ -66,6 +70,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     this.version = version;
     this.whenWoken = whenWoken;
     plan = owner.plans().version(version);
+    vocabulary = owner.plans().cache().vocabularyOf(plan);
     facts = owner.facts();
     lookups = new JobLookups(owner, rows);
   }
@@ -110,6 +115,10 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     Optional<RulePlan> remainder =
         owner.plans().inherited().remainderOf(instance.epoch(), instance.index(), rule);
     wake(rows.add(instance, remainder.orElse(rule)));
+  }
+
+  Question questionOf(Lookup lookup) {
+    return vocabulary.question(lookup.query().id(), lookup.need());
   }
 
   void grow(long bytes) {

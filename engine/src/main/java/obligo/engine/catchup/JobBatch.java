@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import obligo.engine.owner.AskedBatch;
+import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.SharedRows;
 import obligo.planner.Lookup;
 import obligo.planner.Values;
@@ -26,6 +27,7 @@ final class JobBatch implements Peers.Listener {
   final int participant;
 
   private final Job job;
+  private final KeptMatches kept = new KeptMatches();
 
   private final Alarms alarms = new Alarms();
 
@@ -41,8 +43,8 @@ final class JobBatch implements Peers.Listener {
   JobBatch(Job job, int participant, int[] nodes, boolean isPatient) {
     this.job = job;
     this.participant = participant;
-    asked = new AskedBatch(new Obligations(nodes));
-    unsent = new SharedRows(asked.obligations(), 0);
+    asked = new AskedBatch(new Obligations(nodes), kept);
+    unsent = new SharedRows(asked.obligations());
     if (isPatient) {
       asked.obligations().setPatient();
     } else {
@@ -52,7 +54,7 @@ final class JobBatch implements Peers.Listener {
 
   /** Returns the row that the instance is to read. It is an error to call this once it is sent. */
   int add(int instance, Lookup lookup, KeyDigest key, Values arguments, long from, long to) {
-    int question = asked.obligations().number(new Question(lookup.query().name(), lookup.need()));
+    Question question = job.questionOf(lookup);
     int row =
         Objects.requireNonNull(unsent)
             .add(
@@ -70,6 +72,10 @@ final class JobBatch implements Peers.Listener {
     readers.add(instance);
     openReaders++;
     return row;
+  }
+
+  long bytes() {
+    return asked.bytes() + kept.bytes();
   }
 
   void send(Peers peers) {
@@ -94,9 +100,9 @@ final class JobBatch implements Peers.Listener {
   @Override
   public void answered(Answers answers) {
     Coverage before = asked.coverage();
-    long bytes = asked.bytes();
+    long bytes = kept.bytes();
     asked.answered(answers);
-    job.grow(asked.bytes() - bytes);
+    job.grow(kept.bytes() - bytes);
     var touched = new BitSet();
     for (int i = 0; i < answers.matches().size(); i++) {
       touched.set(answers.matches().obligation(i));

@@ -1,11 +1,12 @@
 package obligo.engine.catchup;
 
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.live.CatchUp;
+import obligo.engine.live.Chosen;
 import obligo.engine.live.LiveContext;
 import obligo.engine.live.LivePath;
 import obligo.engine.owner.Awaited;
@@ -16,8 +17,6 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
-import obligo.model.Event;
-import obligo.verdicts.pending.EpochInstances;
 
 /**
  * Everywhere that a node's open instances are held in the heap: live, in jobs, parked, or held back
@@ -31,6 +30,7 @@ final class Paths {
   final ParkedInstances parked;
   final HeldRules held;
   private final LivePath live;
+  private final List<Chosen> chosen = new ArrayList<>();
   private final SlowLanes lanes;
   private final InstanceRoom room;
   private final Handover durable;
@@ -142,10 +142,24 @@ final class Paths {
     turnsEnded += anyEnded ? 1 : 0;
   }
 
-  /** See {@link LivePath#open}. */
-  void open(EpochInstances declared, List<Event> events, IntList chosen) {
+  /** Notes instances for the live path. Those of two consecutive epochs share their batches. */
+  void choose(Chosen more) {
+    long epoch = more.declared.epoch();
+    if (chosen.size() != 1
+        || chosen.getFirst().declared.epoch() != epoch - 1
+        || plans.rulebook().inForceAt(epoch).start() == epoch) {
+      openChosen();
+    }
+    if (more.size() > 0) {
+      chosen.add(more);
+    }
+  }
+
+  /** It is an error to judge anything while instances are chosen and not opened. */
+  void openChosen() {
     if (!chosen.isEmpty()) {
-      live.open(declared, events, chosen, nowMs);
+      live.open(chosen, nowMs);
+      chosen.clear();
     }
   }
 

@@ -16,11 +16,7 @@ final class Readings {
   }
 
   long bytes() {
-    return batches.stream()
-        .filter(Objects::nonNull)
-        .distinct()
-        .mapToLong(batch -> batch.asked.bytes())
-        .sum();
+    return batches.stream().filter(Objects::nonNull).distinct().mapToLong(JobBatch::bytes).sum();
   }
 
   void add(@Nullable JobBatch batch, int row) {

@@ -1,6 +1,7 @@
 package obligo.engine.live;
 
 import java.util.Objects;
+import obligo.engine.shapes.Outlook;
 import obligo.model.Epochs;
 
 /** What an instance's outlook says of it, given how far its batches have been answered. */
@@ -12,26 +13,34 @@ enum Glance {
   /** Some nodes are past its due epoch and others are not, so the evaluator must look. */
   UNSURE;
 
-  static Glance at(Slab slab, int instance, Outlook outlook) {
-    if (outlook.isProved) {
+  static Glance at(Slab slab, int instance, long outlook) {
+    if (Outlook.isProved(outlook)) {
       return PROVED;
     }
     int firstLink = slab.firstLink(instance);
-    long[] needs = outlook.needs;
-    if (needs != null) {
-      int slot = latestUnmet(slab, firstLink, needs);
-      if (slot == Slab.NONE) {
+    long epoch = slab.epochOf(instance);
+    long due = Epochs.plus(epoch, Outlook.due(outlook));
+    if (Outlook.hasNeeds(outlook)) {
+      int latest = Slab.NONE;
+      long its = Long.MIN_VALUE;
+      for (int needs = Outlook.needs(outlook); needs != 0; needs &= needs - 1) {
+        int link = firstLink + Integer.numberOfTrailingZeros(needs);
+        long needed = Math.min(due, slab.shapes.lastRead(slab.lookupOf(link), epoch));
+        if (needed > its && batchOf(slab, link).answeredThrough(slab.obligationOf(link)) < needed) {
+          latest = link;
+          its = needed;
+        }
+      }
+      if (latest == Slab.NONE) {
         return PROVED;
-      } else if (outlook.hasOneProof) {
+      } else if (Outlook.hasOneProof(outlook)) {
         // All needs must be met, so one alarm will do.
-        batchOf(slab, firstLink + slot)
-            .setAlarm(slab.epoch + needs[slot], instance, slab.newStamp(instance));
+        batchOf(slab, latest).setAlarm(its, instance, slab.newStamp(instance));
         return ASLEEP;
       }
     }
-    long due = Epochs.plus(slab.epoch, outlook.due);
-    for (int slot = 0; slot < slab.shape[instance].lookups.length; slot++) {
-      if (batchOf(slab, firstLink + slot).through() >= due) {
+    for (int link = firstLink; link < slab.endOfLinks(instance); link++) {
+      if (batchOf(slab, link).through() >= due) {
         return UNSURE;
       }
     }
@@ -39,33 +48,17 @@ enum Glance {
     return ASLEEP;
   }
 
-  private static int latestUnmet(Slab slab, int firstLink, long[] needs) {
-    int latest = Slab.NONE;
-    long its = Outlook.NOTHING;
-    for (int slot = 0, link = firstLink; slot < needs.length; slot++, link++) {
-      if (needs[slot] > its
-          && batchOf(slab, link).answeredThrough(slab.obligationOf(link))
-              < slab.epoch + needs[slot]) {
-        latest = slot;
-        its = needs[slot];
-      }
-    }
-    return latest;
-  }
-
   /**
    * While some nodes are past the due epoch and others are late, each answer wakes the instance.
    */
   static void awaitAnySlot(Slab slab, int instance, long due) {
     int stamp = slab.newStamp(instance);
-    int link = slab.firstLink(instance);
-    for (LiveLookup lookup : slab.shape[instance].lookups) {
+    for (int link = slab.firstLink(instance); link < slab.endOfLinks(instance); link++) {
       SlabBatch batch = slab.batchOf(link);
-      long last = slab.lastRead(lookup);
+      long last = slab.shapes.lastRead(slab.lookupOf(link), slab.epochOf(instance));
       if (batch != null && batch.answeredThrough(slab.obligationOf(link)) < last) {
         batch.setAlarm(Math.min(due, last), instance, stamp);
       }
-      link++;
     }
   }
 

@@ -1,16 +1,19 @@
 package obligo.engine.live;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.shapes.Outlooks;
+import obligo.engine.shapes.Shapes;
+import obligo.engine.shapes.Tabling;
 import obligo.model.Prefetch;
 import obligo.protocol.Matches;
 
 /**
  * The matches and alarms that have come for all of a node's slabs, and have not reached their
- * instances yet. The way from a match to its outlook has five steps, and each is likely to miss the
- * processor's cache. Taking one step for many matches at a time lets those misses overlap.
+ * instances yet. Each step from a match to its instance is likely to miss the processor's cache.
+ * Taking one step for many matches at a time lets those misses overlap.
  *
  * <p>Coverage does not wait here. So it is an error to judge an instance unless this is empty.
  */
@@ -18,25 +21,32 @@ final class Inbox {
   /** Room for more matches than this is given back after use. */
   private static final int KEPT_ROOM = 1 << 15;
 
-  private final InstanceRoom room;
+  private final LiveContext context;
   private final CatchUp catchUp;
-  private List<SlabBatch> batches = new ArrayList<>();
   private final List<SlabBatch> ringing = new ArrayList<>();
   private final int[] found = new int[Prefetch.BUNCH];
+
+  /** For each answer its batch, and for each match its answer. */
+  private final List<SlabBatch> batches = new ArrayList<>();
+
+  private final IntArrayList answers = new IntArrayList();
   private Matches matches = new Matches();
 
   /** Whether the last match woke all its readers for the evaluator, so the next need not. */
   private boolean areAllWoken;
 
-  Inbox(InstanceRoom room, CatchUp catchUp) {
-    this.room = room;
+  Inbox(LiveContext context, CatchUp catchUp) {
+    this.context = context;
     this.catchUp = catchUp;
   }
 
   void add(SlabBatch batch, Matches news) {
     for (int i = 0; i < news.size(); i++) {
-      batches.add(batch);
+      answers.add(batches.size());
       matches.add(news.obligation(i), news.node(i), news.epoch(i), news.value(i), news.report(i));
+    }
+    if (news.size() > 0) {
+      batches.add(batch);
     }
   }
 
@@ -48,104 +58,140 @@ final class Inbox {
     return batches.isEmpty() && ringing.isEmpty();
   }
 
-  /** Moves on the outlooks of the instances that have news, and wakes those instances. */
+  /** Gives instances their news, and decides those that a match alone does. */
   void open() {
-    areAllWoken = false;
-    for (int from = 0; from < batches.size(); from += Prefetch.BUNCH) {
-      int count = Math.min(Prefetch.BUNCH, batches.size() - from);
-      prefetch(from, count);
-      for (int at = from; at < from + count; at++) {
-        SlabBatch batch = batches.get(at);
-        if (matches.isDeclined(at)) {
-          handOnReaders(batch, matches.obligation(at));
-        } else if (!areAllWoken || batch != batches.get(at - 1) || !isOfTheRowBefore(at)) {
-          tellReaders(batch, at);
-        } else {
-          // Or a hot key would cost its readers times its matches, before any rule is charged.
-          keep(batch, at);
-        }
-      }
+    if (!batches.isEmpty()) {
+      openMatches();
     }
-    if (batches.size() > KEPT_ROOM) {
-      batches = new ArrayList<>();
-      matches = new Matches();
-    }
-    batches.clear();
-    matches.clear();
     long sum = 0;
     for (int i = 0; i < ringing.size(); i++) {
       sum += ringing.get(i).prefetch();
     }
     Prefetch.keep(sum);
-    ringing.forEach(SlabBatch::ring);
+    for (int i = 0; i < ringing.size(); i++) {
+      ringing.get(i).ring();
+    }
     ringing.clear();
   }
 
-  private void handOnReaders(SlabBatch batch, int row) {
-    Slab slab = batch.slab;
-    for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
-      int instance = slab.instanceOf(link);
-      if (slab.isOpen(instance)) {
-        catchUp.take(slab.instance(instance));
-        slab.leave(instance, InstanceState.CATCH_UP);
+  private void openMatches() {
+    areAllWoken = false;
+    for (int from = 0; from < matches.size(); from += Prefetch.BUNCH) {
+      int count = Math.min(Prefetch.BUNCH, matches.size() - from);
+      prefetch(from, count);
+      for (int at = from; at < from + count; at++) {
+        if (matches.isDeclined(at)) {
+          handOnReaders(batchOf(at), matches.obligation(at));
+        } else if (areAllWoken && isOfTheRowBefore(at)) {
+          // Or a hot key would cost its readers times its matches, before any rule is charged.
+          keep(batchOf(at), at);
+        } else {
+          tellReaders(batchOf(at), at);
+        }
       }
     }
+    matches = matches.size() > KEPT_ROOM ? new Matches() : matches;
+    matches.clear();
+    batches.clear();
+    answers.clear();
+    answers.trim(KEPT_ROOM);
+  }
+
+  private SlabBatch batchOf(int at) {
+    return batches.get(answers.getInt(at));
   }
 
   private boolean isOfTheRowBefore(int at) {
-    return matches.obligation(at) == matches.obligation(at - 1);
+    return answers.getInt(at) == answers.getInt(at - 1)
+        && matches.obligation(at) == matches.obligation(at - 1);
   }
 
   private void prefetch(int from, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      SlabBatch batch = batches.get(from + i);
+      SlabBatch batch = batchOf(from + i);
       found[i] = batch.newestReader(matches.obligation(from + i));
-      sum += batch.slab.prefetch();
+    }
+    for (int answer = answers.getInt(from); answer <= answers.getInt(from + count - 1); answer++) {
+      sum += batches.get(answer).slab.prefetch();
     }
     for (int i = 0; i < count; i++) {
-      found[i] = batches.get(from + i).slab.instanceOf(found[i]);
+      Slab slab = batchOf(from + i).slab;
+      sum += slab.earlierReader(found[i]);
     }
     for (int i = 0; i < count; i++) {
-      Slab slab = batches.get(from + i).slab;
-      sum += slab.entry(found[i]) + (slab.outlook[found[i]] == null ? 0 : 1);
+      Slab slab = batchOf(from + i).slab;
+      sum += slab.shapes.slot(slab.lookupOf(found[i]));
+      int instance = slab.instanceOf(found[i]);
+      sum += slab.entry(instance) + slab.path[instance];
+      found[i] = instance;
     }
     for (int i = 0; i < count; i++) {
-      Outlook outlook = batches.get(from + i).slab.outlook[found[i]];
-      sum += outlook == null ? 0 : outlook.prefetch();
+      sum += batchOf(from + i).slab.prefetchPending(found[i]);
     }
     Prefetch.keep(sum);
+  }
+
+  private void handOnReaders(SlabBatch batch, int row) {
+    Slab slab = batch.slab;
+    for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
+      if (slab.isOpen(slab.instanceOf(link))) {
+        slab.handOn(slab.instanceOf(link), InstanceState.CATCH_UP, catchUp::take);
+      }
+    }
   }
 
   private void tellReaders(SlabBatch batch, int at) {
     Slab slab = batch.slab;
     boolean isNeeded = false;
-    boolean anyHasAnOutlook = false;
+    areAllWoken = true;
     int link = batch.newestReader(matches.obligation(at));
     for (; link != Slab.NONE; link = slab.earlierReader(link)) {
       int instance = slab.instanceOf(link);
-      if (!slab.readsOn(instance)) {
-        continue;
+      if (slab.isOpen(instance)) {
+        tell(slab, instance, link, at);
+        isNeeded |= slab.isOpen(instance);
       }
-      Outlook outlook = slab.outlook[instance];
-      if (outlook != null) {
-        int slot = link - slab.firstLink(instance);
-        long offset = matches.epoch(at) - slab.epoch;
-        slab.outlook[instance] = outlook.tree.after(outlook, slot, offset, matches.value(at));
-      }
-      slab.wake(instance);
-      isNeeded |= slab.readsOn(instance);
-      anyHasAnOutlook |= slab.outlook[instance] != null;
     }
-    areAllWoken = isNeeded && !anyHasAnOutlook;
+    areAllWoken &= isNeeded;
     if (isNeeded) {
       keep(batch, at);
     }
   }
 
+  private void tell(Slab slab, int instance, int link, int at) {
+    Shapes shapes = slab.shapes;
+    int lookup = slab.lookupOf(link);
+    Tabling tabling = shapes.tabling(lookup);
+    long path = slab.path[instance];
+    long offset = matches.epoch(at) - slab.epochOf(instance);
+    long value = matches.value(at);
+    offset = tabling == Tabling.STATE ? Math.max(offset, shapes.first(lookup)) : offset;
+    if (tabling == Tabling.NONE || (path == Outlooks.NO_PATH && tabling != Tabling.TOTAL)) {
+      slab.wakeForTheEvaluator(instance);
+      return;
+    }
+    areAllWoken = false;
+    if (offset < shapes.first(lookup) || offset > shapes.last(lookup)) {
+      return;
+    } else if (tabling != Tabling.TOTAL) {
+      path =
+          Outlooks.extend(path, shapes.slot(lookup), offset, tabling == Tabling.EPOCHS ? 1 : value);
+    } else if (!slab.reachesItsTotal(link, value)) {
+      return;
+    } else if (slab.isMetByItsTotal(link)) {
+      slab.meet(instance, context.pending());
+      return;
+    } else {
+      path = Outlooks.extend(path, shapes.slot(lookup), 0, 0);
+    }
+    slab.path[instance] = path;
+    slab.wake(instance);
+  }
+
   private void keep(SlabBatch batch, int at) {
-    long before = batch.bytes();
+    long before = batch.slab.kept.bytes();
     batch.keep(matches, at);
-    room.grow(batch.bytes() - before);
+    context.room().grow(batch.slab.kept.bytes() - before);
   }
 }

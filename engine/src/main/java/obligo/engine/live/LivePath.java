@@ -1,8 +1,10 @@
 package obligo.engine.live;
 
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -15,11 +17,10 @@ import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
+import obligo.engine.rules.Plans;
+import obligo.engine.shapes.Shapes;
 import obligo.model.Epochs;
-import obligo.model.Event;
 import obligo.model.Prefetch;
-import obligo.verdicts.pending.EpochInstances;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The slabs of one node: it opens them, gives those with news their turns, and empties old ones.
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class LivePath {
   private final LiveContext context;
   private final CatchUp catchUp;
-  private final Places places;
+
   private final Inbox inbox;
   private final SlabOpener opener;
   private final SlabJudge judge;
@@ -40,71 +41,89 @@ public final class LivePath {
 
   private final Queue<Slab> withNews = new ArrayDeque<>();
 
-  private @Nullable Shapes newest;
+  /** By version, the rules that a later one ends or abandons. */
+  private final Int2ObjectMap<BitSet> ending = new Int2ObjectOpenHashMap<>(1);
 
   /** An instance goes to catch-up once it has been evaluated so many times in vain. */
   public LivePath(LiveContext context, CatchUp catchUp, int mostEvaluations) {
     this.context = context;
     this.catchUp = catchUp;
-    places = new Places(context.layout().nodes());
-    inbox = new Inbox(context.room(), catchUp);
-    opener = new SlabOpener(context, places, inbox);
+
+    inbox = new Inbox(context, catchUp);
+    opener = new SlabOpener(context, inbox);
     judge = new SlabJudge(context, catchUp, mostEvaluations);
   }
 
   /**
-   * Opens some instances of one epoch, and asks their obligations. Those of rules that it does not
-   * take go to catch-up.
-   *
-   * @param chosen for each instance its entry and then its slot. Those of an entry are together
+   * Opens instances of one epoch, or of two consecutive ones with one version, and asks their
+   * obligations. Those of rules that it does not take go to catch-up.
    */
-  public void open(EpochInstances declared, List<Event> events, IntList chosen, long nowMs) {
-    long epoch = declared.epoch();
-    Shapes shapes = shapesAt(epoch);
-    Slab slab = newSlab(declared, chosen, shapes, nowMs);
-    for (int at = 0; at < chosen.size(); ) {
-      int entry = chosen.getInt(at);
-      int index = declared.index(entry);
-      for (; at < chosen.size() && chosen.getInt(at) == entry; at += 2) {
-        int slot = chosen.getInt(at + 1);
-        int rule = declared.rule(entry, slot);
-        Shape shape = shapes.of(rule);
-        if (shape == null) {
-          catchUp.take(new OpenInstance(epoch, entry, index, rule, events.get(index)));
-        } else {
-          opener.expect(slot, rule, shape);
-        }
-      }
-      opener.open(slab, entry, index, events.get(index));
+  public void open(List<Chosen> epochs, long nowMs) {
+    long epoch = epochs.getFirst().declared.epoch();
+    int version = context.plans().rulebook().inForceAt(epoch).number();
+    Shapes shapes = context.plans().cache().shapesOf(context.plans().version(version));
+    int[][] shapeOf = new int[epochs.size()][];
+    int instances = 0;
+    int lookups = 0;
+    for (int i = 0; i < shapeOf.length; i++) {
+      shapeOf[i] = shapesOf(epochs.get(i), shapes, endingIn(version));
+      instances += shapeOf[i].length;
+      lookups += countLookups(shapes, shapeOf[i]);
+    }
+    var slab = new Slab(epoch, nowMs, shapes, version, instances, lookups, withNews::add);
+    opener.begin(instances, lookups);
+    for (int i = 0; i < shapeOf.length; i++) {
+      opener.open(slab, epochs.get(i), shapeOf[i]);
     }
     opener.send();
     slabs.add(slab);
     context.room().grow(slab.triggerBytes());
   }
 
-  /** One that has room for the instances. Counting them also brings their shapes into the cache. */
-  private Slab newSlab(EpochInstances declared, IntList chosen, Shapes shapes, long nowMs) {
+  private int[] shapesOf(Chosen chosen, Shapes shapes, BitSet endingRules) {
+    int[] shapeOf = new int[chosen.size()];
+    for (int at = 0; at < shapeOf.length; at++) {
+      int rule = chosen.rule(at);
+      shapeOf[at] = endingRules.get(rule) ? Shapes.NONE : shapes.of(rule);
+      if (shapeOf[at] == Shapes.NONE) {
+        int index = chosen.declared.index(chosen.entry(at));
+        catchUp.take(
+            new OpenInstance(
+                chosen.declared.epoch(), chosen.entry(at), index, rule, chosen.events.get(index)));
+      }
+    }
+    return shapeOf;
+  }
+
+  /** This also brings the shapes into the cache. */
+  private static int countLookups(Shapes shapes, int[] shapeOf) {
     int lookups = 0;
     long sum = 0;
-    for (int at = 0; at < chosen.size(); at += 2) {
-      Shape shape = shapes.of(declared.rule(chosen.getInt(at), chosen.getInt(at + 1)));
-      lookups += shape == null ? 0 : shape.lookups.length;
-      sum += shape == null ? 0 : shape.prefetch();
+    for (int shape : shapeOf) {
+      lookups += shape == Shapes.NONE ? 0 : shapes.slots(shape);
+    }
+    for (int shape : shapeOf) {
+      sum += shape == Shapes.NONE ? 0 : shapes.prefetch(shape);
     }
     Prefetch.keep(sum);
-    return new Slab(declared.epoch(), nowMs, shapes, chosen.size() / 2, lookups, withNews::add);
+    return lookups;
+  }
+
+  private BitSet endingIn(int version) {
+    Plans plans = context.plans();
+    return ending.computeIfAbsent(
+        version,
+        _ ->
+            IntStream.range(0, plans.version(version).rules().size())
+                .filter(
+                    rule ->
+                        plans.isAbandoned(version, rule)
+                            || plans.lastChance(version, rule) < Epochs.FOREVER)
+                .collect(BitSet::new, BitSet::set, BitSet::or));
   }
 
   public Collection<? extends InstanceHolder> holders() {
     return slabs;
-  }
-
-  private Shapes shapesAt(long epoch) {
-    int version = context.plans().rulebook().inForceAt(epoch).number();
-    if (newest == null || newest.version != version) {
-      newest = new Shapes(context, places, version);
-    }
-    return newest;
   }
 
   public boolean hasNews() {
@@ -147,22 +166,27 @@ public final class LivePath {
     for (Slab slab : slabs) {
       if (slab.startedMs <= openedByMs && slab.firstWindowEnd < overdueBefore) {
         slab.firstWindowEnd = Epochs.FOREVER;
-        handOn(slab, InstanceState.CATCH_UP, instance -> park(slab, instance, overdueBefore));
+        openIn(slab).forEach(instance -> park(slab, instance, overdueBefore));
       }
     }
   }
 
-  private boolean park(Slab slab, int instance, long overdueBefore) {
+  private void park(Slab slab, int instance, long overdueBefore) {
     List<Awaited> awaited = slab.awaited(instance);
     long end = Awaited.lastEpoch(awaited);
     if (end >= 0
         && end < overdueBefore
         && slab.isAsleep(instance)
         && catchUp.park(slab.instance(instance), awaited)) {
-      return true;
+      for (int twin = slab.nextTwin(instance); twin != Slab.NONE; twin = slab.nextTwin(twin)) {
+        if (!catchUp.park(slab.instance(twin), awaited)) {
+          catchUp.take(slab.instance(twin));
+        }
+      }
+      slab.leave(instance, InstanceState.CATCH_UP);
+    } else {
+      slab.firstWindowEnd = Math.min(slab.firstWindowEnd, end);
     }
-    slab.firstWindowEnd = Math.min(slab.firstWindowEnd, end);
-    return false;
   }
 
   /** Empties the slabs that were opened by this time, and in which under one part in so many is. */
@@ -177,11 +201,9 @@ public final class LivePath {
 
   /** Hands catch-up the instances of rules that a new version ends or abandons. */
   public void followVersions() {
-    if (newest != null) {
-      newest.followVersions();
-    }
+    ending.clear();
     for (Slab slab : slabs) {
-      handToCatchUp(slab, instance -> !slab.shapes.isLive(slab.rule(instance)));
+      handToCatchUp(slab, instance -> endingIn(slab.version()).get(slab.rule(instance)));
     }
   }
 
@@ -189,35 +211,18 @@ public final class LivePath {
   public void handOver(Handover durable) {
     for (Slab slab : slabs) {
       if (slab.epoch < durable.before() && !slab.isOffered) {
-        slab.isOffered = true;
-        handOn(
-            slab,
-            InstanceState.DURABLE,
-            instance -> durable.takes(slab.shapes.plan.rule(slab.rule(instance))));
+        slab.isOffered = slab.epochOf(slab.size() - 1) < durable.before();
+        openIn(slab)
+            .filter(each -> durable.has(slab.epochOf(each), slab.shapes.plan.rule(slab.rule(each))))
+            .forEach(each -> slab.leave(each, InstanceState.DURABLE));
       }
     }
   }
 
   private void handToCatchUp(Slab slab, IntPredicate instances) {
-    handOn(
-        slab,
-        InstanceState.CATCH_UP,
-        instance -> {
-          boolean goes = instances.test(instance);
-          if (goes) {
-            catchUp.take(slab.instance(instance));
-          }
-          return goes;
-        });
-  }
-
-  /** Offers each open instance to a taker, and forgets those that it takes. */
-  private static void handOn(Slab slab, InstanceState next, IntPredicate taker) {
-    for (int instance = 0; instance < slab.size() && slab.open() > 0; instance++) {
-      if (slab.isOpen(instance) && taker.test(instance)) {
-        slab.leave(instance, next);
-      }
-    }
+    openIn(slab)
+        .filter(instances)
+        .forEach(each -> slab.handOn(each, InstanceState.CATCH_UP, catchUp::take));
   }
 
   public long firstOpenEpoch() {
@@ -233,7 +238,12 @@ public final class LivePath {
     for (Slab slab : slabs) {
       openIn(slab)
           .forEach(
-              instance -> waits.addOverdue(nameOf(slab, instance), slab.awaited(instance), epoch));
+              instance -> {
+                List<Awaited> awaited = slab.awaited(instance);
+                for (int each = instance; each != Slab.NONE; each = slab.nextTwin(each)) {
+                  waits.addOverdue(nameOf(slab, instance), awaited, epoch);
+                }
+              });
     }
   }
 
@@ -254,7 +264,7 @@ public final class LivePath {
   }
 
   private static IntStream openIn(Slab slab) {
-    return IntStream.range(0, slab.size()).filter(slab::isOpen);
+    return IntStream.range(0, slab.open() == 0 ? 0 : slab.size()).filter(slab::isOpen);
   }
 
   private static String nameOf(Slab slab, int instance) {

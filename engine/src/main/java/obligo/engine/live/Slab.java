@@ -10,15 +10,24 @@ import obligo.engine.owner.Awaited;
 import obligo.engine.owner.InstanceHolder;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
-import obligo.model.Epochs;
+import obligo.engine.shapes.Outlooks;
+import obligo.engine.shapes.Shapes;
 import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.verdicts.pending.Entries;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Instances of one epoch that were opened together, as rows. Each has a <b>link</b> for each of its
- * lookups, which names the obligation that it reads. An instance that has an {@link Outlook} is
- * judged by that, and any other by the evaluator.
+ * Instances of one or two epochs that were opened together, as rows. Each has a <b>link</b> for
+ * each of its lookups, which names the obligation that it reads. An instance that has a path of
+ * {@link Outlooks} is judged by that, and any other by the evaluator.
+ *
+ * <p>A <b>twin</b> has the rule, the epoch and the obligations of an earlier instance. It has no
+ * links and never counts as {@linkplain #isOpen open} by itself, but goes wherever that one does.
  */
 final class Slab implements InstanceHolder {
   static final int NONE = -1;
@@ -27,30 +36,42 @@ final class Slab implements InstanceHolder {
   static final int MOST_INSTANCES = 1 << SlabBatch.INSTANCE_BITS;
 
   private static final int ENTRY = 0;
-  private static final int INDEX = 1;
-  private static final int RULE = 2;
-  private static final int FIRST_LINK = 3;
-  private static final int EVALUATIONS = 4;
-  private static final int STAMP = 5;
-  private static final int SLOT = 6;
-  private static final int ROW_WIDTH = 7;
+  private static final int SLOT = 1;
+  private static final int INDEX = 2;
+  private static final int RULE = 3;
+  private static final int SHAPE = 4;
+  private static final int FIRST_LINK = 5;
+  private static final int NEXT_TWIN = 6;
+
+  /** Above the stamp, it counts the evaluations. */
+  private static final int STAMP = 7;
+
+  private static final int ROW_WIDTH = 8;
+  private static final int STAMP_MASK = (1 << SlabBatch.STAMP_BITS) - 1;
 
   private static final int INSTANCE = 0;
-  private static final int BATCH = 1;
-  private static final int OBLIGATION = 2;
-  private static final int EARLIER_READER = 3;
-  private static final int LINK_WIDTH = 4;
+  private static final int LOOKUP = 1;
+
+  /** The matches that its total still lacks, and below them whether that total proves it met. */
+  private static final int LACKING = 2;
+
+  private static final int BATCH = 3;
+  private static final int OBLIGATION = 4;
+  private static final int EARLIER_READER = 5;
+  private static final int LINK_WIDTH = 6;
 
   private static final int USUAL_BATCHES = 32;
 
   /** To weigh a trigger reads all its texts, so one in so many stands for the rest. */
   private static final int WEIGHED_EVERY = 17;
 
+  /** The first of its epochs. */
   final long epoch;
+
   final long startedMs;
   final Shapes shapes;
-  final Shape[] shape;
-  final @Nullable Outlook[] outlook;
+  final long[] path;
+  final KeptMatches kept = new KeptMatches();
 
   /** No instance is parked until this epoch is overdue. */
   long firstWindowEnd;
@@ -58,6 +79,7 @@ final class Slab implements InstanceHolder {
   /** Whether the durable path has been offered its instances. */
   boolean isOffered;
 
+  private final int version;
   private final int[] rows;
   private final int[] links;
   private final @Nullable Event[] triggers;
@@ -73,6 +95,11 @@ final class Slab implements InstanceHolder {
 
   private final Consumer<Slab> whenWoken;
   private @Nullable BitSet deferred;
+
+  /** By epoch, its entries in the pending set. Their slots hold while those are the same object. */
+  private final Entries[] entries = new Entries[2];
+
+  private int firstOfSecondEpoch = Integer.MAX_VALUE;
   private int size;
   private int linkCount;
   private int batchCount;
@@ -81,14 +108,21 @@ final class Slab implements InstanceHolder {
   private long weighedBytes;
 
   Slab(
-      long epoch, long nowMs, Shapes shapes, int instances, int lookups, Consumer<Slab> whenWoken) {
+      long epoch,
+      long nowMs,
+      Shapes shapes,
+      int version,
+      int instances,
+      int lookups,
+      Consumer<Slab> whenWoken) {
     this.epoch = epoch;
     this.shapes = shapes;
+    this.version = version;
     this.whenWoken = whenWoken;
     startedMs = nowMs;
     firstWindowEnd = epoch;
-    shape = new Shape[Objects.checkIndex(instances, MOST_INSTANCES + 1)];
-    outlook = new Outlook[instances];
+    path = new long[Objects.checkIndex(instances, MOST_INSTANCES + 1)];
+
     bits = new long[2 * Math.ceilDiv(instances, Long.SIZE)];
     rows = new int[instances * ROW_WIDTH];
     links = new int[lookups * LINK_WIDTH];
@@ -114,13 +148,15 @@ final class Slab implements InstanceHolder {
 
   @Override
   public int version() {
-    return shapes.version;
+    return version;
   }
 
   @Override
   public long bytes() {
     long bytes =
-        (long) Integer.BYTES * (rows.length + links.length + 3L * shape.length) + triggerBytes();
+        (long) Integer.BYTES * (rows.length + links.length + 3L * path.length)
+            + triggerBytes()
+            + kept.bytes();
     for (SlabBatch batch : batches) {
       bytes += batch == null ? 0 : batch.bytes();
     }
@@ -140,7 +176,9 @@ final class Slab implements InstanceHolder {
           SlabBatch batch = batchOf(link);
           matches += batch == null ? 0 : batch.matchesOf(obligationOf(link));
         }
-        visitor.visit(rule(instance), matches);
+        for (int each = instance; each != NONE; each = nextTwin(each)) {
+          visitor.visit(rule(instance), each == instance ? matches : 0);
+        }
       }
     }
   }
@@ -149,25 +187,39 @@ final class Slab implements InstanceHolder {
   public void evict(Consumer<OpenInstance> taker) {
     for (int instance = 0; instance < size; instance++) {
       if (isOpen(instance)) {
-        taker.accept(instance(instance));
-        leave(instance, InstanceState.CATCH_UP);
+        handOn(instance, InstanceState.CATCH_UP, taker);
       }
     }
   }
 
-  private int endOfLinks(int instance) {
-    return instance + 1 < size ? firstLink(instance + 1) : linkCount;
+  int endOfLinks(int instance) {
+    return firstLink(instance) + shapes.slots(shape(instance));
+  }
+
+  /** The instances that are added next are of its first epoch, or of the one after. */
+  void beginEpoch(EpochInstances declared) {
+    entries[Math.toIntExact(declared.epoch() - epoch)] = declared.entries();
+    firstOfSecondEpoch = declared.epoch() == epoch ? Integer.MAX_VALUE : size;
+  }
+
+  long epochOf(int instance) {
+    return instance < firstOfSecondEpoch ? epoch : epoch + 1;
+  }
+
+  private Entries entriesOf(int instance) {
+    return entries[instance < firstOfSecondEpoch ? 0 : 1];
   }
 
   /** Adds an instance, whose links must be added next, and returns its number. */
-  int add(int entry, int slot, int index, int rule, Shape ofRule, Event trigger) {
+  int add(int entry, int slot, int index, int rule, int shape, Event trigger) {
     int at = size * ROW_WIDTH;
     rows[at + ENTRY] = entry;
     rows[at + SLOT] = slot;
     rows[at + INDEX] = index;
     rows[at + RULE] = rule;
     rows[at + FIRST_LINK] = linkCount;
-    shape[size] = ofRule;
+    rows[at + SHAPE] = shape;
+    rows[at + NEXT_TWIN] = NONE;
     triggers[size] = trigger;
     if (size % WEIGHED_EVERY == 0) {
       weighedBytes += InstanceRoom.bytesOf(trigger.words(), trigger.texts());
@@ -177,17 +229,49 @@ final class Slab implements InstanceHolder {
     return size++;
   }
 
-  /** Adds a link of the newest instance. Its batch is {@link #NONE} if there is nothing to ask. */
-  int addLink(int batch, int obligation, int earlierReader) {
+  /** Makes the newest instance a twin, in place of adding its links. */
+  void makeTwinOf(int instance) {
+    int twin = size - 1;
+    bits[2 * (twin >>> 6)] &= ~(1L << twin);
+    rows[twin * ROW_WIDTH + NEXT_TWIN] = nextTwin(instance);
+    rows[instance * ROW_WIDTH + NEXT_TWIN] = twin;
+  }
+
+  int nextTwin(int instance) {
+    return rows[instance * ROW_WIDTH + NEXT_TWIN];
+  }
+
+  /** Adds a link of the newest instance. It reads nothing until it is given a source. */
+  int addLink(int lookup, boolean isMetByItsTotal) {
     int at = linkCount * LINK_WIDTH;
     links[at + INSTANCE] = size - 1;
-    links[at + BATCH] = batch;
-    links[at + OBLIGATION] = obligation;
-    links[at + EARLIER_READER] = earlierReader;
-    if (batch != NONE) {
-      readers[batch]++;
-    }
+    links[at + LOOKUP] = lookup;
+    links[at + LACKING] = shapes.matchesWanted(lookup) << 1 | (isMetByItsTotal ? 1 : 0);
+    links[at + BATCH] = NONE;
     return linkCount++;
+  }
+
+  void setSource(int link, int batch, int obligation, int earlierReader) {
+    links[link * LINK_WIDTH + BATCH] = batch;
+    links[link * LINK_WIDTH + OBLIGATION] = obligation;
+    links[link * LINK_WIDTH + EARLIER_READER] = earlierReader;
+    readers[batch]++;
+  }
+
+  /** Counts matches towards a link's total. True if these are the ones that complete it. */
+  boolean reachesItsTotal(int link, long matches) {
+    int lacking = links[link * LINK_WIDTH + LACKING] >>> 1;
+    links[link * LINK_WIDTH + LACKING] -= (int) Math.min(matches, lacking) << 1;
+    return lacking > 0 && matches >= lacking;
+  }
+
+  boolean isMetByItsTotal(int link) {
+    return (links[link * LINK_WIDTH + LACKING] & 1) != 0;
+  }
+
+  /** Its matches will all come again. */
+  void forgetTotal(int link) {
+    links[link * LINK_WIDTH + LACKING] = shapes.matchesWanted(lookupOf(link)) << 1;
   }
 
   int addBatch(SlabBatch batch) {
@@ -199,16 +283,13 @@ final class Slab implements InstanceHolder {
     return batchCount++;
   }
 
-  SlabBatch batch(int number) {
-    return Objects.requireNonNull(batches[number]);
-  }
-
   /** Reads what waking any instance will: see {@link obligo.model.Prefetch}. */
   long prefetch() {
     return (long) bits.length
         + rows.length
         + links.length
-        + outlook.length
+        + path.length
+        + triggers.length
         + readers.length
         + batches.length;
   }
@@ -219,13 +300,18 @@ final class Slab implements InstanceHolder {
     return link < linkCount ? links[link * LINK_WIDTH + BATCH] : 0;
   }
 
+  /** The same for deciding one. */
+  long prefetchPending(int instance) {
+    Entries its = entriesOf(instance);
+    return its.open()[its.firstInstance()[entry(instance)] >>> 6];
+  }
+
   int entry(int instance) {
     return rows[instance * ROW_WIDTH + ENTRY];
   }
 
-  /** Its place among its entry's rules in the pending set, when it was opened. */
-  int slot(int instance) {
-    return rows[instance * ROW_WIDTH + SLOT];
+  int shape(int instance) {
+    return rows[instance * ROW_WIDTH + SHAPE];
   }
 
   int index(int instance) {
@@ -242,7 +328,8 @@ final class Slab implements InstanceHolder {
 
   /** Returns how often the evaluator has now judged it. */
   int countEvaluation(int instance) {
-    return ++rows[instance * ROW_WIDTH + EVALUATIONS];
+    rows[instance * ROW_WIDTH + STAMP] += STAMP_MASK + 1;
+    return rows[instance * ROW_WIDTH + STAMP] >>> SlabBatch.STAMP_BITS;
   }
 
   Event trigger(int instance) {
@@ -251,6 +338,10 @@ final class Slab implements InstanceHolder {
 
   int instanceOf(int link) {
     return links[link * LINK_WIDTH + INSTANCE];
+  }
+
+  int lookupOf(int link) {
+    return links[link * LINK_WIDTH + LOOKUP];
   }
 
   /** Null if an open instance had nothing to ask for this link. */
@@ -268,21 +359,13 @@ final class Slab implements InstanceHolder {
     return links[link * LINK_WIDTH + EARLIER_READER];
   }
 
-  long firstRead(LiveLookup lookup) {
-    return Math.max(0, epoch + lookup.first());
-  }
-
-  long lastRead(LiveLookup lookup) {
-    return Epochs.plus(epoch, lookup.last());
-  }
-
   /** An epoch less this slab's. Those that are very far away all have the same offset. */
   int offsetOf(long other) {
     return Math.clamp(other - epoch, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
   /** The first epoch that has an offset. */
-  long epochOf(int offset) {
+  long epochAt(int offset) {
     return offset == Integer.MIN_VALUE ? -1 : epoch + offset;
   }
 
@@ -290,21 +373,15 @@ final class Slab implements InstanceHolder {
     return (bits[2 * (instance >>> 6)] & 1L << instance) != 0;
   }
 
-  /** Whether it may need answers, to be judged or explained. One that is proved met does not. */
-  boolean readsOn(int instance) {
-    Outlook its = outlook[instance];
-    return isOpen(instance) && !(its != null && its.isProved && its.isMet);
-  }
-
   /** Makes an instance's alarms stale, and returns the stamp for its new ones. */
   int newStamp(int instance) {
     int at = instance * ROW_WIDTH + STAMP;
-    rows[at] = (rows[at] + 1) & ((1 << SlabBatch.STAMP_BITS) - 1);
-    return rows[at];
+    rows[at] = (rows[at] & ~STAMP_MASK) | ((rows[at] + 1) & STAMP_MASK);
+    return rows[at] & STAMP_MASK;
   }
 
   void ring(int instance, int stamp) {
-    if (rows[instance * ROW_WIDTH + STAMP] == stamp) {
+    if ((rows[instance * ROW_WIDTH + STAMP] & STAMP_MASK) == stamp) {
       wake(instance);
     }
   }
@@ -337,6 +414,11 @@ final class Slab implements InstanceHolder {
     }
   }
 
+  void wakeForTheEvaluator(int instance) {
+    path[instance] = Outlooks.NO_PATH;
+    wake(instance);
+  }
+
   /** Moves as many woken instances as there is room for to an array, and returns how many. */
   int takeWoken(int[] into) {
     int count = 0;
@@ -351,30 +433,54 @@ final class Slab implements InstanceHolder {
 
   OpenInstance instance(int instance) {
     return new OpenInstance(
-        epoch, entry(instance), index(instance), rule(instance), trigger(instance));
+        epochOf(instance), entry(instance), index(instance), rule(instance), trigger(instance));
   }
 
   List<Awaited> awaited(int instance) {
     List<Awaited> all = new ArrayList<>();
-    int link = firstLink(instance);
-    for (LiveLookup lookup : shape[instance].lookups) {
+    for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
       SlabBatch batch = batchOf(link);
-      int row = obligationOf(link++);
-      if (batch != null
-          && !batch.isComplete(row)
-          && batch.answeredThrough(row) < lastRead(lookup)) {
-        all.add(new Awaited(batch.participant, batch, row, firstRead(lookup), lastRead(lookup)));
+      int row = obligationOf(link);
+      long from = shapes.firstRead(lookupOf(link), epochOf(instance));
+      long to = shapes.lastRead(lookupOf(link), epochOf(instance));
+      if (batch != null && !batch.isComplete(row) && batch.answeredThrough(row) < to) {
+        all.add(new Awaited(batch.participant, batch, row, from, to));
       }
     }
     return all;
   }
 
-  /** Forgets an instance, and any batch that it was the last to read. */
+  /** Gives an open instance and its twins the verdict met. */
+  @SuppressWarnings("ReferenceEquality") // Entries are replaced whenever their slots change.
+  void meet(int instance, PendingInstances pending) {
+    EpochInstances declared = pending.epochInstances(epochOf(instance));
+    for (int each = instance; declared != null && each != NONE; each = nextTwin(each)) {
+      int slot = rows[each * ROW_WIDTH + SLOT];
+      if (declared.entries() != entriesOf(instance)) {
+        instance(each).decide(pending, Verdict.MET, "");
+      } else if (declared.isOpen(entry(each), slot)) {
+        pending.decide(declared, entry(each), slot, Verdict.MET, null);
+      }
+    }
+    leave(instance, InstanceState.DECIDED);
+  }
+
+  /** Gives up an open instance and its twins. */
+  void handOn(int instance, InstanceState next, Consumer<OpenInstance> taker) {
+    for (int each = instance; each != NONE; each = nextTwin(each)) {
+      taker.accept(instance(each));
+    }
+    leave(instance, next);
+  }
+
+  /** Forgets an instance and its twins, and any batch that it was the last to read. */
   void leave(int instance, InstanceState next) {
     (isOpen(instance) ? InstanceState.LIVE : InstanceState.DECIDED).requireMoveTo(next);
     bits[2 * (instance >>> 6)] &= ~(1L << instance);
-    triggers[instance] = null;
-    open--;
+    for (int each = instance; each != NONE; each = nextTwin(each)) {
+      triggers[each] = null;
+      open--;
+    }
     int end = endOfLinks(instance);
     for (int link = firstLink(instance); link < end; link++) {
       int batch = links[link * LINK_WIDTH + BATCH];

@@ -5,13 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
 import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.SharedRows;
-import obligo.model.Epochs;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class SlabBatch extends AskedBatch {
   final int number;
 
   private final Inbox inbox;
-  private @Nullable SharedRows unsent;
+
   private Peers.@Nullable Inquiry inquiry;
 
   /** By obligation, the newest link that reads it. */
@@ -44,45 +45,43 @@ final class SlabBatch extends AskedBatch {
   private long firstAlarm = Long.MAX_VALUE;
 
   SlabBatch(Slab slab, Inbox inbox, int participant, Obligations empty, int expectedRows) {
-    super(empty);
+    super(empty, slab.kept);
     empty.setDeclinable();
     this.slab = slab;
     this.inbox = inbox;
     this.participant = participant;
-    unsent = new SharedRows(empty, expectedRows);
+    empty.reserve(expectedRows);
     newestReader = new int[expectedRows];
     alarms = new long[expectedRows];
     number = slab.addBatch(this);
   }
 
-  /** Returns the row that has the obligation. It is an error once the batch is sent. */
-  int add(Ask ask, int[] place, KeyDigest key, Values arguments) {
-    int known = obligations().size();
+  /** Returns the new row. It is an error once the batch is sent. */
+  int add(
+      int[] place,
+      Question question,
+      KeyDigest key,
+      Values arguments,
+      long from,
+      long to,
+      boolean isDueAtEnd) {
     int row =
-        Objects.requireNonNull(unsent)
-            .add(
-                place,
-                obligations().number(ask.question()),
-                key,
-                arguments,
-                Math.max(0, slab.epoch + ask.first),
-                Epochs.plus(slab.epoch, ask.last),
-                ask.isDueAtEnd);
-    if (row == known) {
-      newestReader =
-          row < newestReader.length ? newestReader : IntArrays.grow(newestReader, row + 1);
-      newestReader[row] = Slab.NONE;
+        SharedRows.append(obligations(), place, question, key, arguments, from, to, isDueAtEnd);
+    if (row == newestReader.length) {
+      newestReader = IntArrays.grow(newestReader, row + 1);
     }
+    newestReader[row] = Slab.NONE;
     return row;
   }
 
-  /** Gives the slab's newest instance its next link, which reads this row. */
-  void link(int row) {
-    newestReader[row] = slab.addLink(number, row, newestReader[row]);
+  /** Makes a new link read this row. */
+  void link(int link, int row) {
+    slab.setSource(link, number, row, newestReader[row]);
+    newestReader[row] = link;
   }
 
   void send(Peers peers) {
-    unsent = null;
+
     inquiry = peers.ask(participant, obligations(), this);
   }
 
@@ -101,7 +100,7 @@ final class SlabBatch extends AskedBatch {
     }
     int offset = slab.offsetOf(epoch);
     alarms[alarmCount++] = ((long) offset << STAMP_BITS | stamp) << INSTANCE_BITS | instance;
-    firstAlarm = Math.min(firstAlarm, slab.epochOf(offset));
+    firstAlarm = Math.min(firstAlarm, slab.epochAt(offset));
   }
 
   @Override
@@ -111,6 +110,16 @@ final class SlabBatch extends AskedBatch {
     for (int i = 0; i < answers.gaps().size(); i++) {
       noteGap(answers.gaps().get(i));
     }
+    checkAlarms();
+  }
+
+  @Override
+  public void heardSilence(Coverage coverage) {
+    super.heardSilence(coverage);
+    checkAlarms();
+  }
+
+  private void checkAlarms() {
     if (through() >= firstAlarm) {
       firstAlarm = Long.MAX_VALUE;
       inbox.addRinging(this);
@@ -139,7 +148,7 @@ final class SlabBatch extends AskedBatch {
       }
     }
     alarmCount = kept;
-    firstAlarm = kept == 0 ? Long.MAX_VALUE : slab.epochOf(first);
+    firstAlarm = kept == 0 ? Long.MAX_VALUE : slab.epochAt(first);
   }
 
   private void noteGap(Gap gap) {
@@ -157,15 +166,17 @@ final class SlabBatch extends AskedBatch {
     super.voided();
     for (int row = 0; row < obligations().size(); row++) {
       dropOutlooks(row);
+      for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
+        slab.forgetTotal(link);
+      }
     }
   }
 
   private void dropOutlooks(int row) {
     for (int link = newestReader[row]; link != Slab.NONE; link = slab.earlierReader(link)) {
       int instance = slab.instanceOf(link);
-      if (slab.readsOn(instance)) {
-        slab.outlook[instance] = null;
-        slab.wake(instance);
+      if (slab.isOpen(instance)) {
+        slab.wakeForTheEvaluator(instance);
       }
     }
   }

@@ -3,14 +3,14 @@ package obligo.engine.live;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.SlowLanes;
+import obligo.engine.shapes.Outlook;
+import obligo.engine.shapes.Outlooks;
 import obligo.logic.Facts;
 import obligo.logic.Forecast;
 import obligo.model.Epochs;
 import obligo.model.Prefetch;
 import obligo.model.Verdict;
 import obligo.planner.RulePlan;
-import obligo.verdicts.pending.EpochInstances;
-import org.jspecify.annotations.Nullable;
 
 /** Judges the instances that have news: by their outlooks if it can, and else by the evaluator. */
 final class SlabJudge {
@@ -22,6 +22,7 @@ final class SlabJudge {
   private final CatchUp catchUp;
   private final int mostEvaluations;
   private final int[] bunch = new int[Prefetch.BUNCH];
+  private final long[] outlooks = new long[Prefetch.BUNCH];
   private long factsRead;
 
   SlabJudge(LiveContext context, CatchUp catchUp, int mostEvaluations) {
@@ -33,41 +34,47 @@ final class SlabJudge {
 
   /** Judges up to about so much work, and returns the work done. */
   int judgeSome(Slab slab, int budget) {
-    EpochInstances pending = context.pending().epochInstances(slab.epoch);
+
     long before = factsRead;
     while (slab.hasNews() && factsRead - before < (long) budget * FACTS_A_UNIT) {
       int count = slab.takeWoken(bunch);
       long sum = 0;
       for (int i = 0; i < count; i++) {
-        Outlook outlook = slab.outlook[bunch[i]];
-        sum += slab.prefetch(bunch[i]) + (outlook == null ? 0 : outlook.due);
-        sum += pending == null ? 0 : pending.prefetch(slab.entry(bunch[i]));
+        sum += slab.prefetch(bunch[i]) + slab.path[bunch[i]] + slab.prefetchPending(bunch[i]);
       }
       Prefetch.keep(sum);
       for (int i = 0; i < count; i++) {
-        judge(slab, bunch[i], pending);
+        long path = slab.path[bunch[i]];
+        outlooks[i] =
+            path == Outlooks.NO_PATH
+                ? 0
+                : slab.shapes.outlooks.of(slab.shapes.form(slab.shape(bunch[i])), path);
+      }
+      for (int i = 0; i < count; i++) {
+        judge(slab, bunch[i], outlooks[i]);
       }
       factsRead += count;
     }
     return unitsSince(before);
   }
 
-  private void judge(Slab slab, int instance, @Nullable EpochInstances pending) {
+  private void judge(Slab slab, int instance, long outlook) {
     if (!slab.isOpen(instance)) {
       return;
     }
-    Outlook outlook = slab.outlook[instance];
-    Glance glance = outlook == null ? Glance.UNSURE : Glance.at(slab, instance, outlook);
-    int version = slab.shapes.version;
+    Glance glance =
+        slab.path[instance] == Outlooks.NO_PATH
+            ? Glance.UNSURE
+            : Glance.at(slab, instance, outlook);
+    int version = slab.version();
     if (glance == Glance.ASLEEP) {
       return;
-    } else if (glance == Glance.PROVED && outlook != null && outlook.isMet) {
-      meet(slab, instance, pending);
-      slab.leave(instance, InstanceState.DECIDED);
+    } else if (glance == Glance.PROVED && Outlook.isMet(outlook)) {
+      slab.meet(instance, context.pending());
     } else if (context
         .lanes()
         .defers(version, slab.rule(instance), new Deferred(this, slab), instance)) {
-      slab.outlook[instance] = null;
+      slab.path[instance] = Outlooks.NO_PATH;
       slab.setDeferred(instance, true);
     } else {
       long before = factsRead;
@@ -96,37 +103,22 @@ final class SlabJudge {
     }
   }
 
-  private void meet(Slab slab, int instance, @Nullable EpochInstances pending) {
-    int entry = slab.entry(instance);
-    int slot = slab.slot(instance);
-    // Its slot is another only if the pending set has dropped closed ones since.
-    if (pending != null
-        && pending.isOpen(entry)
-        && slot < pending.slots(entry)
-        && pending.rule(entry, slot) == slab.rule(instance)
-        && pending.isOpen(entry, slot)) {
-      context.pending().decide(pending, entry, slot, Verdict.MET, null);
-    } else {
-      slab.instance(instance).decide(context.pending(), Verdict.MET, "");
-    }
-  }
-
   private void evaluate(Slab slab, int instance) {
-    slab.outlook[instance] = null;
+    slab.path[instance] = Outlooks.NO_PATH;
     Forecast forecast = forecast(slab, instance);
     if (forecast.isProved()) {
       Verdict verdict = forecast.verdict();
-      RulePlan rule = slab.shape[instance].plan;
+      RulePlan rule = slab.shapes.plan.rule(slab.rule(instance));
       String reason =
           verdict == Verdict.MET
               ? ""
-              : slab.shapes.plan.reason(rule, rule.formula(), slab.epoch, facts, verdict);
-      slab.instance(instance).decide(context.pending(), verdict, reason);
-      slab.leave(instance, InstanceState.DECIDED);
+              : slab.shapes.plan.reason(
+                  rule, rule.formula(), slab.epochOf(instance), facts, verdict);
+      slab.handOn(
+          instance, InstanceState.DECIDED, each -> each.decide(context.pending(), verdict, reason));
     } else if (slab.countEvaluation(instance) >= mostEvaluations) {
       // Only catch-up folds, and without that each evaluation would cost more than the last.
-      catchUp.take(slab.instance(instance));
-      slab.leave(instance, InstanceState.CATCH_UP);
+      slab.handOn(instance, InstanceState.CATCH_UP, catchUp::take);
     } else {
       Glance.awaitAnySlot(slab, instance, forecast.due());
     }
@@ -134,12 +126,12 @@ final class SlabJudge {
 
   /** What the evaluator makes of all of an instance's answers. They are left in the facts. */
   Forecast forecast(Slab slab, int instance) {
-    Shape shape = slab.shape[instance];
-    shape.plan.begin(
-        facts, slab.trigger(instance), context.node(), slab.epoch, slab.index(instance));
+    RulePlan rule = slab.shapes.plan.rule(slab.rule(instance));
+    long epoch = slab.epochOf(instance);
+    rule.begin(facts, slab.trigger(instance), context.node(), epoch, slab.index(instance));
     factsRead += FACTS_A_UNIT;
-    for (int slot = 0; slot < shape.lookups.length; slot++) {
-      LiveLookup lookup = shape.lookups[slot];
+    for (int slot = 0; slot < rule.lookups().size(); slot++) {
+
       int link = slab.firstLink(instance) + slot;
       SlabBatch batch = slab.batchOf(link);
       if (batch == null) {
@@ -150,12 +142,12 @@ final class SlabJudge {
                 + batch.copyTo(
                     facts,
                     slot,
-                    lookup.source(),
+                    rule.lookups().get(slot),
                     slab.obligationOf(link),
-                    slab.firstRead(lookup),
-                    slab.lastRead(lookup));
+                    slab.shapes.firstRead(slab.lookupOf(link), epoch),
+                    slab.shapes.lastRead(slab.lookupOf(link), epoch));
       }
     }
-    return context.evaluator().forecast(shape.plan.formula(), slab.epoch, facts);
+    return context.evaluator().forecast(rule.formula(), epoch, facts);
   }
 }

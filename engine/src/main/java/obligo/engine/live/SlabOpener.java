@@ -1,169 +1,187 @@
 package obligo.engine.live;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
+import obligo.engine.shapes.Outlook;
+import obligo.engine.shapes.Outlooks;
+import obligo.engine.shapes.Shapes;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.model.Layout;
-import obligo.planner.Lookup;
-import obligo.planner.Values;
-import obligo.protocol.KeyDigest;
-import obligo.protocol.Obligations;
-import org.jspecify.annotations.Nullable;
+import obligo.planner.Need;
 
-/** Fills one slab after another with instances, and asks one batch of each participant. */
+/** Fills one slab after another with instances, and links them to their obligations. */
 final class SlabOpener {
-  /** An event seldom has more keys than this. */
-  private static final int KEYS = 4;
+  private final SlabAsker asker;
+  private final Repeats twins = new Repeats();
 
-  private final LiveContext context;
-  private final Places places;
-  private final Inbox inbox;
+  /** For each lookup of the current event's instances, where it is in the shapes. */
+  private int[] lookups = {};
 
-  /** By participant. */
-  private final @Nullable SlabBatch[] batches;
+  /** For each of those, its obligation. */
+  private int[] obligations = {};
 
-  /** By participant, how many rows the last slab had. It sizes the next batch. */
-  private final int[] usualRows;
+  /** Those that read anything. Each has its ask above its place in those arrays. */
+  private long[] byAsk = {};
 
-  private final List<SlabBatch> unsent = new ArrayList<>();
-
-  /** The instances of the current event. */
-  private final List<Shape> shapes = new ArrayList<>();
-
-  private final IntArrayList slots = new IntArrayList();
-  private final IntArrayList rules = new IntArrayList();
-
-  /** The digests of the current event's keys, and the lookups that they were made for. */
-  private final KeyDigest[] keys = new KeyDigest[KEYS];
-
-  private final Lookup[] keyed = new Lookup[KEYS];
-  private int keysMade;
-  private long events;
-
-  SlabOpener(LiveContext context, Places places, Inbox inbox) {
-    this.inbox = inbox;
-    this.context = context;
-    this.places = places;
-    batches = new SlabBatch[context.layout().participants()];
-    usualRows = new int[batches.length];
-    Arrays.setAll(keys, _ -> new KeyDigest(context.plans().cache().digestSecret()));
+  SlabOpener(LiveContext context, Inbox inbox) {
+    asker = new SlabAsker(context, inbox);
   }
 
-  /** Notes an instance of the next event. */
-  void expect(int slot, int rule, Shape shape) {
-    slots.add(slot);
-    rules.add(rule);
-    shapes.add(shape);
+  void begin(int instances, int allLookups) {
+    asker.beginSlab(allLookups);
+    twins.reset(instances / 4);
   }
 
-  /**
-   * Adds the instances that have been {@linkplain #expect noted}, all of which this event starts.
-   */
-  void open(Slab slab, int entry, int index, Event trigger) {
-    events++;
-    keysMade = 0;
-    for (int i = 0; i < shapes.size(); i++) {
-      for (LiveLookup lookup : shapes.get(i).lookups) {
-        if (readsAnything(slab, lookup)) {
-          lookup.ask().include(events, lookup);
-        }
+  /** Adds those of some instances that have a shape, which {@code shapeOf} gives for each. */
+  void open(Slab slab, Chosen chosen, int[] shapeOf) {
+    slab.beginEpoch(chosen.declared);
+    for (int first = 0, end; first < chosen.size(); first = end) {
+      end = first + 1;
+      while (end < chosen.size() && chosen.entry(end) == chosen.entry(first)) {
+        end++;
       }
-    }
-    for (int i = 0; i < shapes.size(); i++) {
-      Shape shape = shapes.get(i);
-      link(
-          slab,
-          slab.add(entry, slots.getInt(i), index, rules.getInt(i), shape, trigger),
-          shape,
-          trigger);
-    }
-    slots.clear();
-    rules.clear();
-    shapes.clear();
-  }
-
-  private static boolean readsAnything(Slab slab, LiveLookup lookup) {
-    return slab.firstRead(lookup) <= slab.lastRead(lookup) && lookup.first() < Epochs.FOREVER;
-  }
-
-  private void link(Slab slab, int instance, Shape shape, Event trigger) {
-    boolean hasAskedAll = true;
-    for (LiveLookup lookup : shape.lookups) {
-      Ask ask = lookup.ask();
-      if (!readsAnything(slab, lookup)
-          || !(ask.isAlwaysWorthAsking || ask.source.isWorthAsking(trigger))) {
-        var _ = slab.addLink(Slab.NONE, 0, Slab.NONE);
-        hasAskedAll = false;
-        continue;
-      }
-      if (ask.batch == Slab.NONE) {
-        addObligation(slab, ask, trigger, slab.index(instance));
-      }
-      slab.batch(ask.batch).link(ask.row);
-    }
-    Outlook start = hasAskedAll ? shape.outlookAt(slab.epoch) : null;
-    slab.outlook[instance] = start;
-    if (start == null || Glance.at(slab, instance, start) != Glance.ASLEEP) {
-      slab.wake(instance);
+      openEntry(slab, chosen, shapeOf, first, end);
     }
   }
 
   /** Asks all that the slab's instances need. */
   void send() {
-    for (SlabBatch batch : unsent) {
-      batches[batch.participant] = null;
-      usualRows[batch.participant] = batch.obligations().size();
-      batch.send(context.peers());
-    }
-    unsent.clear();
+    asker.send();
   }
 
-  private void addObligation(Slab slab, Ask ask, Event trigger, int index) {
-    KeyDigest key = keyOf(ask.keyedLike, trigger);
-    int[] place = ask.place != null ? ask.place : places.of((int) trigger.words()[ask.nodeSlot]);
-    Values arguments =
-        ask.hasArguments
-            ? ask.source.arguments(trigger, context.node(), slab.epoch, index)
-            : Values.NONE;
-    SlabBatch batch = batchFor(slab, place, key);
-    ask.batch = batch.number;
-    ask.row = batch.add(ask, place, key, arguments);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Lookups with equal keys were given the same object.
-  private KeyDigest keyOf(Lookup lookup, Event trigger) {
-    for (int i = 0; i < Math.min(keysMade, KEYS); i++) {
-      if (keyed[i] == lookup) {
-        return keys[i];
+  private void openEntry(Slab slab, Chosen chosen, int[] shapeOf, int first, int end) {
+    long epoch = chosen.declared.epoch();
+    int entry = chosen.entry(first);
+    int index = chosen.declared.index(entry);
+    Event trigger = chosen.events.get(index);
+    int firstNew = asker.size();
+    asker.beginEvent(trigger, epoch, index);
+    ask(slab, epoch, listLookups(slab.shapes, epoch, shapeOf, first, end));
+    for (int at = first, from = 0; at < end; at++) {
+      if (shapeOf[at] != Shapes.NONE) {
+        int instance =
+            slab.add(entry, chosen.slot(at), index, chosen.rule(at), shapeOf[at], trigger);
+        if (!joinATwin(slab, instance, from, firstNew)) {
+          link(slab, instance, from);
+        }
+        from += slab.shapes.slots(shapeOf[at]);
       }
     }
-    int next = keysMade++ % KEYS;
-    keyed[next] = lookup;
-    lookup.key(trigger, keys[next]);
-    keys[next].finish();
-    return keys[next];
   }
 
-  /** All owners ask the same hub about a key at a group, so that it can ask the members once. */
-  private SlabBatch batchFor(Slab slab, int[] place, KeyDigest key) {
-    Layout layout = context.layout();
-    int participant =
-        place.length == 1
-            ? context.peers().routeTo(place[0])
-            : layout.hub(KeyDigest.partition(key.high(), layout.partitions()));
-    SlabBatch batch = batches[participant];
-    if (batch == null) {
-      int usual = usualRows[participant];
-      int expected = Math.min(usual + usual / 4, 4 * slab.shape.length) + 2;
-      var empty = layout.isHub(participant) ? new Obligations() : new Obligations(place);
-      empty.reserve(expected);
-      batch = new SlabBatch(slab, inbox, participant, empty, expected);
-      batches[participant] = batch;
-      unsent.add(batch);
+  /** Returns how many of them read anything. */
+  private int listLookups(Shapes shapes, long epoch, int[] shapeOf, int first, int end) {
+    int reading = 0;
+    for (int at = first, count = 0; at < end; at++) {
+      int slots = shapeOf[at] == Shapes.NONE ? 0 : shapes.slots(shapeOf[at]);
+      if (count + slots > lookups.length) {
+        lookups = IntArrays.grow(lookups, count + slots);
+        obligations = IntArrays.grow(obligations, lookups.length);
+        byAsk = LongArrays.grow(byAsk, lookups.length);
+      }
+      for (int slot = 0; slot < slots; slot++, count++) {
+        int lookup = Shapes.lookup(shapeOf[at], slot);
+        lookups[count] = lookup;
+        obligations[count] = Slab.NONE;
+        if (shapes.firstRead(lookup, epoch) <= shapes.lastRead(lookup, epoch)) {
+          byAsk[reading++] = (long) shapes.askNumber(lookup) << Integer.SIZE | count;
+        }
+      }
     }
-    return batch;
+    if (reading > 1) {
+      Arrays.sort(byAsk, 0, reading);
+    }
+    return reading;
+  }
+
+  /** Merges the lookups of each ask into one obligation. */
+  private void ask(Slab slab, long epoch, int count) {
+    Shapes shapes = slab.shapes;
+    for (int first = 0, end; first < count; first = end) {
+      int ask = (int) (byAsk[first] >>> Integer.SIZE);
+      int lookup = lookups[(int) byAsk[first]];
+      long from = shapes.first(lookup);
+      long to = shapes.last(lookup);
+      Need need = shapes.need(lookup);
+      boolean isDueAtEnd = shapes.isDueAtEnd(lookup);
+      for (end = first + 1; end < count && byAsk[end] >>> Integer.SIZE == ask; end++) {
+        lookup = lookups[(int) byAsk[end]];
+        need = shapes.need(lookup).compareTo(need) > 0 ? shapes.need(lookup) : need;
+        if (need == Need.ANY && (from != shapes.first(lookup) || to != shapes.last(lookup))) {
+          // One match might lie in only one of two windows.
+          need = Need.EPOCHS;
+        }
+        isDueAtEnd &= shapes.isDueAtEnd(lookup) && to == shapes.last(lookup);
+        from = Math.min(from, shapes.first(lookup));
+        to = Math.max(to, shapes.last(lookup));
+      }
+      int obligation =
+          asker.add(
+              slab,
+              shapes.ask(ask),
+              need,
+              Math.max(0, epoch + from),
+              Epochs.plus(epoch, to),
+              isDueAtEnd);
+      for (int at = first; at < end; at++) {
+        obligations[(int) byAsk[at]] = obligation;
+      }
+    }
+  }
+
+  /** Looks for an instance of the same rule and epoch that reads the very same obligations. */
+  private boolean joinATwin(Slab slab, int instance, int from, int firstNew) {
+    int slots = slab.shapes.slots(slab.shape(instance));
+    long hash = slab.rule(instance) + (slab.epochOf(instance) << Integer.SIZE);
+    for (int slot = 0; slot < slots; slot++) {
+      if (obligations[from + slot] >= firstNew || obligations[from + slot] == Slab.NONE) {
+        return false;
+      }
+      hash = HashCommon.mix(hash) + obligations[from + slot];
+    }
+    hash = HashCommon.mix(hash);
+    int other = twins.get(hash);
+    boolean isTwin =
+        other != Slab.NONE
+            && !slab.shapes.readsTrigger(slab.shape(instance))
+            && slab.rule(other) == slab.rule(instance)
+            && slab.epochOf(other) == slab.epochOf(instance);
+    for (int slot = 0; isTwin && slot < slots; slot++) {
+      int link = slab.firstLink(other) + slot;
+      isTwin =
+          asker.batchOf(obligations[from + slot]).equals(slab.batchOf(link))
+              && asker.rowOf(obligations[from + slot]) == slab.obligationOf(link);
+    }
+    if (isTwin) {
+      slab.makeTwinOf(other);
+    } else {
+      twins.put(hash, instance);
+    }
+    return isTwin;
+  }
+
+  private void link(Slab slab, int instance, int from) {
+    Shapes shapes = slab.shapes;
+    int shape = slab.shape(instance);
+    int slots = shapes.slots(shape);
+    boolean hasOutlook = shapes.hasOutlooksAt(shape, slab.epochOf(instance));
+    for (int slot = 0; slot < slots; slot++) {
+      hasOutlook &= obligations[from + slot] != Slab.NONE;
+    }
+    long outlook = hasOutlook ? shapes.outlooks.of(shapes.form(shape), Outlooks.SILENCE) : 0;
+    for (int slot = 0; slot < slots; slot++) {
+      int link = slab.addLink(lookups[from + slot], Outlook.isMetBy(outlook, slot));
+      int obligation = obligations[from + slot];
+      if (obligation != Slab.NONE) {
+        asker.batchOf(obligation).link(link, asker.rowOf(obligation));
+      }
+    }
+    if (!hasOutlook) {
+      slab.wakeForTheEvaluator(instance);
+    } else if (Glance.at(slab, instance, outlook) != Glance.ASLEEP) {
+      slab.wake(instance);
+    }
   }
 }

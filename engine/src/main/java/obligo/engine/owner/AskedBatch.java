@@ -7,9 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import obligo.logic.Facts;
 import obligo.planner.Lookup;
-import obligo.planner.Need;
 import obligo.planner.Query;
-import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
@@ -23,7 +21,9 @@ public class AskedBatch implements Peers.Listener {
   private static final int NONE = -1;
   private static final int EMPTY_BYTES = 400;
   private static final int ROW_BYTES = 64;
-  private static final int MATCH_BYTES = 48;
+
+  /** To count the matches of a row walks them. */
+  private static final int MOST_COUNTED = 32;
 
   private final Obligations obligations;
   private List<Gap> gaps = List.of();
@@ -32,17 +32,16 @@ public class AskedBatch implements Peers.Listener {
   private long through = Coverage.NOTHING.through();
 
   private List<Coverage.Late> late = List.of();
+  private boolean hasLate;
 
-  /** Null until there is a match to keep, which most batches of the live path never have. */
-  private @Nullable Kept kept;
+  private final KeptMatches kept;
 
-  /** Each obligation's matches are chained from the newest back. */
-  private record Kept(Matches matches, int[] newest, int[] counts, IntArrayList earlier) {}
+  /** By row, its newest match. Null until there is one to keep. */
+  private int @Nullable [] newest;
 
-  private long keptBytes;
-
-  public AskedBatch(Obligations obligations) {
+  public AskedBatch(Obligations obligations, KeptMatches kept) {
     this.obligations = obligations;
+    this.kept = kept;
   }
 
   public Obligations obligations() {
@@ -68,32 +67,30 @@ public class AskedBatch implements Peers.Listener {
 
   /** Takes one match of an answer. It is an error to read a row that has had one left out. */
   public void keep(Matches news, int at) {
-    if (kept == null) {
-      kept =
-          new Kept(
-              new Matches(),
-              new int[obligations.size()],
-              new int[obligations.size()],
-              new IntArrayList());
-      Arrays.fill(kept.newest, NONE);
+    if (newest == null) {
+      newest = new int[obligations.size()];
+      Arrays.fill(newest, NONE);
     }
     int row = news.obligation(at);
-    Values report = news.report(at);
-    keptBytes +=
-        MATCH_BYTES + (report.isEmpty() ? 0 : InstanceRoom.bytesOf(report.words(), report.texts()));
-    kept.counts[row]++;
-    kept.earlier.add(kept.newest[row]);
-    kept.newest[row] = kept.matches.size();
-    kept.matches.add(row, news.node(at), news.epoch(at), news.value(at), news.report(at));
+    newest[row] = kept.add(news, at, newest[row]);
   }
 
+  private int newestOf(int row) {
+    return newest == null ? NONE : newest[row];
+  }
+
+  /** How many matches a row has kept, if that is no more than a few dozen. */
   public int matchesOf(int row) {
-    return kept == null ? 0 : kept.counts[row];
+    int count = 0;
+    for (int at = newestOf(row); at != NONE && count < MOST_COUNTED; at = kept.earlier(at)) {
+      count++;
+    }
+    return count;
   }
 
-  /** The heap that it takes, by estimate. */
+  /** The heap that it takes without its matches, by estimate. */
   public long bytes() {
-    return EMPTY_BYTES + (long) ROW_BYTES * obligations.size() + keptBytes;
+    return EMPTY_BYTES + (long) ROW_BYTES * obligations.size();
   }
 
   /** Takes all of an answer but its matches. */
@@ -102,30 +99,38 @@ public class AskedBatch implements Peers.Listener {
       gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
       gaps.addAll(answers.gaps());
     }
-    through = answers.coverage().through();
-    if (!late.isEmpty() || !answers.coverage().late().isEmpty()) {
-      late = answers.coverage().late();
+    note(answers.coverage());
+  }
+
+  @Override
+  public void heardSilence(Coverage coverage) {
+    note(coverage);
+  }
+
+  private void note(Coverage coverage) {
+    through = coverage.through();
+    if (hasLate || !coverage.late().isEmpty()) {
+      late = coverage.late();
+      hasLate = !late.isEmpty();
     }
   }
 
   @Override
   public void voided() {
     gaps = List.of();
-    kept = null;
-    keptBytes = 0;
-    through = Coverage.NOTHING.through();
-    late = List.of();
+    newest = null;
+    note(Coverage.NOTHING);
   }
 
   /** The epoch through which all nodes of a row's place have answered. */
   public long answeredThrough(int row) {
-    return late.isEmpty() ? through : coverage().leastAt(obligations.nodesOf(row));
+    return hasLate ? coverage().leastAt(obligations.nodesOf(row)) : through;
   }
 
   /** Whether nothing more can come for an obligation that would matter. */
   public boolean isComplete(int row) {
     return answeredThrough(row) >= obligations.to(row)
-        || (kept != null && kept.newest[row] != NONE && obligations.need(row) == Need.ANY);
+        || (newestOf(row) != NONE && obligations.needsAny(row));
   }
 
   /** Whether a gap lies in a row's window, at a node of its place. */
@@ -151,7 +156,7 @@ public class AskedBatch implements Peers.Listener {
     }
     return switch (lookup.query()) {
       case Query.Events events -> copyEvents(facts, slot, events, row, from, to);
-      case Query.States _ -> kept == null ? 0 : copyStates(kept, facts, slot, row, to);
+      case Query.States _ -> copyStates(facts, slot, row, to);
     };
   }
 
@@ -162,14 +167,12 @@ public class AskedBatch implements Peers.Listener {
         facts.gap(slot, gap.node(), gap.from(), gap.to());
       }
     }
-    if (kept == null) {
-      return 0;
-    }
+
     int walked = 0;
-    for (int at = kept.newest[row]; at != NONE; at = kept.earlier.getInt(at), walked++) {
-      long epoch = kept.matches.epoch(at);
+    for (int at = newestOf(row); at != NONE; at = kept.earlier(at), walked++) {
+      long epoch = kept.rows.epoch(at);
       if (epoch >= from && epoch <= to) {
-        copyMatch(facts, slot, query, kept.matches, at);
+        copyMatch(facts, slot, query, kept.rows, at);
       }
     }
     return walked;
@@ -189,13 +192,13 @@ public class AskedBatch implements Peers.Listener {
     }
   }
 
-  private static int copyStates(Kept kept, Facts facts, int slot, int row, long to) {
-    if (kept.newest[row] == NONE) {
+  private int copyStates(Facts facts, int slot, int row, long to) {
+    if (newestOf(row) == NONE) {
       return 0;
     }
-    Matches matches = kept.matches;
+    Matches matches = kept.rows;
     var newestFirst = new IntArrayList();
-    for (int at = kept.newest[row]; at != NONE; at = kept.earlier.getInt(at)) {
+    for (int at = newestOf(row); at != NONE; at = kept.earlier(at)) {
       if (matches.epoch(at) <= to) {
         newestFirst.add(at);
       }

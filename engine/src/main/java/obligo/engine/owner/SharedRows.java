@@ -1,10 +1,13 @@
 package obligo.engine.owner;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import obligo.planner.Need;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
+import obligo.protocol.Question;
 
 /** Adds obligations to a batch, so that those which repeat a key share one row. */
 public final class SharedRows {
@@ -13,55 +16,82 @@ public final class SharedRows {
 
   private final Obligations batch;
 
-  /**
-   * An open hash table of the newest row for each place, question, key and arguments. A cell has
-   * the hash in its high half, so that a new key reads no row, and the row plus one in its low
-   * half.
-   */
-  private long[] table;
+  /** The newest row for each hash of a place, a question, a key and arguments. */
+  private final Long2IntMap newest = new Long2IntOpenHashMap(0);
 
-  public SharedRows(Obligations batch, int expectedRows) {
+  public SharedRows(Obligations batch) {
     this.batch = batch;
-    table = new long[HashCommon.nextPowerOfTwo(2 * expectedRows + 2)];
   }
 
-  /**
-   * Returns the row. It is due only at its end if that is all that each of its readers needs.
-   *
-   * @param place rows of a mixed batch are shared only if they are given the very same array
-   */
+  /** Returns the row that has the obligation. */
   public int add(
       int[] place,
-      int question,
+      Question question,
       KeyDigest key,
       Values arguments,
       long from,
       long to,
       boolean isDueAtEnd) {
-    long mixed = HashCommon.mix(key.high() + key.low()) + 1021L * question + place[0];
-    int hash = (int) HashCommon.mix(31 * mixed + (arguments.isEmpty() ? 0 : arguments.hashCode()));
-    int at = find(hash, place, question, key, arguments);
-    int row = (int) table[at] - 1;
-    if (row >= 0 && canServe(row, from, to)) {
-      boolean agrees = batch.isDueAtEnd(row) && batch.to(row) == to;
-      batch.widen(row, from, to);
-      batch.setDueAtEnd(row, isDueAtEnd && agrees);
-      return row;
-    }
-    row = batch.add(question, key.high(), key.low(), arguments, from, to);
-    batch.setDueAtEnd(row, isDueAtEnd);
-    if (batch.isMixed()) {
-      batch.setPlace(row, place);
-    }
-    table[at] = (long) hash << Integer.SIZE | (row + 1);
-    if (2 * batch.size() > table.length) {
-      grow();
+    long hash =
+        HashCommon.mix(HashCommon.mix(key.high() + question.hashCode()) + place[0])
+            + arguments.hashCode();
+    int row = newest.getOrDefault(hash, -1);
+    if (row < 0 || !share(batch, row, place, question, key, arguments, from, to, isDueAtEnd)) {
+      row = append(batch, place, question, key, arguments, from, to, isDueAtEnd);
+      newest.put(hash, row);
     }
     return row;
   }
 
-  private boolean canServe(int row, long from, long to) {
-    if (batch.need(row) == Need.ANY) {
+  /** Gives an obligation a row of its own, and returns that. */
+  public static int append(
+      Obligations batch,
+      int[] place,
+      Question question,
+      KeyDigest key,
+      Values arguments,
+      long from,
+      long to,
+      boolean isDueAtEnd) {
+    int row = batch.add(question, key.high(), key.low(), arguments, from, to);
+    batch.setDueAtEnd(row, isDueAtEnd);
+    if (batch.isMixed()) {
+      batch.setPlace(row, place);
+    }
+    return row;
+  }
+
+  /**
+   * Makes a row serve one more obligation and returns true, if it can. It is then due only at its
+   * end if that is all that each of its readers needs.
+   */
+  public static boolean share(
+      Obligations batch,
+      int row,
+      int[] place,
+      Question question,
+      KeyDigest key,
+      Values arguments,
+      long from,
+      long to,
+      boolean isDueAtEnd) {
+    boolean fits =
+        batch.keyLow(row) == key.low()
+            && batch.keyHigh(row) == key.high()
+            && batch.questionOf(row).equals(question)
+            && Arrays.equals(batch.nodesOf(row), place)
+            && batch.arguments(row).equals(arguments)
+            && canServe(batch, row, from, to);
+    if (fits) {
+      boolean agrees = batch.isDueAtEnd(row) && batch.to(row) == to;
+      batch.widen(row, from, to);
+      batch.setDueAtEnd(row, isDueAtEnd && agrees);
+    }
+    return fits;
+  }
+
+  private static boolean canServe(Obligations batch, int row, long from, long to) {
+    if (batch.needsAny(row)) {
       // Its one match might lie in only one of two windows.
       return batch.from(row) == from && batch.to(row) == to;
     }
@@ -69,37 +99,5 @@ public final class SharedRows {
     return from <= batch.to(row) + 1
         && to + 1 >= batch.from(row)
         && united <= 2 * (to - from) + SPARE_EPOCHS;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Rows about one place are given the same array.
-  private int find(int hash, int[] place, int question, KeyDigest key, Values arguments) {
-    int mask = table.length - 1;
-    for (int at = hash & mask; ; at = (at + 1) & mask) {
-      int row = (int) table[at] - 1;
-      if (row < 0
-          || ((int) (table[at] >>> Integer.SIZE) == hash
-              && batch.keyLow(row) == key.low()
-              && batch.keyHigh(row) == key.high()
-              && batch.question(row) == question
-              && (!batch.isMixed() || batch.nodesOf(row) == place)
-              && batch.arguments(row).equals(arguments))) {
-        return at;
-      }
-    }
-  }
-
-  private void grow() {
-    long[] old = table;
-    table = new long[4 * old.length];
-    int mask = table.length - 1;
-    for (long cell : old) {
-      if (cell != 0) {
-        int at = (int) (cell >>> Integer.SIZE) & mask;
-        while (table[at] != 0) {
-          at = (at + 1) & mask;
-        }
-        table[at] = cell;
-      }
-    }
   }
 }

@@ -3,6 +3,7 @@ package obligo.engine.rules;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import obligo.engine.shapes.Shapes;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.planner.Plan;
@@ -12,6 +13,7 @@ import obligo.protocol.Vocabulary;
 public final class PlanCache {
   private final Map<Long, Plan> byVersionId = new HashMap<>();
   private final IdentityHashMap<Plan, Vocabulary> vocabularies = new IdentityHashMap<>();
+  private final IdentityHashMap<Plan, Shapes> shapes = new IdentityHashMap<>();
   private final long digestSecret;
   private final long pastEpochs;
 
@@ -40,11 +42,15 @@ public final class PlanCache {
 
   /** Compiles a version before a monitor needs it. */
   public void prepare(Rulebook.Version version) {
-    var _ = vocabularyOf(of(version));
+    var _ = shapesOf(of(version));
   }
 
   public synchronized Vocabulary vocabularyOf(Plan plan) {
     return vocabularies.computeIfAbsent(plan, Vocabulary::of);
+  }
+
+  public synchronized Shapes shapesOf(Plan plan) {
+    return shapes.computeIfAbsent(plan, _ -> new Shapes(plan, vocabularyOf(plan)));
   }
 
   synchronized Plan of(Rulebook.Version version) {

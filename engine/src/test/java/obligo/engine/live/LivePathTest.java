@@ -2,7 +2,6 @@ package obligo.engine.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,14 +74,14 @@ class LivePathTest {
       List<Event> events =
           LongStream.of(keys).mapToObj(k -> new Event(0, new long[] {k}, Event.NO_TEXTS)).toList();
       var declared = Objects.requireNonNull(pending.declare(epoch, events));
-      var all = new IntArrayList();
+      var all = new Chosen(declared, 0);
+      all.events = events;
       for (int entry = 0; entry < declared.size(); entry++) {
         for (int slot = 0; slot < declared.slots(entry); slot++) {
-          all.add(entry);
-          all.add(slot);
+          all.add(entry, slot, declared.rule(entry, slot));
         }
       }
-      live.open(declared, events, all, 0);
+      live.open(List.of(all), 0);
     }
 
     /** Answers for a participant's first row, with a match at b in each of these epochs. */

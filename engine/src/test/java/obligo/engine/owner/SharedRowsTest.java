@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class SharedRowsTest {
   private final Obligations batch = new Obligations(new int[] {0});
-  private final SharedRows shared = new SharedRows(batch, 0);
+  private final SharedRows shared = new SharedRows(batch);
 
   @Test
   void aHotKeyTakesFewRowsAndEachCoversItsReaders() {
@@ -43,7 +43,7 @@ class SharedRowsTest {
     var key = new KeyDigest(1);
     key.word(value);
     key.finish();
-    int question = batch.number(new Question(new QueryName(1, 2), need));
+    var question = new Question(new QueryName(1, 2), need);
     return shared.add(batch.nodes(), question, key, Values.NONE, from, to, false);
   }
 }

@@ -21,6 +21,7 @@ import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,15 +42,32 @@ class CostlyRuleTest {
   private final List<Long> lateness = new ArrayList<>();
   private long now;
 
-  /** The first is live. The second has two steps, so it is in jobs. */
+  /**
+   * The first is live, and reads its trigger, so its instances are not twins. The second has two
+   * steps, so it is in jobs.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "always[0,30] count[-30,0](ack(k == r.k) at b) <= 9999",
+        "r.k > 0 and always[0,30] count[-30,0](ack(k == r.k) at b) <= 9999",
         "every[0,0] x: ack(k == r.k) at b then always[0,30] count[-30,0](ack(k == x.n) at b) <= 9999"
       })
   void theOthersStayOnTimeAndItIsNamedAndGetsAllItsVerdicts(String costly) {
-    VirtualCluster cluster = start("rule hot on r: req at a expect " + costly, 0);
+    assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(runWithAHotKey(costly));
+  }
+
+  @Test
+  void theInstancesOfOneKeyAndEpochAreJudgedOnceAndSoKeepUp() {
+    VirtualCluster cluster =
+        runWithAHotKey("always[0,30] count[-30,0](ack(k == r.k) at b) <= 9999");
+
+    assertThat(lateness).hasSizeGreaterThan(EPOCHS - 5).allMatch(epochs -> epochs <= 5);
+    assertThat(statusOf(cluster).costly()).isEmpty();
+    assertThat(verdicts[1]).isGreaterThanOrEqualTo(HOT_A_EPOCH);
+  }
+
+  private VirtualCluster runWithAHotKey(String formula) {
+    VirtualCluster cluster = start("rule hot on r: req at a expect " + formula, 0);
 
     for (now = 0; now < EPOCHS; now++) {
       cluster.save(
@@ -57,8 +75,7 @@ class CostlyRuleTest {
       cluster.save(1, epochOf(hot(1, 1, 7, 7), new Event(3, new long[] {now}, Event.NO_TEXTS)));
       cluster.runFor(100);
     }
-
-    assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(cluster);
+    return cluster;
   }
 
   private void assertThatOnlyTheHotRuleIsLateAndThenCatchesUp(VirtualCluster cluster) {
