@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.obligo</groupId>
     <artifactId>obligo</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>obligo-testbed</artifactId>
   <description>Workloads, oracles, the simulator and benchmarks. Nothing else depends on it.</description>
@@ -98,6 +98,12 @@
       <id>launcher</id>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration>
+              <outputDirectory>${project.basedir}/../build/next</outputDirectory>
+            </configuration>
+          </plugin>
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>
             <version>3.11.0</version>

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A process's classes, loaded and linked ahead of time, in one file that all JVMs on the machine
- * map. It lies among the jars, so a new build drops it. Without it, processes only start slower.
+ * map. It lies among the jars, or where systemd says. Without it, processes only start slower.
  */
 final class AotCache {
   private static final long TRAINING_LIMIT_S = 120;
@@ -29,7 +29,9 @@ final class AotCache {
       return List.of();
     }
     try {
-      Path cache = jars.getFirst().resolveSibling("process-" + key(jars) + ".aot");
+      String name = "process-" + key(jars) + ".aot";
+      String folder = System.getenv("CACHE_DIRECTORY");
+      Path cache = folder == null ? jars.getFirst().resolveSibling(name) : Path.of(folder, name);
       if (worthMaking && !Files.exists(cache)) {
         make(cache, deploymentFile);
       }
