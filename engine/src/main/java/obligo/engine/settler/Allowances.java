@@ -41,13 +41,17 @@ final class Allowances {
   /** Each query's allowance shrinks once all together have spent more than one. */
   long left(Query query) {
     long own = spentByAll <= allowance ? allowance : allowance * allowance / spentByAll;
-    return Math.max(least / FREE_PART, own - (spentByAll == 0 ? 0 : spent.get(query.name().low())));
+    return own - spent.get(query.name().low());
   }
 
-  /** Notes the tests of one search. Only a declinable one comes out of an allowance. */
-  void charge(Query query, long made, boolean isDeclinable) {
+  boolean areFree(int testsOfASearch) {
+    return testsOfASearch <= least / FREE_PART;
+  }
+
+  /** Notes the tests of one search. They may be free. */
+  void charge(Query query, long made, boolean isCharged) {
     tests += made;
-    if (isDeclinable && made > least / FREE_PART) {
+    if (isCharged) {
       spent.addTo(query.name().low(), made);
       spentByAll += made;
     }

@@ -1,70 +1,60 @@
 package obligo.engine.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import obligo.engine.join.Run;
-import obligo.planner.Index;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
+import obligo.protocol.Matches;
 import obligo.protocol.RowOrder;
 
 /** Answers a {@link Feed} of an index. */
 final class EventFeed extends OpenBatch {
+  private final int node;
   private final Feed feed;
-  private final Index index;
+  private final int index;
 
-  EventFeed(Request request, Feed feed, Index index) {
+  /** A join may give it several epochs before it advances. */
+  private long fedThrough = -1;
+
+  EventFeed(int node, Request request, Feed feed, int index) {
     super(request);
+    this.node = node;
     this.feed = feed;
     this.index = index;
   }
 
   @Override
-  int findEvents(Run run, int mostMatches) {
-    var firsts = new IntArrayList();
-    int end = run.endOfPartition(feed.partition(), feed.partitions());
-    int row = run.startOfPartition(feed.partition(), feed.partitions());
-    while (row < end) {
-      if (run.isOf(row, index) && run.epoch(row) > through() && feed.has(run.keyHigh(row, index))) {
-        firsts.add(row);
-        row += countAt(run, row);
-      } else {
-        row++;
+  int findEvents(Segment segment, int mostMatches) {
+    var groups = new IntArrayList();
+    int first = segment.firstRowFrom(Math.max(through(), fedThrough) + 1);
+    fedThrough = segment.to();
+    for (int group = segment.newestOf(index);
+        group >= first;
+        group = segment.earlierOfIndex(group)) {
+      if (feed.has(segment.high(group))) {
+        groups.add(group);
       }
     }
-    // A run has a series scattered, and in order its keys take a few bits each.
+    if (groups.isEmpty()) {
+      return 1;
+    }
+    // In order, the keys of a series take a few bits each.
     RowOrder order =
         RowOrder.bySeries(
-            firsts.size(),
-            at -> run.keyHigh(firsts.getInt(at), index),
-            at -> (int) run.low(firsts.getInt(at)));
-    for (int at = 0; at < firsts.size(); at++) {
-      feed(run, firsts.getInt(order.rowAt(at)));
+            groups.size(),
+            at -> segment.high(groups.getInt(at)),
+            at -> segment.low(groups.getInt(at)));
+    Matches matches = matches();
+    matches.reserve(groups.size());
+    for (int at = 0; at < groups.size(); at++) {
+      int group = groups.getInt(order.rowAt(at));
+      matches.addFed(
+          segment.high(group),
+          segment.low(group),
+          node,
+          segment.epoch(group),
+          segment.count(group),
+          Values.NONE);
     }
-    return 1 + firsts.size();
-  }
-
-  private void feed(Run run, int row) {
-    findings()
-        .matches()
-        .addFed(
-            run.keyHigh(row, index),
-            (int) run.low(row),
-            run.node(row),
-            run.epoch(row),
-            countAt(run, row),
-            Values.NONE);
-  }
-
-  /** How many rows from this one on have its key and epoch. */
-  private static int countAt(Run run, int row) {
-    return run.seek(row, run.high(row), run.low(row), run.epoch(row) + 1) - row;
-  }
-
-  @Override
-  void findStates(long epoch) {}
-
-  @Override
-  boolean hasStatesThrough(long epoch) {
-    return true;
+    return 1 + groups.size();
   }
 }

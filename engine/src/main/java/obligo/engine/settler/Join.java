@@ -1,63 +1,77 @@
 package obligo.engine.settler;
 
-import static java.util.Objects.requireNonNull;
-
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import obligo.engine.join.Run;
-import obligo.engine.join.Watches;
+import java.util.stream.Stream;
+import obligo.model.Batch;
+import obligo.model.Prefetch;
+import obligo.protocol.Answerer.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins consecutive epochs with the batches that wait for them. One join follows the present, and
- * another serves a {@link Scan} of the past. An epoch costs by its events and by the answers that
- * it causes, and not by the obligations that wait.
+ * another serves a {@link Scan} of the past. An epoch costs by its events, its matches and the
+ * peers that are told of it, and not by the batches or obligations that wait.
  */
 final class Join {
   /** A batch whose asker has no credit leaves once it holds so many matches and gaps. */
   private static final int MOST_UNSENT = 1024;
 
-  private final Watches watches = new Watches();
-  private final Map<OpenBatch, Member> members = new LinkedHashMap<>();
-  private final Set<OpenBatch> feeds = new LinkedHashSet<>();
-  private final NavigableSet<Member> sleepers =
-      new TreeSet<>(
-          Comparator.<Member>comparingLong(member -> member.due)
-              .thenComparingLong(member -> member.serial));
+  /** What a hit calls any key of a state. Those of events are called by their groups. */
+  private static final int A_STATE = Integer.MAX_VALUE;
+
+  private static final Comparator<Member> AS_ASKED =
+      (one, other) -> Long.compare(one.serial, other.serial);
+
+  private final WatchTable watches = new WatchTable();
+  private final Sleepers<Member> sleepers = new Sleepers<>();
+  private final Set<Watermark> watermarks = new LinkedHashSet<>();
+
+  /** These two may hold members that have left. */
+  private final List<Member> members = new ArrayList<>();
+
+  private final List<Member> feeds = new ArrayList<>();
 
   /** The members that may have an answer to send. */
   private List<Member> awake = new ArrayList<>();
 
-  /** The members that are due in the very next epoch, as most are. They need no sorting. */
-  private final List<Member> dueNext = new ArrayList<>();
-
-  /** The batches that have put rows off, and so have left or are about to. */
+  /** The batches that have put rows off, and so have left. */
   private final List<OpenBatch> overflowed = new ArrayList<>();
+
+  /** Null in the past, where a batch reads its states whenever it is due. */
+  private final @Nullable NodeStates states;
 
   private final int mostMatches;
 
   /** How many matches it has found since it last answered. */
   private int found;
 
+  private int size;
   private long through;
+  private long answeredThrough;
   private long serials;
 
-  Join(long through, int mostMatches) {
+  Join(long through, int mostMatches, @Nullable NodeStates states) {
     this.mostMatches = mostMatches;
     this.through = through;
+    this.states = states;
+    answeredThrough = through;
   }
 
   /** Whether it should answer before it takes more. */
   boolean isFull() {
     return found >= mostMatches;
+  }
+
+  /** Whether answers wait for credit. */
+  boolean owesAnswers() {
+    return !awake.isEmpty();
   }
 
   /** The last epoch that it has taken. */
@@ -66,7 +80,7 @@ final class Join {
   }
 
   boolean isEmpty() {
-    return members.isEmpty();
+    return size == 0;
   }
 
   /** It is an error to add a batch that lacks an epoch which the join has passed. */
@@ -74,71 +88,114 @@ final class Join {
     if (batch.through() < through) {
       throw new IllegalArgumentException("epoch " + batch.through() + " is before " + through);
     }
+    if (members.size() > 4 * size) {
+      members.removeIf(Member::hasLeft);
+    }
     var member = new Member(batch, serials++);
-    members.put(batch, member);
+    members.add(member);
+    size++;
+    batch.member = member;
     if (batch instanceof KeyedBatch keyed) {
-      for (int row = 0; row < keyed.size(); row++) {
-        if (keyed.wantsEvents(row, through + 1)) {
-          watches.add(keyed.filedHigh(row), keyed.prefixBits(row), member, row);
-        }
-      }
+      keyed.addWatches(watches, member);
     } else {
-      feeds.add(batch);
+      feeds.add(member);
     }
-    member.sleepUntil(batch.due());
+    member.sleep(batch);
   }
 
-  void remove(OpenBatch batch) {
-    Member member = members.remove(batch);
-    if (member != null) {
-      sleepers.remove(member);
-      feeds.remove(batch);
-      member.batch = null;
+  /** Takes the next epochs, which end a segment, and returns how many bundles met a key. */
+  int take(Batch epochs, Segment segment) {
+    watches.begin(epochs.epoch());
+    for (int row = segment.firstRowFrom(epochs.epoch()); row < segment.size(); row++) {
+      if (segment.count(row) > 0) {
+        watches.seek(segment.high(row), row);
+      }
     }
+    if (states != null) {
+      states.forEachKeySetIn(epochs.epoch(), high -> watches.seek(high, A_STATE));
+    }
+    int work = meet(watches.hits(), segment);
+    feeds.removeIf(Member::hasLeft);
+    for (Member feed : feeds) {
+      work += feed.wake().findEvents(segment, mostMatches);
+    }
+    if (epochs.end() != Batch.End.SEAL || epochs.restate()) {
+      members.removeIf(Member::hasLeft);
+      for (Member member : members) {
+        member.wake().noteReset(epochs.end() == Batch.End.SEAL ? null : segment.gaps().getLast());
+      }
+    }
+    sleepers.wakeThrough(epochs.through(), member -> member.ring(epochs.through()));
+    through = epochs.through();
+    return work;
   }
 
-  /** Takes the next epochs, and returns how many obligations met an event. */
-  int take(Run run) {
+  private int meet(LongArrayList hits, Segment segment) {
     int leaving = overflowed.size();
-    int met = watches.probe(run);
+    for (int from = 0; from < hits.size(); from += Prefetch.BUNCH) {
+      int end = Math.min(hits.size(), from + Prefetch.BUNCH);
+      prefetch(hits.elements(), from, end);
+      for (int i = from; i < end; i++) {
+        meet((int) (hits.getLong(i) >>> Integer.SIZE), segment, (int) hits.getLong(i));
+      }
+    }
     for (OpenBatch batch : overflowed.subList(leaving, overflowed.size())) {
       batch.advance(through);
-      remove(batch);
+      batch.leaveJoin();
     }
-    for (OpenBatch feed : feeds) {
-      met += feed.findEvents(run, mostMatches);
+    return hits.size();
+  }
+
+  private void prefetch(long[] hits, int from, int end) {
+    long sum = 0;
+    for (int i = from; i < end; i++) {
+      sum += watches.member((int) (hits[i] >>> Integer.SIZE)).touch();
     }
-    if (!run.span().gaps().isEmpty()) {
-      members.forEach(
-          (batch, member) -> {
-            batch.noteGaps(run);
-            member.wake();
-          });
+    for (int i = from; i < end; i++) {
+      int watch = (int) (hits[i] >>> Integer.SIZE);
+      if (watches.member(watch).batch instanceof KeyedBatch batch) {
+        sum += batch.touch(watches.row(watch));
+      }
     }
-    through = run.span().to();
-    dueNext.forEach(Member::wake);
-    dueNext.clear();
-    while (!sleepers.isEmpty() && sleepers.first().due <= through) {
-      sleepers.removeFirst().wake();
+    Prefetch.keep(sum);
+  }
+
+  private void meet(int watch, Segment segment, int group) {
+    Member member = watches.member(watch);
+    if (member.hasLeft()) {
+      watches.expire(watch);
+      return;
     }
-    return met;
+    var batch = (KeyedBatch) member.wake();
+    int row = watches.row(watch);
+    if (group == A_STATE) {
+      batch.noteKeySet(row);
+      return;
+    }
+    int known = batch.unsent();
+    boolean hadOverflowed = batch.unfinished() != null;
+    int mayHold = batch.isPatient() ? 0 : known + mostMatches - found;
+    if (!batch.meet(row, segment, group, mayHold)) {
+      watches.expire(watch);
+    }
+    found += batch.unsent() - known;
+    if (!hadOverflowed && batch.unfinished() != null) {
+      overflowed.add(batch);
+    }
   }
 
   /** The last epoch that any member needs. */
   long lastWanted() {
-    return members.keySet().stream()
-        .mapToLong(batch -> batch.findings().lastEpoch())
-        .max()
-        .orElse(-1);
+    return batches().mapToLong(OpenBatch::lastEpoch).max().orElse(-1);
   }
 
   /** Passes over the epochs that no member needs, but not over one after a limit. */
   void skipUnwanted(long limit) {
-    long needless = limit;
-    for (OpenBatch batch : members.keySet()) {
-      needless = Math.min(needless, batch.through());
-    }
-    through = Math.max(through, needless);
+    through = Math.max(through, batches().mapToLong(OpenBatch::through).reduce(limit, Math::min));
+  }
+
+  private Stream<OpenBatch> batches() {
+    return members.stream().map(member -> member.batch).filter(Objects::nonNull);
   }
 
   /** Sends the answers that are due. Batches with too many matches unsent leave. */
@@ -146,104 +203,121 @@ final class Join {
     found = 0;
     overflowed.forEach(stalled);
     overflowed.clear();
-    if (awake.isEmpty()) {
-      return;
+    if (!awake.isEmpty()) {
+      List<Member> woken = awake;
+      awake = new ArrayList<>(woken.size());
+      // In the order in which they were asked, answers name their batches in fewer bits.
+      woken.sort(AS_ASKED);
+      long sum = 0;
+      for (int i = 0; i < woken.size(); i++) {
+        OpenBatch batch = woken.get(i).batch;
+        sum += batch != null && batch.hasCredit() ? 1 : 0;
+      }
+      Prefetch.keep(sum);
+      woken.forEach(member -> member.answer(stalled));
     }
-    List<Member> woken = awake;
-    awake = new ArrayList<>();
-    // In the order in which they were asked, answers name their batches in fewer bits.
-    woken.sort(Comparator.comparingLong(member -> member.serial));
-    for (Member member : woken) {
-      member.isAwake = false;
-      OpenBatch batch = member.batch;
-      if (batch == null) {
-        continue;
-      }
-      batch.advance(through);
-      if (batch.hasCredit()) {
-        batch.answer();
-        if (batch.hasEnded()) {
-          remove(batch);
-        } else {
-          member.sleepUntil(batch.due());
-        }
-      } else if (batch.findings().size() < MOST_UNSENT) {
-        member.wake();
-      } else {
-        remove(batch);
-        stalled.accept(batch);
-      }
+    if (answeredThrough < through) {
+      answeredThrough = through;
+      watermarks.removeIf(watermark -> !watermark.raise(through));
     }
   }
 
   /** Gives up all its batches, each searched through the join's last epoch. */
   void handOver(Consumer<OpenBatch> successor) {
-    for (OpenBatch batch : List.copyOf(members.keySet())) {
+    for (OpenBatch batch : batches().toList()) {
       batch.advance(through);
-      remove(batch);
+      batch.leaveJoin();
       successor.accept(batch);
     }
   }
 
   /** One stay of a batch in the join. Its watches expire when the stay ends. */
-  private final class Member implements Watches.Watcher {
+  final class Member {
     private final long serial;
     private @Nullable OpenBatch batch;
-    private long due = -1;
+    private long alarm = -1;
     private boolean isAwake;
 
-    Member(OpenBatch batch, long serial) {
+    private Member(OpenBatch batch, long serial) {
       this.batch = batch;
       this.serial = serial;
     }
 
-    @Override
-    public boolean wants(int row) {
-      return batch instanceof KeyedBatch keyed && keyed.wantsEvents(row, through + 1);
+    boolean hasLeft() {
+      return batch == null;
     }
 
-    @Override
-    public long touch(int row) {
-      return batch == null ? 0 : batch.findings().touch(row);
+    /** Whether its batch is told of every key of a state that is set. */
+    boolean watchesStates() {
+      return states != null;
     }
 
-    @Override
-    public void meet(int row, Run run) {
-      meet(row, run, KeyedBatch.ANY_KEY);
-    }
-
-    @Override
-    public void meet(int row, Run run, int start) {
-      var keyed = (KeyedBatch) requireNonNull(batch);
-      if (found < mostMatches && !keyed.isPatient()) {
-        found -= keyed.findings().size();
-        keyed.match(row, run, start);
-        found += keyed.findings().size();
-        wake();
-        return;
-      } else if (keyed.unfinished() == null) {
-        overflowed.add(keyed);
+    void leave() {
+      batch = null;
+      size--;
+      if (alarm - through > OpenBatch.BRIEF_EPOCHS) {
+        sleepers.remove(alarm, this);
       }
-      keyed.putOff(row, run, start);
     }
 
-    void wake() {
+    private long touch() {
+      return batch == null ? 0 : batch.through();
+    }
+
+    /** It is an error to call this after the join has moved on to the epoch with the news. */
+    private OpenBatch wake() {
+      OpenBatch own = Objects.requireNonNull(batch);
       if (!isAwake) {
         isAwake = true;
         awake.add(this);
+        if (watchesStates()) {
+          own.skipTo(through);
+        }
+      }
+      return own;
+    }
+
+    private void ring(long epoch) {
+      if (batch != null && alarm <= epoch) {
+        var _ = wake();
       }
     }
 
-    void sleepUntil(long epoch) {
-      if (epoch == due) {
+    private void answer(Consumer<OpenBatch> stalled) {
+      isAwake = false;
+      OpenBatch own = batch;
+      if (own == null) {
         return;
       }
-      // The epoch changes only once the last one has passed, so the member is in neither list.
-      due = epoch;
-      if (epoch <= through + 1) {
-        dueNext.add(this);
+      own.advance(through);
+      if (own.hasCredit()) {
+        own.answer();
+        if (own.hasEnded()) {
+          own.leaveJoin();
+        } else {
+          sleep(own);
+        }
+      } else if (own.unsent() < MOST_UNSENT) {
+        own.stopFollowing();
+        var _ = wake();
       } else {
-        sleepers.add(this);
+        own.leaveJoin();
+        stalled.accept(own);
+      }
+    }
+
+    private void sleep(OpenBatch own) {
+      Watermark followed = states == null ? null : own.beginFollowing();
+      if (followed != null) {
+        watermarks.add(followed);
+      }
+      long epoch = own.nextAlarm();
+      if (epoch != alarm) {
+        if (alarm - through > OpenBatch.BRIEF_EPOCHS) {
+          sleepers.remove(alarm, this);
+        }
+        alarm = epoch;
+        sleepers.add(epoch, this);
       }
     }
   }

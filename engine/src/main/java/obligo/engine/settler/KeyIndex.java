@@ -2,27 +2,32 @@ package obligo.engine.settler;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.engine.join.Run;
 
 /**
- * The newest epochs of a journal, as consecutive {@link Run}s. Young runs are merged in pairs, so a
- * window lies in few of them. The oldest run goes when the index is too large or too long.
+ * The newest epochs of a journal, as consecutive {@link Segment}s. Only the last grows. The oldest
+ * goes when the index is too large or too long.
  */
 final class KeyIndex {
-  /** No merge makes a run of more rows, which bounds the work of one step. */
-  private static final int MOST_ROWS = 1 << 17;
+  /** A segment has room for no more rows, unless one epoch needs it. */
+  private static final int MOST_ROWS = 1 << 18;
 
-  /** No merge makes a run of more than this part of the index, so that little goes at a time. */
+  /** A segment is at most this part of the index, so that little goes at a time. */
   private static final int PARTS = 8;
 
-  private final List<Run> runs = new ArrayList<>();
-  private long mostBytes;
+  /** A new segment has room for at least so many epochs like its first. */
+  private static final int LEAST_EPOCHS = 16;
+
+  private final List<Segment> segments = new ArrayList<>();
   private final long mostReads;
+  private long mostBytes;
   private long next;
+
+  /** These two leave out the last segment. */
   private long bytes;
+
   private long reads;
 
-  /** An empty index, whose first run will begin at {@code next}. */
+  /** An empty index, whose first epoch will be {@code next}. */
   KeyIndex(long next, long mostBytes, long mostReads) {
     this.next = next;
     this.mostBytes = mostBytes;
@@ -31,7 +36,7 @@ final class KeyIndex {
 
   /** The first epoch that it holds, or the next to be added if it holds none. */
   long first() {
-    return runs.isEmpty() ? next : runs.getFirst().span().from();
+    return segments.isEmpty() ? next : segments.getFirst().from();
   }
 
   void resize(long most) {
@@ -39,86 +44,77 @@ final class KeyIndex {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + (segments.isEmpty() ? 0 : segments.getLast().bytes());
   }
 
-  /** Adds the next epochs, and returns how many rows it moved. */
-  int add(Run run) {
-    if (run.span().from() != next) {
-      throw new IllegalArgumentException(run.span() + " does not begin at " + next);
+  private long reads() {
+    return reads + (segments.isEmpty() ? 0 : segments.getLast().reads());
+  }
+
+  /** The segment for the next epoch, which has up to so many rows. Call {@link #trim} after. */
+  Segment makeRoom(int rows) {
+    Segment last = segments.isEmpty() ? null : segments.getLast();
+    boolean hasRoom = last != null && last.hasRoomFor(rows);
+    if (last != null
+        && hasRoom
+        && last.bytes() < mostBytes / PARTS
+        && last.reads() < mostReads / PARTS) {
+      return last;
     }
-    append(run);
-    int moved = 0;
-    while (runs.size() > 1 && shouldMerge(runs.get(runs.size() - 2), runs.getLast())) {
-      Run later = remove(runs.size() - 1);
-      append(Run.merge(remove(runs.size() - 1), later));
-      moved += runs.getLast().size();
+    long usual = last == null ? 0 : last.size() + last.size() / (hasRoom ? 8 : 1);
+    long most = Math.min(MOST_ROWS, mostBytes / PARTS / Segment.ROW_BYTES / 2);
+    long capacity = Math.min(most, Math.max(usual, (long) LEAST_EPOCHS * rows));
+    bytes = bytes();
+    reads = reads();
+    segments.add(new Segment(next, (int) Math.max(rows, capacity)));
+    return segments.getLast();
+  }
+
+  /** Notes what the last segment has been given, and drops old ones to make up for it. */
+  void trim() {
+    next = segments.isEmpty() ? next : segments.getLast().to() + 1;
+    while (!segments.isEmpty()
+        && (bytes() > mostBytes || reads() - segments.getFirst().reads() >= mostReads)) {
+      Segment oldest = segments.removeFirst();
+      bytes -= segments.isEmpty() ? 0 : oldest.bytes();
+      reads -= segments.isEmpty() ? 0 : oldest.reads();
     }
-    trim();
-    return moved;
   }
 
   /** Whether the epochs from this one on would be likely to stay, if they were put in front. */
   boolean hasRoomFrom(long epoch) {
-    return bytes < mostBytes / 2 && reads + (first() - epoch) <= mostReads;
+    return bytes() < mostBytes / 2 && reads() + (first() - epoch) <= mostReads;
   }
 
   /** An index for earlier epochs, with the room that this one has left. */
   KeyIndex emptyFrom(long epoch) {
-    return new KeyIndex(epoch, mostBytes - bytes, mostReads);
+    return new KeyIndex(epoch, mostBytes - bytes(), mostReads);
   }
 
-  /** Takes over the runs of an index that ends just before this one begins. */
+  /** Takes over the segments of an index that ends just before this one begins. */
   void prepend(KeyIndex earlier) {
     if (earlier.next != first()) {
       throw new IllegalArgumentException("epoch " + earlier.next + " is not " + first());
     }
-    runs.addAll(0, earlier.runs);
-    bytes += earlier.bytes;
-    reads += earlier.reads;
+    segments.addAll(0, earlier.segments);
+    List<Segment> full = segments.subList(0, Math.max(0, segments.size() - 1));
+    bytes = full.stream().mapToLong(Segment::bytes).sum();
+    reads = full.stream().mapToLong(Segment::reads).sum();
     trim();
   }
 
-  /** The run that holds an epoch. It is an error if none does. */
-  Run runOf(long epoch) {
-    int least = 0;
-    int most = runs.size();
+  /** The segment that holds an epoch. It is an error if none does. */
+  Segment segmentOf(long epoch) {
+    int most = segments.size() - 1;
+    int least = segments.get(most).from() <= epoch ? most : 0;
     while (least < most) {
       int middle = (least + most) >>> 1;
-      if (runs.get(middle).span().to() < epoch) {
+      if (segments.get(middle).to() < epoch) {
         least = middle + 1;
       } else {
         most = middle;
       }
     }
-    return runs.get(least);
-  }
-
-  private boolean shouldMerge(Run earlier, Run later) {
-    return earlier.span().reads() <= later.span().reads()
-        && earlier.size() + later.size() <= MOST_ROWS
-        && earlier.bytes() + later.bytes() <= mostBytes / PARTS
-        && earlier.span().reads() + later.span().reads() <= mostReads / PARTS;
-  }
-
-  private void append(Run run) {
-    runs.add(run);
-    bytes += run.bytes();
-    reads += run.span().reads();
-    next = run.span().to() + 1;
-  }
-
-  private Run remove(int place) {
-    Run run = runs.remove(place);
-    bytes -= run.bytes();
-    reads -= run.span().reads();
-    return run;
-  }
-
-  private void trim() {
-    while (!runs.isEmpty()
-        && (bytes > mostBytes || reads - runs.getFirst().span().reads() >= mostReads)) {
-      var _ = remove(0);
-    }
+    return segments.get(least);
   }
 }

@@ -2,223 +2,353 @@ package obligo.engine.settler;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.List;
-import obligo.engine.join.Run;
-import obligo.model.Prefetch;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.planner.Need;
 import obligo.planner.Query;
+import obligo.planner.Values;
+import obligo.protocol.Gap;
 import obligo.protocol.Matches;
-import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
-/** Answers obligations, each of which is about one key. */
+/** Answers obligations, each of which is about one key. A bundle's key is sought once. */
 final class KeyedBatch extends OpenBatch {
-  private static final byte NOT_TOLD = -1;
-
-  /** In place of where a key begins in a run: wherever any that fits does. */
-  static final int ANY_KEY = -1;
-
   private static final int TESTS_A_TURN = 1 << 14;
 
-  private final int node;
-  private final Obligations rows;
-  private final Allowances allowances;
+  // A row's traits are these, and above them its index's number plus one while it wants events.
+  private static final int ENDS_BUNDLE = 1;
+  private static final int READS_EVENTS = 1 << 1;
+  private static final int IS_COUNTED = 1 << 2;
+  private static final int IS_CROWDED = 1 << 3;
+  private static final int IS_OF_A_STATE = 1 << 4;
+  private static final int INDEX_SHIFT = 5;
 
-  /** Each question has an entry in one of these two. */
-  private final Query.@Nullable Events[] queries;
+  /** The rows of a bundle beyond so many are crowded, and no test of theirs is free. */
+  private static final int UNCROWDED_ROWS = 32;
 
-  private final @Nullable StateHistory[] histories;
+  /**
+   * A search that it has had to break off. It goes through the segment as that was at the start.
+   */
+  private static final class Unfinished {
+    final Segment segment;
+    final long through;
+    final int end;
 
-  /** For a state's row, the value last told. */
-  private final byte[] told;
+    /** Each is a row, and a group that it and the rest of its bundle have yet to meet. */
+    final LongArrayFIFOQueue meetings = new LongArrayFIFOQueue();
 
-  /** For a state's row that has only a prefix, the first key that fitted. */
-  private final Int2ObjectMap<StateKey> boundKeys = new Int2ObjectOpenHashMap<>(0);
+    /** The first row whose key has not been sought. */
+    int nextRow = Integer.MAX_VALUE;
 
-  /** The rows about states whose windows are not over. */
-  private final IntArrayList stateRows = new IntArrayList(0);
-
-  /** Each is a row, and where its key begins in the unfinished run. */
-  private final LongArrayList putOff = new LongArrayList(0);
-
-  private @Nullable Run unfinished;
-  private long enoughTests;
-
-  /** {@code asked} has the query of each of the batch's questions. */
-  KeyedBatch(
-      int node, Request request, List<Query> asked, NodeStates states, Allowances allowances) {
-    super(request);
-    this.allowances = allowances;
-    this.node = node;
-    rows = request.batch();
-
-    queries = new Query.Events[asked.size()];
-    histories = new StateHistory[asked.size()];
-    for (int question = 0; question < queries.length; question++) {
-      switch (asked.get(question)) {
-        case Query.Events events -> queries[question] = events;
-        case Query.States state -> histories[question] = states.historyOf(state.state());
-      }
+    Unfinished(Segment segment) {
+      this.segment = segment;
+      through = segment.to();
+      end = segment.size();
     }
-    for (int row = 0; row < rows.size(); row++) {
-      if (queries[rows.question(row)] == null) {
-        stateRows.add(row);
-      }
-    }
-    told = new byte[stateRows.isEmpty() ? 0 : rows.size()];
-    Arrays.fill(told, request.answeredThrough() < 0 ? (byte) Matches.OFF : NOT_TOLD);
   }
 
-  int size() {
-    return rows.size();
+  private final Searcher searcher;
+  private final int[] traits;
+  private @Nullable StateRows stateRows;
+  private @Nullable Unfinished unfinished;
+  private long searchedThrough;
+
+  /** How many rows have not had the one match that they need, and have not been declined. */
+  private int unsatisfied;
+
+  /** A patient batch's turn ends when it has made this many more. */
+  private long testsLeft = Long.MAX_VALUE;
+
+  /** It is an error if the searcher lacks one of its queries. */
+  KeyedBatch(Request request, Searcher searcher) {
+    super(request);
+    this.searcher = searcher;
+    traits = new int[rows.size()];
+    unsatisfied = traits.length;
+    for (int row = 0; row < traits.length; row++) {
+      int of = row + 1 < traits.length && rows.continuesBundle(row + 1) ? 0 : ENDS_BUNDLE;
+      switch (requireNonNull(searcher.queryOf(rows.questionOf(row)))) {
+        case Query.Events events -> {
+          of |= (searcher.filer.numberOf(events.index()) + 1) << INDEX_SHIFT;
+          of |= Filer.needsEvents(events) ? READS_EVENTS : 0;
+          of |= rows.need(row).compareTo(Need.EPOCHS) > 0 ? IS_COUNTED : 0;
+          of |=
+              row >= UNCROWDED_ROWS && rows.keyHigh(row - UNCROWDED_ROWS) == rows.keyHigh(row)
+                  ? IS_CROWDED
+                  : 0;
+        }
+        case Query.States state -> {
+          of |= IS_OF_A_STATE;
+          if (stateRows == null) {
+            stateRows = new StateRows(this, searcher.node, request.answeredThrough() >= 0);
+          }
+          stateRows.add(row, searcher.states.historyOf(state.state()));
+        }
+      }
+      traits[row] = of;
+    }
+  }
+
+  @Override
+  boolean isComplete() {
+    return unsatisfied == 0 || super.isComplete();
   }
 
   @Override
   boolean hasStatesThrough(long epoch) {
-    for (StateHistory history : histories) {
-      if (history != null && history.next() <= epoch) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Whether a row could use a matching event of this epoch or a later one. */
-  boolean wantsEvents(int row, long epoch) {
-    return findings().wants(row, epoch) && queries[rows.question(row)] != null;
-  }
-
-  /** The first half of the digest under which a row's events are filed. */
-  long filedHigh(int row) {
-    return Run.filedHigh(rows.keyHigh(row), queryOf(row).index());
-  }
-
-  private Query.Events queryOf(int row) {
-    return requireNonNull(queries[rows.question(row)]);
+    return stateRows == null || stateRows.areKnownThrough(epoch);
   }
 
   @Override
-  int findEvents(Run run, int mostMatches) {
-    enoughTests = findings().tests() + TESTS_A_TURN;
-    if (unfinished != null) {
-      return resume(run, mostMatches);
-    }
-    long[] highs = new long[Math.min(rows.size(), Prefetch.BUNCH)];
-    int[] bunch = new int[highs.length];
-    for (int row = 0; row < rows.size(); ) {
-      int count = 0;
-      for (; row < rows.size() && count < bunch.length; row++) {
-        if (rows.from(row) <= run.span().to() && wantsEvents(row, firstOf(run))) {
-          highs[count] = filedHigh(row);
-          bunch[count++] = row;
-        }
-      }
-      run.prefetch(highs, count);
-      for (int i = 0; i < count; i++) {
-        if (mayGoOn(mostMatches)) {
-          match(bunch[i], run, ANY_KEY);
-        } else {
-          putOff(bunch[i], run, ANY_KEY);
-        }
-      }
-    }
-    return rows.size();
-  }
-
-  private boolean mayGoOn(int mostMatches) {
-    return findings().size() < mostMatches && !(isPatient() && findings().tests() >= enoughTests);
-  }
-
-  private long firstOf(Run run) {
-    return Math.max(through() + 1, run.span().from());
-  }
-
-  private int resume(Run run, int mostMatches) {
-    int work = 0;
-    for (; !putOff.isEmpty() && mayGoOn(mostMatches); work++) {
-      long next = putOff.popLong();
-      match((int) (next >>> Integer.SIZE), run, (int) next);
-    }
-    unfinished = putOff.isEmpty() ? null : run;
-    return work;
-  }
-
-  /** Finds what a run has for one row, under the key that begins at {@code start}. */
-  void match(int row, Run run, int start) {
-    Query.Events query = queryOf(row);
-    long before = findings().tests();
-    long mostTests = rows.isDeclinable() ? allowances.left(query) : Long.MAX_VALUE;
-    if (start == ANY_KEY) {
-      findings().search(row, query, run, through() + 1, mostTests);
-    } else {
-      findings().searchKey(row, query, run, start, through() + 1, mostTests);
-    }
-    allowances.charge(query, findings().tests() - before, rows.isDeclinable());
-  }
-
-  /** Leaves that to a later {@link #lookUp} of the run. */
-  void putOff(int row, Run run, int start) {
-    unfinished = run;
-    putOff.add((long) row << Integer.SIZE | Integer.toUnsignedLong(start));
+  long nextAlarm() {
+    return Math.min(super.nextAlarm(), stateRows == null ? Epochs.FOREVER : stateRows.due());
   }
 
   @Override
-  @Nullable Run unfinished() {
-    return unfinished;
+  void noteReset(@Nullable Gap gap) {
+    super.noteReset(gap);
+    if (stateRows != null) {
+      stateRows.noteChange(0, traits.length);
+    }
   }
 
-  int prefixBits(int row) {
-    return rows.prefixBits(row);
+  /** Notes that some state has been set for what is likely to be a bundle's key. */
+  void noteKeySet(int bundle) {
+    if (stateRows != null) {
+      stateRows.noteChange(bundle, rows.bundleEnd(bundle));
+    }
   }
 
   @Override
   void findStates(long epoch) {
-    int kept = 0;
-    for (int i = 0; i < stateRows.size(); i++) {
-      int row = stateRows.getInt(i);
-      readState(row, epoch);
-      if (rows.to(row) > epoch) {
-        stateRows.set(kept++, row);
-      }
+    if (stateRows != null && !stateRows.read(epoch, member != null && member.watchesStates())) {
+      stateRows = null;
     }
-    stateRows.size(kept);
   }
 
-  private void readState(int row, long epoch) {
-    StateHistory history = requireNonNull(histories[rows.question(row)]);
-    long from = Math.max(rows.from(row), through() + 1);
-    long to = Math.min(rows.to(row), epoch);
-    boolean isTold = from > rows.from(row) && told[row] != NOT_TOLD;
-    if (from > to || (isTold && history.lastChange() < from)) {
+  /** Adds a watch for each bundle that a later epoch matters to. */
+  void addWatches(WatchTable watches, Join.Member stay) {
+    long last = -1;
+    for (int row = 0, bundle = 0; row < traits.length; row++) {
+      if (traits[row] >= IS_OF_A_STATE) {
+        last = Math.max(last, rows.to(row));
+      }
+      if (endsBundle(row)) {
+        if (last > through()) {
+          watches.add(rows.keyHigh(row), rows.prefixBits(row), last, stay, bundle);
+        }
+        bundle = row + 1;
+        last = -1;
+      }
+    }
+  }
+
+  /** Reads a row into the cache. The result means nothing. */
+  long touch(int row) {
+    return traits[row] + rows.to(row) + rows.keyHigh(row);
+  }
+
+  @Override
+  @Nullable Segment unfinished() {
+    return unfinished == null ? null : unfinished.segment;
+  }
+
+  @Override
+  long searchedThrough(Segment segment) {
+    return searchedThrough;
+  }
+
+  @Override
+  int findEvents(Segment segment, int mostMatches) {
+    testsLeft = isPatient() ? TESTS_A_TURN : Long.MAX_VALUE;
+    Unfinished rest = unfinished;
+    searchedThrough = rest == null ? segment.to() : rest.through;
+    int end = rest == null ? segment.size() : rest.end;
+    int first = rest == null ? 0 : rest.nextRow;
+    int work = rest == null ? 0 : resume(rest, mostMatches);
+    int row = first;
+    while (row < traits.length && mayGoOn(mostMatches)) {
+      row = seekFrom(row, segment, end);
+      meetAll(searcher.findIn(segment, end), segment, mostMatches);
+    }
+    if (row < traits.length || (unfinished != null && !unfinished.meetings.isEmpty())) {
+      breakOff(segment).nextRow = row;
+    } else {
+      unfinished = null;
+    }
+    return work + row - first;
+  }
+
+  private int resume(Unfinished rest, int mostMatches) {
+    int work = 0;
+    for (; !rest.meetings.isEmpty() && mayGoOn(mostMatches); work++) {
+      long next = rest.meetings.dequeueLong();
+      int others = rest.meetings.size();
+      var _ = meet((int) (next >>> Integer.SIZE), rest.segment, (int) next, mostMatches);
+      if (rest.meetings.size() > others) {
+        rest.meetings.enqueueFirst(rest.meetings.dequeueLastLong());
+      }
+    }
+    return work;
+  }
+
+  /** Gives the searcher the keys of some bundles, and returns the row after them. */
+  private int seekFrom(int first, Segment segment, int end) {
+    long least = Math.max(through() + 1, segment.from());
+    long from = Long.MAX_VALUE;
+    int row = first;
+    for (int bundle = first; row < traits.length && !searcher.isFull(); row++) {
+      if (indexOf(row) >= 0 && rows.to(row) >= least) {
+        from = Math.min(from, rows.from(row));
+      }
+      if (endsBundle(row)) {
+        int firstRow = from > searchedThrough ? end : segment.firstRowFrom(Math.max(from, least));
+        if (firstRow < end) {
+          searcher.seek(rows.keyHigh(row), rows.prefixBits(row), firstRow, bundle);
+        }
+        bundle = row + 1;
+        from = Long.MAX_VALUE;
+      }
+    }
+    return row;
+  }
+
+  private void meetAll(LongArrayList meetings, Segment segment, int mostMatches) {
+    if (meetings.isEmpty()) {
       return;
     }
-    int bits = rows.prefixBits(row);
-    StateKey key =
-        bits == 0 ? new StateKey(rows.keyHigh(row), (int) rows.keyLow(row)) : boundKeys.get(row);
-    boolean binds = key == null && (key = history.keyWithPrefix(rows.keyHigh(row), bits)) != null;
-    int first = binds ? findings().matches().size() : 0;
-    if (binds) {
-      // Its silence would be another key's if this is the wrong one, so it must speak.
-      boundKeys.put(row, key);
-      told[row] = NOT_TOLD;
+    for (int i = 0; i < meetings.size(); i++) {
+      int row = (int) (meetings.getLong(i) >>> Integer.SIZE);
+      int group = (int) meetings.getLong(i);
+      do {
+        if (indexOf(row) == segment.index(group) && (traits[row] & READS_EVENTS) != 0) {
+          searcher.expectEvent(group);
+          break;
+        }
+      } while (!endsBundle(row++) && (traits[row] & IS_CROWDED) == 0);
     }
-    history.read(
-        key == null ? rows.keyHigh(row) : key.high(),
-        key == null ? 0 : key.low(),
-        from,
-        to,
-        (since, value) -> {
-          if (told[row] != value) {
-            told[row] = (byte) value;
-            findings().matches().add(row, node, since, value);
-          }
-        });
-    if (binds && key != null) {
-      findings().matches().setWitness(first, Matches.witnessOf(key.high(), key.low()));
+    searcher.prefetchEvents(segment);
+    for (int i = 0; i < meetings.size(); i++) {
+      long next = meetings.getLong(i);
+      var _ = meet((int) (next >>> Integer.SIZE), segment, (int) next, mostMatches);
     }
+  }
+
+  /**
+   * Finds what a group has for a row and the rest of its bundle, if the key fits. It puts them off
+   * once it holds so many matches. False if none of them wants any more.
+   */
+  boolean meet(int first, Segment segment, int group, int mostMatches) {
+    long difference = rows.keyHigh(first) ^ segment.high(group);
+    int bits = rows.prefixBits(first);
+    long epoch = segment.epoch(group);
+    boolean fits =
+        bits == 0
+            ? difference == 0 && (int) rows.keyLow(first) == segment.low(group)
+            : difference >>> -bits == 0;
+    if (!fits || epoch <= through()) {
+      return true;
+    }
+    long witness =
+        bits == 0 ? Matches.NO_WITNESS : Matches.witnessOf(segment.high(group), segment.low(group));
+    int index = segment.index(group);
+    int row = first;
+    int wanted = 0;
+    do {
+      if (indexOf(row) == index && rows.from(row) <= epoch && epoch <= rows.to(row)) {
+        if (!mayGoOn(mostMatches)) {
+          breakOff(segment).meetings.enqueue((long) row << Integer.SIZE | group);
+          return true;
+        } else if ((traits[row] & READS_EVENTS) == 0) {
+          count(row, epoch, segment.count(group), witness);
+        } else {
+          test(row, segment, group, witness);
+        }
+      }
+      wanted |= traits[row];
+    } while (!endsBundle(row++));
+    return wanted >= IS_OF_A_STATE;
+  }
+
+  /** Finds as many of a group's events that pass a row's filter as the row needs to know of. */
+  private void test(int row, Segment segment, int group, long witness) {
+    var query = (Query.Events) requireNonNull(searcher.queryOf(rows.questionOf(row)));
+    long epoch = segment.epoch(group);
+    Allowances allowances = searcher.allowances;
+    boolean isCharged =
+        rows.isDeclinable()
+            && ((traits[row] & IS_CROWDED) != 0 || !allowances.areFree(segment.count(group)));
+    if (isCharged && segment.count(group) > allowances.left(query)) {
+      add(row, epoch, Matches.DECLINED, Values.NONE, witness);
+      return;
+    }
+    Values arguments = rows.arguments(row);
+    int count = 0;
+    int tests = 0;
+    int at = group;
+    do {
+      tests++;
+      Event event = segment.event(at);
+      if (query.matches(event, searcher.node, epoch, segment.position(at), arguments)) {
+        count++;
+        Values report = query.reportsEvents() ? query.report(event) : null;
+        if (report != null && (count == 1 || !mergeIntoLast(query, report))) {
+          add(row, epoch, segment.position(at), report, witness);
+        }
+      }
+      at = segment.sibling(at);
+    } while (at != 0 && (count == 0 || (traits[row] & IS_COUNTED) != 0));
+    if (count > 0 && !query.reportsEvents()) {
+      count(row, epoch, count, witness);
+    }
+    testsLeft -= tests;
+    allowances.charge(query, tests, isCharged);
+  }
+
+  /** So a sum costs a row for each epoch, however hot its key is. */
+  private boolean mergeIntoLast(Query.Events query, Values report) {
+    int last = matches().size() - 1;
+    Values merged = query.merge(matches().report(last), report);
+    if (merged != null) {
+      matches().replaceReport(last, merged);
+    }
+    return merged != null;
+  }
+
+  /** A number that nobody needs would cost a hot key a byte in each epoch. */
+  private void count(int row, long epoch, int count, long witness) {
+    add(row, epoch, (traits[row] & IS_COUNTED) != 0 ? count : 1, Values.NONE, witness);
+  }
+
+  private void add(int row, long epoch, long value, Values report, long witness) {
+    Matches matches = matches();
+    matches.add(row, searcher.node, epoch, value, report);
+    matches.setWitness(matches.size() - 1, witness);
+    if (rows.needsAny(row) || value == Matches.DECLINED) {
+      traits[row] &= ENDS_BUNDLE;
+      unsatisfied--;
+    }
+  }
+
+  private boolean mayGoOn(int mostMatches) {
+    return unsent() < mostMatches && testsLeft > 0;
+  }
+
+  private Unfinished breakOff(Segment segment) {
+    if (unfinished == null) {
+      unfinished = new Unfinished(segment);
+    }
+    return unfinished;
+  }
+
+  /** The number of the index whose events a row wants, or -1. */
+  private int indexOf(int row) {
+    return (traits[row] >>> INDEX_SHIFT) - 1;
+  }
+
+  private boolean endsBundle(int row) {
+    return (traits[row] & ENDS_BUNDLE) != 0;
   }
 }

@@ -2,12 +2,15 @@ package obligo.engine.settler;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -27,6 +30,8 @@ final class NodeStates {
   /** A history of no more values is small, and may be kept for longer than monitors need it. */
   private static final int FEW_VALUES = 4096;
 
+  private record Followed(State state, StateHistory history) {}
+
   private final SavedEpochs journal;
   private final KeyDigest digest;
   private final boolean hasPast;
@@ -35,6 +40,12 @@ final class NodeStates {
 
   /** After a restart this may have states whose declarations have not come yet. */
   private final SortedMap<String, StateHistory> histories = new TreeMap<>();
+
+  /** Each version of the rules has its own object for a state. */
+  private final IdentityHashMap<State, StateHistory> byObject = new IdentityHashMap<>();
+
+  private Followed[] followed = {};
+  private long next = Long.MAX_VALUE;
 
   NodeStates(SavedEpochs journal, KeyDigest digest, boolean hasPast) {
     this.journal = journal;
@@ -50,6 +61,11 @@ final class NodeStates {
     long first = Math.max(0, journal.first());
     int value = hasPast || first > 0 ? Matches.UNKNOWN : Matches.OFF;
     histories.computeIfAbsent(state.name(), _ -> StateHistory.startingAt(first, value));
+    followed =
+        declared.values().stream()
+            .map(each -> new Followed(each, historyOf(each)))
+            .toArray(Followed[]::new);
+    next = Math.min(next, historyOf(state).next());
   }
 
   boolean areAllDeclared() {
@@ -57,39 +73,51 @@ final class NodeStates {
   }
 
   StateHistory historyOf(State state) {
-    return requireNonNull(histories.get(state.name()));
+    return byObject.computeIfAbsent(state, _ -> requireNonNull(histories.get(state.name())));
   }
 
   /** How many keys its largest state has. */
   int mostKeys() {
     int most = 0;
-    for (StateHistory history : histories.values()) {
-      most = Math.max(most, history.size());
+    for (Followed each : followed) {
+      most = Math.max(most, each.history.size());
     }
     return most;
   }
 
   /** The first epoch that some declared state lacks. */
   long next() {
-    long next = Long.MAX_VALUE;
-    for (State state : declared.values()) {
-      next = Math.min(next, historyOf(state).next());
-    }
     return next;
+  }
+
+  /** Gives the first half of each key that an epoch sets, in any state that has taken it. */
+  void forEachKeySetIn(long epoch, LongConsumer keys) {
+    for (Followed each : followed) {
+      StateLog log = each.history.log();
+      for (int row = log.firstRowFrom(epoch); row < log.size() && log.epoch(row) == epoch; row++) {
+        keys.accept(log.high(row));
+      }
+    }
   }
 
   void follow(Batch epochs) {
     if (declared.isEmpty()) {
       return;
     }
-    List<Event> turns =
-        epochs.events().stream()
-            .filter(event -> event.type() >= 0 && eventTypes.get(event.type()))
-            .toList();
+    List<Event> turns = new ArrayList<>();
+    for (Event event : epochs.events()) {
+      if (event.type() >= 0 && eventTypes.get(event.type())) {
+        turns.add(event);
+      }
+    }
     var narrowed =
         new Batch(
             epochs.epoch(), 0, turns, epochs.end(), epochs.through(), epochs.restate(), false);
-    declared.values().forEach(state -> historyOf(state).follow(narrowed, state, digest));
+    next = Long.MAX_VALUE;
+    for (Followed each : followed) {
+      each.history.follow(narrowed, each.state, digest);
+      next = Math.min(next, each.history.next());
+    }
   }
 
   /** Forgets what no epoch from this one on needs, and writes each history after its name. */

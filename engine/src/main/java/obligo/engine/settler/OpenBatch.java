@@ -1,70 +1,112 @@
 package obligo.engine.settler;
 
+import java.util.ArrayList;
+import java.util.List;
 import obligo.engine.join.DueEpochs;
-import obligo.engine.join.Findings;
-import obligo.engine.join.Run;
+import obligo.model.Epochs;
 import obligo.protocol.Answerer.Reply;
+import obligo.protocol.Answerer.Watermark;
+import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
+import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A batch that a node is answering. Every epoch through {@link #through} has been searched for all
- * of it, and each is searched once, be it by a lookup or in a {@link Join}.
+ * A batch that a node is answering, with what it has found and not sent. Every epoch through {@link
+ * #through} has been searched for all of it, and each is searched once, be it by a lookup or in a
+ * {@link Join}.
  */
 abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
+  /** A batch that ends within so many epochs is brief. */
+  static final int BRIEF_EPOCHS = 128;
+
+  /** A brief batch that is due again within so many epochs is worth a watermark in each. */
+  private static final int SOON_EPOCHS = 4;
+
+  private static final Matches NO_MATCHES = new Matches();
+
+  final Obligations rows;
+
+  /** Its stay in a join, if it is in one. */
+  Join.@Nullable Member member;
+
   private final Reply reply;
-  private final Findings findings;
-  private final DueEpochs dueEpochs;
+  private final long lastEpoch;
   private final long bytes;
-  private final boolean isPatient;
+  private @Nullable DueEpochs dueEpochs;
   private @Nullable Room room;
+  private @Nullable Matches matches;
+  private List<Gap> gaps = List.of();
   private long through;
+
+  /** The first epoch whose silence the asker may be waiting for, and will not hear by itself. */
   private long due;
+
+  private boolean isFollowing;
   private boolean ended;
 
   OpenBatch(Request request) {
+    rows = request.batch();
     reply = request.reply();
-    isPatient = request.batch().isPatient();
-    bytes = Room.bytesOf(request.batch());
-    findings = new Findings(request.batch());
-    dueEpochs = new DueEpochs(request.batch());
-    through = Math.max(request.answeredThrough(), findings.firstEpoch() - 1);
-    due = dueEpochs.after(through);
+    lastEpoch = rows.lastEpoch();
+    bytes = Room.bytesOf(rows);
+    through = Math.max(request.answeredThrough(), rows.firstEpoch() - 1);
+    due = firstDueOfRows();
   }
 
   /**
-   * Finds the events that a run has for it after {@link #through}, and returns the work done. It
-   * may put rows off once it holds so many matches.
+   * Finds the events that a segment has for it after {@link #through}, and returns the work done.
+   * It may put rows off once it holds so many matches.
    */
-  abstract int findEvents(Run run, int mostMatches);
+  abstract int findEvents(Segment segment, int mostMatches);
 
-  /** The run in which it has put rows off. No other may be searched until that one has been. */
-  @Nullable Run unfinished() {
+  /** The segment in which it has put rows off. No other may be searched until that one has been. */
+  @Nullable Segment unfinished() {
     return null;
   }
 
-  /** Finds the values of its states in the epochs after {@link #through}, up to this one. */
-  abstract void findStates(long epoch);
-
-  /** Whether all the states that it reads are known through this epoch. */
-  abstract boolean hasStatesThrough(long epoch);
-
-  final boolean isPatient() {
-    return isPatient;
+  /** How far its last search of a segment went, which may have grown since that began. */
+  long searchedThrough(Segment segment) {
+    return segment.to();
   }
 
-  final Findings findings() {
-    return findings;
+  /** Finds the values of its states in the epochs after {@link #through}, up to this one. */
+  void findStates(long epoch) {}
+
+  /** Whether all the states that it reads are known through this epoch. */
+  boolean hasStatesThrough(long epoch) {
+    return true;
+  }
+
+  /** Whether no later epoch matters to it. */
+  boolean isComplete() {
+    return through >= lastEpoch;
+  }
+
+  /** The next epoch in which a join must look at it, even if none of its keys comes. */
+  long nextAlarm() {
+    return due;
+  }
+
+  /** Notes that a join's newest epoch sets all keys of all states, as a gap does. */
+  void noteReset(@Nullable Gap gap) {
+    if (gap != null) {
+      add(gap);
+    }
   }
 
   final long through() {
     return through;
   }
 
-  /** The first epoch whose silence the asker has yet to hear of and may be waiting for. */
-  final long due() {
-    return due;
+  final long lastEpoch() {
+    return lastEpoch;
+  }
+
+  final boolean isPatient() {
+    return rows.isPatient();
   }
 
   /** Whether its last answer has been sent, or no more are wanted. */
@@ -72,23 +114,47 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     return ended || reply.isCancelled();
   }
 
-  /** Whether no later epoch matters to it. */
-  final boolean isComplete() {
-    return findings.isCompleteAt(through);
-  }
-
   final boolean hasCredit() {
     return reply.hasCredit();
   }
 
-  /** Searches the run that holds its next epoch, and returns the work done. */
-  final int lookUp(Run run, int mostMatches) {
-    int work = findEvents(run, mostMatches);
+  /** The matches of its next answer, to be added to. */
+  final Matches matches() {
+    if (matches == null) {
+      matches = new Matches();
+    }
+    return matches;
+  }
+
+  /** How many matches and gaps it holds. */
+  final int unsent() {
+    return (matches == null ? 0 : matches.size()) + gaps.size();
+  }
+
+  /** Searches the segment that holds its next epoch, and returns the work done. */
+  final int lookUp(Segment segment, int mostMatches) {
+    int work = findEvents(segment, mostMatches);
     if (unfinished() == null) {
-      noteGaps(run);
-      advance(run.span().to());
+      long last = searchedThrough(segment);
+      for (int i = 0; i < segment.gaps().size() && segment.gaps().get(i).from() <= last; i++) {
+        add(segment.gaps().get(i));
+      }
+      advance(last);
     }
     return work;
+  }
+
+  /** Adds what it could read of a gap after {@link #through}. */
+  private void add(Gap gap) {
+    long from = Math.max(gap.from(), through + 1);
+    if (from > Math.min(gap.to(), lastEpoch)) {
+      return;
+    }
+    // A close stays apart, since it tells how far its node came.
+    boolean continues =
+        gap.to() < Epochs.FOREVER && !gaps.isEmpty() && gaps.getLast().to() == from - 1;
+    gaps = gaps.isEmpty() ? new ArrayList<>() : gaps;
+    gaps.add(new Gap(gap.node(), continues ? gaps.removeLast().from() : from, gap.to()));
   }
 
   /** Has it counted in this room from now on, or in none. */
@@ -106,16 +172,45 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   final boolean waitIn(Room next) {
     // A feed costs little, and what is put off would be searched again and again in vain.
     boolean stays = next == room || !next.isFull() || !(this instanceof KeyedBatch);
-    ended =
-        !stays && unfinished() == null && reply.handBack(() -> findings.take(Coverage.of(through)));
+    ended = !stays && unfinished() == null && reply.handBack(() -> take(Coverage.of(through)));
     moveTo(ended ? null : next);
     return !ended;
   }
 
-  final void noteGaps(Run run) {
-    for (Gap gap : run.span().gaps()) {
-      findings.add(gap, through + 1);
+  final void leaveJoin() {
+    if (member != null) {
+      member.leave();
+      member = null;
     }
+    stopFollowing();
+  }
+
+  /** The watermark that tells its silence from now on, if it has just begun to follow one. */
+  final @Nullable Watermark beginFollowing() {
+    boolean isOftenDue = lastEpoch - through <= BRIEF_EPOCHS || !(this instanceof KeyedBatch);
+    Watermark watermark =
+        isFollowing || !isOftenDue || unsent() > 0
+            ? null
+            : reply.follow(due - through <= SOON_EPOCHS);
+    if (watermark != null) {
+      isFollowing = true;
+      due = lastEpoch;
+    }
+    return watermark;
+  }
+
+  final void stopFollowing() {
+    if (isFollowing) {
+      isFollowing = false;
+      // The last watermark may not have left yet.
+      due = through;
+      reply.stopFollowing();
+    }
+  }
+
+  /** Notes that nothing has happened through an epoch, neither to its keys nor to its states. */
+  final void skipTo(long epoch) {
+    through = Math.max(through, epoch);
   }
 
   /** Notes that all events and gaps through an epoch have been searched, and reads the states. */
@@ -126,14 +221,52 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     }
   }
 
-  /** Sends an answer if one is due. Only an unfinished run may have been searched beyond it. */
+  /** Sends an answer if one is due. Only an unfinished segment may have been searched beyond it. */
   final void answer() {
-    if (!ended && (isComplete() || findings.size() > 0 || due <= through)) {
-      ended = isComplete();
-      // What is sent ahead is of no use until an answer covers it.
-      due = unfinished() == null ? dueEpochs.after(through) : through + 1;
-      reply.send(findings.take(ended ? Coverage.EVERYTHING : Coverage.of(through)));
-      moveTo(ended ? null : room);
+    if (ended || !(isComplete() || unsent() > 0 || due <= through)) {
+      return;
     }
+    ended = isComplete();
+    if (ended) {
+      moveTo(null);
+    } else if (unfinished() != null) {
+      // What is sent ahead is of no use until an answer covers it.
+      due = through + 1;
+    } else if (due <= through) {
+      due = nextDue();
+    }
+    Coverage coverage = ended ? Coverage.EVERYTHING : Coverage.of(through);
+    if (unsent() == 0) {
+      reply.sendSilence(coverage);
+    } else {
+      reply.send(take(coverage));
+    }
+  }
+
+  private long nextDue() {
+    if (lastEpoch - through <= BRIEF_EPOCHS) {
+      return firstDueOfRows();
+    } else if (dueEpochs == null) {
+      dueEpochs = new DueEpochs(rows);
+    }
+    return dueEpochs.after(through);
+  }
+
+  private long firstDueOfRows() {
+    long first = rows.isPaced() ? through + 1 : Epochs.FOREVER;
+    for (int row = 0; row < rows.size() && first > through + 1; row++) {
+      if (rows.to(row) > through) {
+        first = Math.min(first, rows.isDueAtEnd(row) ? rows.to(row) : rows.from(row));
+      }
+    }
+    return Math.max(first, through + 1);
+  }
+
+  private Answers take(Coverage coverage) {
+    var answers =
+        new Answers(matches == null ? NO_MATCHES : matches.byObligation(), gaps, coverage);
+    matches = null;
+    gaps = List.of();
+    return answers;
   }
 }

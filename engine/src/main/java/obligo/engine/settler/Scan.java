@@ -2,7 +2,6 @@ package obligo.engine.settler;
 
 import java.util.List;
 import java.util.function.Consumer;
-import obligo.engine.join.Run;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class Scan {
     this.filer = filer;
     this.index = index;
     long through = batches.stream().mapToLong(OpenBatch::through).min().orElseThrow();
-    join = new Join(through, mostMatches);
+    join = new Join(through, mostMatches, null);
     batches.forEach(join::add);
     filed = index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
   }
@@ -40,10 +39,6 @@ final class Scan {
     }
     join.add(batch);
     return true;
-  }
-
-  void remove(OpenBatch batch) {
-    join.remove(batch);
   }
 
   boolean isOver() {
@@ -59,11 +54,8 @@ final class Scan {
     long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
     while (work < budget && !join.isFull() && !isOver() && join.through() < last) {
       Batch epochs = journal.read(join.through() + 1, index.first() - 1);
-      Run run = filer.file(epochs);
-      work += 1L + epochs.events().size() + join.take(run);
-      if (filed != null) {
-        work += filed.add(run) / Settler.MOVES_A_UNIT;
-      }
+      KeyIndex target = filed != null ? filed : new KeyIndex(epochs.epoch(), 0, 0);
+      work += 1L + epochs.events().size() + join.take(epochs, filer.file(epochs, target));
     }
     join.answer(stalled);
     return work;

@@ -1,13 +1,12 @@
 package obligo.engine.settler;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import obligo.engine.join.Run;
 import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -15,7 +14,6 @@ import obligo.model.SavedEpochs;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.Query;
-import obligo.planner.QueryName;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
@@ -25,7 +23,6 @@ import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
-import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,25 +31,20 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * place       it waits for                              and then goes to
  * unplanned   the version of the rules with its query   behind
- * behind      its turn to look up one run's keys        any place below, or behind again
+ * behind      its turn to look up its keys              any place below, or behind again
  * stalled     credit, or a state to be replayed         behind
  * unscanned   the next scan, as the index lacks epochs  the scan
  * the scan    the journal to be read up to the index    behind, or stalled
  * live        new epochs                                stalled
  * </pre>
  *
- * <p>So a late batch costs a lookup for each row and run, and reads no journal unless it is older
- * than the index. It leaves from any place with its last answer, or when it is cancelled.
+ * <p>So a late batch costs a lookup for each bundle and segment, and reads no journal unless it is
+ * older than the index. It leaves from any place with its last answer, or when it is cancelled.
  *
  * <p>One that finds its {@link Room} full is answered as far as it has come, and handed back. So
  * its asker polls while there is a shortage.
  */
 public final class Settler implements Answerer {
-  /** Moving so many rows in a merge counts as one unit of work. */
-  static final int MOVES_A_UNIT = 16;
-
-  /** A batch that ends within so many epochs is brief. */
-  private static final int BRIEF_EPOCHS = 128;
 
   /** If it has the room, the index serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
@@ -74,7 +66,7 @@ public final class Settler implements Answerer {
   private final Room brief = new Room();
   private final Room past = new Room();
   private final Room others = new Room();
-  private final Map<QueryName, Query> queries = new HashMap<>();
+  private final Searcher searcher;
   private final List<Request> unplanned = new ArrayList<>();
   private final Deque<OpenBatch> behind = new ArrayDeque<>();
   private final Deque<OpenBatch> patient = new ArrayDeque<>();
@@ -86,6 +78,7 @@ public final class Settler implements Answerer {
   private KeyIndex index;
   private @Nullable Scan scan;
   private boolean hasPlan;
+  private boolean isIdle;
   private long longestPast;
   private long workDone;
   private int busiest;
@@ -120,7 +113,8 @@ public final class Settler implements Answerer {
     if (checkpoint != null) {
       states.restore(checkpoint);
     }
-    live = new Join(journal.next() - 1, limits.matches());
+    searcher = new Searcher(node, filer, states, allowances);
+    live = new Join(journal.next() - 1, limits.matches(), states);
     index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS);
     followLimits();
   }
@@ -137,10 +131,11 @@ public final class Settler implements Answerer {
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
   public void addPlan(Plan plan) {
     hasPlan = true;
+    isIdle = false;
     plan.ruleSet().states().forEach(states::declare);
     boolean outdatesIndex = false;
     for (Query query : plan.queries()) {
-      if (queries.putIfAbsent(query.name(), query) == null
+      if (searcher.queries.putIfAbsent(query.name(), query) == null
           && query instanceof Query.Events events) {
         outdatesIndex |= filer.serve(events);
       }
@@ -160,6 +155,7 @@ public final class Settler implements Answerer {
 
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
+    isIdle = false;
     var request = new Request(batch, answeredThrough, reply);
     if (!open(request)
         && !(others.isFull() && reply.handBack(() -> nothingAfter(answeredThrough)))) {
@@ -192,6 +188,10 @@ public final class Settler implements Answerer {
    * so that none holds up another. True if work is left.
    */
   public boolean step(int budget) {
+    // Most steps are for the owner's sake, and should read no more of a settler than this.
+    if (isIdle && !journal.has(live.through() + 1)) {
+      return false;
+    }
     dropCancelled();
     replayStates(live.through() + 1, budget);
     resumeStalled();
@@ -200,11 +200,10 @@ public final class Settler implements Answerer {
     lookUp(patient, budget / 4);
     scan(budget);
     resumeStalled();
-    return !behind.isEmpty()
-        || !patient.isEmpty()
-        || scan != null
-        || states.next() <= live.through()
-        || journal.has(live.through() + 1);
+    boolean isLeft =
+        !behind.isEmpty() || !patient.isEmpty() || scan != null || states.next() <= live.through();
+    isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
+    return isLeft || journal.has(live.through() + 1);
   }
 
   /** For a state that a known version declares. */
@@ -260,17 +259,21 @@ public final class Settler implements Answerer {
   }
 
   private boolean open(Request request) {
-    List<Query> asked = new ArrayList<>();
-    for (Question question : request.batch().questions()) {
-      Query query = queries.get(question.query());
-      if (query == null) {
+    for (int row = 0; row < request.batch().size(); row++) {
+      if (!hasPlan || searcher.queryOf(request.batch().questionOf(row)) == null) {
         return false;
       }
-      asked.add(query);
     }
-    OpenBatch batch = open(request, asked);
+    OpenBatch batch =
+        Feed.isFeed(request.batch()) ? openFeed(request) : new KeyedBatch(request, searcher);
     workDone += request.batch().size();
-    request.reply().onCancel(() -> cancelled.add(batch));
+    request
+        .reply()
+        .onCancel(
+            () -> {
+              isIdle = false;
+              cancelled.add(batch);
+            });
     batch.moveTo(arrivals);
     if (!batch.isPatient() || batch.waitIn(past)) {
       queueOf(batch).add(batch);
@@ -282,13 +285,12 @@ public final class Settler implements Answerer {
     return batch.isPatient() ? patient : behind;
   }
 
-  private OpenBatch open(Request request, List<Query> asked) {
-    if (!Feed.isFeed(request.batch())) {
-      return new KeyedBatch(node, request, asked, states, allowances);
-    }
-    Feed feed = Feed.of(request.batch(), asked);
-    return switch (asked.getFirst()) {
-      case Query.Events events -> new EventFeed(request, feed, events.index());
+  private OpenBatch openFeed(Request request) {
+    Query query = requireNonNull(searcher.queryOf(request.batch().questionOf(0)));
+    Feed feed = Feed.of(request.batch(), List.of(query));
+    return switch (query) {
+      case Query.Events events ->
+          new EventFeed(node, request, feed, filer.numberOf(events.index()));
       case Query.States state ->
           new StateFeed(node, request, feed, states.historyOf(state.state()));
     };
@@ -299,10 +301,7 @@ public final class Settler implements Answerer {
     while (!cancelled.isEmpty()) {
       OpenBatch batch = cancelled.remove();
       batch.moveTo(null);
-      live.remove(batch);
-      if (scan != null) {
-        scan.remove(batch);
-      }
+      batch.leaveJoin();
     }
   }
 
@@ -336,12 +335,12 @@ public final class Settler implements Answerer {
         }
         continue;
       }
-      for (Run run = nextRun(batch);
-          run != null && workDone() < limit && batch.findings().size() < limits.matches();
-          run = nextRun(batch)) {
-        workDone += batch.lookUp(run, limits.matches());
+      for (Segment segment = nextSegment(batch);
+          segment != null && workDone() < limit && batch.unsent() < limits.matches();
+          segment = nextSegment(batch)) {
+        workDone += batch.lookUp(segment, limits.matches());
       }
-      workDone += 1L + batch.findings().size();
+      workDone += 1L + batch.unsent();
       batch.answer();
       if (!batch.hasEnded()) {
         place(batch);
@@ -349,23 +348,23 @@ public final class Settler implements Answerer {
     }
   }
 
-  /** The run that a batch is to look up next, if it needs one that is in the heap. */
-  private @Nullable Run nextRun(OpenBatch batch) {
+  /** The segment that a batch is to look up next, if it needs one that is in the heap. */
+  private @Nullable Segment nextSegment(OpenBatch batch) {
     long epoch = batch.through() + 1;
     if (batch.isComplete()) {
       return null;
     } else if (batch.unfinished() != null) {
       return batch.unfinished();
     }
-    return epoch >= index.first() && epoch <= live.through() ? index.runOf(epoch) : null;
+    return epoch >= index.first() && epoch <= live.through() ? index.segmentOf(epoch) : null;
   }
 
   private void place(OpenBatch batch) {
-    if (nextRun(batch) != null) {
+    if (nextSegment(batch) != null) {
       queueOf(batch).add(batch);
     } else if (batch.through() >= live.through()) {
       boolean isBrief =
-          !batch.isPatient() && batch.findings().lastEpoch() - live.through() <= BRIEF_EPOCHS;
+          !batch.isPatient() && batch.lastEpoch() - live.through() <= OpenBatch.BRIEF_EPOCHS;
       if (batch.waitIn(isBrief ? brief : others)) {
         live.add(batch);
       }
@@ -378,13 +377,13 @@ public final class Settler implements Answerer {
     long limit = workDone + budget;
     while (workDone < limit && !live.isFull() && journal.has(live.through() + 1)) {
       Batch epochs = journal.read(live.through() + 1, Epochs.FOREVER);
-      states.follow(epochs);
-      Run run = filer.file(epochs);
       followLimits();
+      Segment segment = filer.file(epochs, index);
+      states.follow(epochs);
       allowances.renew(epochs.events().size());
       busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
       crowd = Crowd.of(busiest, states.mostKeys());
-      workDone += 1L + epochs.events().size() + live.take(run) + index.add(run) / MOVES_A_UNIT;
+      workDone += 1L + epochs.events().size() + live.take(epochs, segment);
     }
     live.answer(stalled::add);
   }

@@ -1,6 +1,5 @@
 package obligo.engine.settler;
 
-import obligo.engine.join.Run;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
 
@@ -19,15 +18,14 @@ final class StateFeed extends OpenBatch {
   }
 
   @Override
-  int findEvents(Run run, int mostMatches) {
+  int findEvents(Segment segment, int mostMatches) {
     return 1;
   }
 
   @Override
   void findStates(long epoch) {
     for (var change : history.changes(through() + 1, epoch, !hasBegun, feed::has)) {
-      findings()
-          .matches()
+      matches()
           .addFed(
               change.keyHigh(), change.keyLow(), node, change.epoch(), change.value(), Values.NONE);
     }

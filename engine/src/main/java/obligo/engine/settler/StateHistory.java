@@ -1,12 +1,16 @@
 package obligo.engine.settler;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
@@ -14,10 +18,10 @@ import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.model.Prefetch;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
@@ -34,25 +38,18 @@ final class StateHistory {
   /** A row of a {@link Feed}. */
   record Change(long epoch, long keyHigh, int keyLow, int value) {}
 
-  private static final Timeline NO_EVENTS = new Timeline();
-
-  /** In the order of their last events, so that recent changes are found at the end. */
-  private final SequencedMap<StateKey, Timeline> keys = new LinkedHashMap<>();
-
-  private final PrefixTable prefixes = new PrefixTable();
+  private StateLog log = new StateLog();
 
   /** It always has an entry before {@code first}. */
   private final Timeline resets;
 
   private long first;
   private long next;
-  private long lastChange;
 
   private StateHistory(long first, long next, Timeline resets) {
     this.first = first;
     this.next = next;
     this.resets = resets;
-    lastChange = next - 1;
   }
 
   /** A history in which all keys have one value just before its first epoch. */
@@ -72,13 +69,12 @@ final class StateHistory {
 
   /** Whether its keys have no more than so many values in all. */
   boolean holdsAtMost(int values) {
-    return keys.size() <= values
-        && keys.values().stream().mapToLong(Timeline::size).sum() <= values;
+    return log.size() <= values;
   }
 
-  /** No key has changed after this epoch. */
-  long lastChange() {
-    return Math.max(lastChange, first);
+  /** It is another object after a checkpoint. */
+  StateLog log() {
+    return log;
   }
 
   /** Takes what it lacks of these epochs, unless it lacks earlier ones too. */
@@ -92,15 +88,7 @@ final class StateHistory {
       if (epochs.restate()) {
         reset(Matches.OFF);
       }
-      int on = state.from().id();
-      int off = state.to().id();
-      for (Event event : epochs.events()) {
-        if (event.type() == on) {
-          turn(event, state.fromKey(), Matches.ON, digest);
-        } else if (event.type() == off) {
-          turn(event, state.toKey(), Matches.OFF, digest);
-        }
-      }
+      turn(epochs.events(), state, digest);
     }
     next = epochs.through() + 1;
   }
@@ -108,54 +96,75 @@ final class StateHistory {
   private void reset(int value) {
     int last = resets.size() - 1;
     if (resets.value(last) == value
-        && (keys.isEmpty() || keys.lastEntry().getValue().lastEpoch() < resets.epoch(last))) {
+        && (log.size() == 0 || log.epoch(log.size() - 1) < resets.epoch(last))) {
       return;
     }
 
     resets.set(next, value);
-    lastChange = next;
   }
 
-  private void turn(Event event, List<Field> key, int value, KeyDigest digest) {
-    digest.beginKeyOfState();
-    for (int i = 0; i < key.size(); i++) {
-      digest.field(event, key.get(i));
+  /** The keys are digested first, so that their cache misses can overlap. */
+  private void turn(List<Event> events, State state, KeyDigest digest) {
+    int on = state.from().id();
+    int off = state.to().id();
+    var turns = new LongArrayList();
+    for (int from = 0; from < events.size(); from += Prefetch.BUNCH) {
+      turns.clear();
+      for (Event event : events.subList(from, Math.min(events.size(), from + Prefetch.BUNCH))) {
+        if (event.type() == on || event.type() == off) {
+          List<Field> key = event.type() == on ? state.fromKey() : state.toKey();
+          digest.beginKeyOfState();
+          for (int i = 0; i < key.size(); i++) {
+            digest.field(event, key.get(i));
+          }
+          digest.finish();
+          turns.add(digest.high());
+          turns.add(digest.low() << 1 | (event.type() == on ? Matches.ON : Matches.OFF));
+        }
+      }
+      long sum = 0;
+      for (int at = 0; at < turns.size(); at += 2) {
+        sum += log.touch(turns.getLong(at));
+      }
+      Prefetch.keep(sum);
+      for (int at = 0; at < turns.size(); at += 2) {
+        long rest = turns.getLong(at + 1);
+        log.set(turns.getLong(at), (int) (rest >>> 1), next, (int) rest & 1);
+      }
     }
-    digest.finish();
-    int known = keys.size();
-    var digested = new StateKey(digest.high(), (int) digest.low());
-    Timeline own = keys.computeIfAbsent(digested, _ -> new Timeline());
-    if (keys.size() > known) {
-      prefixes.add(digested, keys.keySet());
-    }
-    own.set(next, value);
-    keys.putLast(digested, own);
-    lastChange = next;
   }
 
   int size() {
-    return keys.size();
-  }
-
-  /** Any key that begins so. If there is none, all that do have only the values of the resets. */
-  @Nullable StateKey keyWithPrefix(long prefix, int bits) {
-    return prefixes.find(prefix, bits);
+    return log.keys();
   }
 
   /** Gives a key's value in the epoch {@code from}, and wherever it is set through {@code to}. */
   void read(long keyHigh, long keyLow, long from, long to, Sink sink) {
+    readFrom(log.newest(keyHigh, (int) keyLow), from, to, sink);
+  }
+
+  /** The same for the key whose newest row in the log is this, if it has any. */
+  void readFrom(int newest, long from, long to, Sink sink) {
     if (to >= next) {
       throw new IllegalArgumentException("epoch " + to + " is not before " + next);
     }
     if (from < first) {
       sink.value(from, Matches.UNKNOWN);
     }
-    Timeline own = keys.getOrDefault(new StateKey(keyHigh, (int) keyLow), NO_EVENTS);
-    for (long epoch = Math.max(from, first); epoch <= to; ) {
-      int event = own.lastThrough(epoch);
+    long start = Math.max(from, first);
+    var later = new IntArrayList();
+    int row = log.lastThrough(newest, to);
+    for (; row != StateLog.NONE && log.epoch(row) > start; row = log.earlier(row)) {
+      later.push(row);
+    }
+    for (long epoch = start; epoch <= to; ) {
+      row = !later.isEmpty() && log.epoch(later.topInt()) == epoch ? later.popInt() : row;
       int reset = resets.lastThrough(epoch);
-      sink.value(epoch, outlasts(own, event, reset) ? own.value(event) : resets.value(reset));
-      epoch = Math.min(own.epoch(event + 1), resets.epoch(reset + 1));
+      sink.value(epoch, outlasts(row, reset) ? log.value(row) : resets.value(reset));
+      epoch =
+          Math.min(
+              later.isEmpty() ? Long.MAX_VALUE : log.epoch(later.topInt()),
+              resets.epoch(reset + 1));
     }
   }
 
@@ -180,27 +189,29 @@ final class StateHistory {
       changes.add(
           new Change(Math.max(from, resets.epoch(at)), 0, 0, Feed.RESET + resets.value(at)));
     }
-    for (var entry : keys.reversed().entrySet()) {
-      StateKey key = entry.getKey();
-      Timeline own = entry.getValue();
-      if (!isStart && own.lastEpoch() < from) {
-        break;
-      }
-      if (chosen.test(key.high())) {
-        int inForce = own.lastThrough(from);
-        int at = isStart && outlasts(own, inForce, reset) ? inForce : own.lastThrough(from - 1) + 1;
-        for (; own.epoch(at) <= to; at++) {
-          changes.add(
-              new Change(Math.max(from, own.epoch(at)), key.high(), key.low(), own.value(at)));
-        }
-      }
+    int later = log.firstRowFrom(isStart ? from + 1 : from);
+    IntStream inForce =
+        isStart
+            ? log.inForceBefore(later).stream().filter(row -> outlasts(row, reset))
+            : IntStream.empty();
+    IntConsumer telling =
+        row -> {
+          if (chosen.test(log.high(row))) {
+            changes.add(
+                new Change(
+                    Math.max(from, log.epoch(row)), log.high(row), log.low(row), log.value(row)));
+          }
+        };
+    inForce.forEach(telling);
+    for (int row = later; row < log.size() && log.epoch(row) <= to; row++) {
+      telling.accept(row);
     }
     changes.sort(Comparator.comparingLong(Change::epoch));
     return changes;
   }
 
-  private boolean outlasts(Timeline own, int event, int reset) {
-    return event >= 0 && own.epoch(event) >= resets.epoch(reset);
+  private boolean outlasts(int row, int reset) {
+    return row != StateLog.NONE && log.epoch(row) >= resets.epoch(reset);
   }
 
   /** Keeps only the last values from before an epoch, which must not be after {@link #next}. */
@@ -210,26 +221,22 @@ final class StateHistory {
     }
     first = epoch;
     resets.dropFirst(resets.lastThrough(epoch - 1));
-    for (Timeline own : keys.values()) {
-      int last = own.lastThrough(epoch - 1);
-      boolean matters = outlasts(own, last, 0) && own.value(last) != resets.value(0);
-      own.dropFirst(matters ? last : last + 1);
-    }
-    if (keys.values().removeIf(own -> own.size() == 0)) {
-      prefixes.fill(keys.keySet());
-    }
+    int later = log.firstRowFrom(epoch);
+    StateLog all = log;
+    BitSet inForce = all.inForceBefore(later);
+    IntPredicate matters =
+        row ->
+            row >= later
+                || (inForce.get(row) && outlasts(row, 0) && all.value(row) != resets.value(0));
+    log = IntStream.range(0, later).allMatch(matters) ? all : all.with(matters);
   }
 
   /** Undoes the epochs from this one on, as far back as it can, so as to take them again. */
   void rewindTo(long epoch) {
     next = Math.clamp(epoch, first, next);
     resets.dropFrom(next);
-    keys.values().forEach(own -> own.dropFrom(next));
-    keys.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> entry.getValue().lastEpoch()))
-        .toList()
-        .forEach(entry -> keys.putLast(entry.getKey(), entry.getValue()));
-    lastChange = next - 1;
+    int end = log.firstRowFrom(next);
+    log = end == log.size() ? log : log.with(row -> row < end);
   }
 
   /**
@@ -241,13 +248,23 @@ final class StateHistory {
     out.writeVarint(first);
     out.writeVarint(next - first);
     resets.write(out);
-    out.writeVarint(keys.size());
-    keys.forEach(
-        (key, own) -> {
-          out.writeLong(key.high());
-          out.writeZigzag(key.low());
-          own.write(out);
-        });
+    out.writeVarint(log.keys());
+    var rows = new IntArrayList();
+    var own = new Timeline();
+    BitSet newest = log.inForceBefore(log.size());
+    for (int last = newest.nextSetBit(0); last >= 0; last = newest.nextSetBit(last + 1)) {
+      for (int row = last; row != StateLog.NONE; row = log.earlier(row)) {
+        rows.push(row);
+      }
+      own.clear();
+      while (!rows.isEmpty()) {
+        int row = rows.popInt();
+        own.set(log.epoch(row), log.value(row));
+      }
+      out.writeLong(log.high(last));
+      out.writeZigzag(log.low(last));
+      own.write(out);
+    }
   }
 
   static StateHistory load(ByteReader in) {
@@ -261,14 +278,16 @@ final class StateHistory {
     if (history.resets.epoch(0) >= first) {
       throw in.bad("a state has no first value");
     }
+    List<Change> changes = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
       var key = new StateKey(in.readLong(), (int) in.readZigzag());
       Timeline own = Timeline.read(in);
-      if (chosen.test(key)) {
-        history.keys.put(key, own);
+      for (int at = 0; at < own.size() && chosen.test(key); at++) {
+        changes.add(new Change(own.epoch(at), key.high(), key.low(), own.value(at)));
       }
     }
-    history.prefixes.fill(history.keys.keySet());
+    changes.sort(Comparator.comparingLong(Change::epoch));
+    changes.forEach(each -> history.log.set(each.keyHigh, each.keyLow, each.epoch, each.value));
     return history;
   }
 }

@@ -23,11 +23,6 @@ final class Timeline {
     return entry < size ? entries[entry] >> VALUE_BITS : Long.MAX_VALUE;
   }
 
-  /** The epoch of the last entry, or -1. */
-  long lastEpoch() {
-    return size == 0 ? -1 : epoch(size - 1);
-  }
-
   int value(int entry) {
     return (int) entries[entry] & VALUE_MASK;
   }
@@ -46,6 +41,10 @@ final class Timeline {
   int lastThrough(long epoch) {
     // No value has all its bits set, so the search ends between two entries.
     return -Arrays.binarySearch(entries, 0, size, (epoch << VALUE_BITS) | VALUE_MASK) - 2;
+  }
+
+  void clear() {
+    size = 0;
   }
 
   void dropFirst(int count) {

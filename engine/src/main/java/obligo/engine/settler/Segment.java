@@ -1,0 +1,269 @@
+package obligo.engine.settler;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Event;
+import obligo.model.Prefetch;
+import obligo.protocol.Gap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of consecutive epochs, in their order, with a row for each index that files one. The
+ * rows of one key, index and epoch are a <b>group</b>, which its first row stands for. Groups are
+ * chained by their digests' first bits, newest first, so a search ends where it leaves its window.
+ *
+ * <pre>
+ * row | digest, high 64 | low 32 | index 20, epoch 12 | earlier group | count | position | sibling |
+ * </pre>
+ *
+ * <p>A row has its event too if some query reads more than the key.
+ */
+final class Segment {
+  static final int ROW_BYTES = 48;
+
+  private static final int UPPER = 0;
+  private static final int LOWER = 1;
+  private static final int LOW = 2;
+  private static final int INDEX_AND_EPOCH = 3;
+
+  /** In a group's second row, this is its last. */
+  private static final int EARLIER = 4;
+
+  private static final int COUNT = 5;
+  private static final int POSITION = 6;
+  private static final int SIBLING = 7;
+  private static final int WIDTH = 8;
+
+  private static final int EPOCH_BITS = 12;
+  private static final int EMPTY_BYTES = 240;
+  private static final int EPOCH_BYTES = 20;
+  private static final int GAP_BYTES = 40;
+
+  private final int[] cells;
+  private final @Nullable Event[] events;
+
+  /** Each has its newest group, plus one. */
+  private final int[] buckets;
+
+  private final int shift;
+
+  /** Each index's groups are chained too. The first has the newest plus one, by index. */
+  private int[] newestOfIndex = {};
+
+  private final int[] earlierOfIndex;
+
+  /** The epochs that have rows, and the first row of each. */
+  private final LongArrayList epochs = new LongArrayList();
+
+  private final IntArrayList starts = new IntArrayList();
+  private final List<Gap> gaps = new ArrayList<>(0);
+  private final long from;
+  private long to;
+  private int reads;
+  private int size;
+  private int linked;
+  private long bytes;
+
+  /** An empty one with room for so many rows, whose first epoch will be this. */
+  Segment(long from, int capacity) {
+    this.from = from;
+    to = from - 1;
+    cells = new int[capacity * WIDTH];
+    events = new Event[capacity];
+    earlierOfIndex = new int[capacity];
+    shift = Long.numberOfLeadingZeros(Math.max(1, capacity));
+    buckets = new int[1 << (Long.SIZE - shift)];
+    bytes = EMPTY_BYTES + (long) ROW_BYTES * capacity;
+  }
+
+  long from() {
+    return from;
+  }
+
+  long to() {
+    return to;
+  }
+
+  /** How many reads of the journal its epochs took. An empty stretch takes one. */
+  int reads() {
+    return reads;
+  }
+
+  List<Gap> gaps() {
+    return gaps;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean hasRoomFor(int rows) {
+    return size + rows <= events.length && epochs.size() < 1 << EPOCH_BITS;
+  }
+
+  /** Adds a row to the next epoch. It can be found once that has {@linkplain #end ended}. */
+  void add(long high, int low, int index, int position, @Nullable Event event) {
+    int at = size * WIDTH;
+    cells[at + UPPER] = (int) (high >>> Integer.SIZE);
+    cells[at + LOWER] = (int) high;
+    cells[at + LOW] = low;
+    cells[at + INDEX_AND_EPOCH] = index << EPOCH_BITS | epochs.size();
+    cells[at + POSITION] = position;
+    if (event != null) {
+      events[size] = event;
+    }
+    size++;
+  }
+
+  /** Ends an epoch whose kept events take so much heap, and the empty ones up to another. */
+  void end(long epoch, long through, @Nullable Gap gap, long eventBytes) {
+    to = through;
+    reads++;
+    if (gap != null) {
+      gaps.add(gap);
+      bytes += GAP_BYTES;
+    }
+    if (linked == size) {
+      return;
+    }
+    int start = linked;
+    epochs.add(epoch);
+    starts.add(start);
+    bytes += EPOCH_BYTES + eventBytes;
+    while (linked < size) {
+      int end = Math.min(size, linked + Prefetch.BUNCH);
+      long sum = 0;
+      for (int row = linked; row < end; row++) {
+        sum += buckets[bucketOf(high(row))];
+      }
+      Prefetch.keep(sum);
+      for (; linked < end; linked++) {
+        link(linked, start);
+      }
+    }
+  }
+
+  private void link(int row, int startOfEpoch) {
+    long high = high(row);
+    int newest = buckets[bucketOf(high)] - 1;
+    for (int group = newest; group >= startOfEpoch; group = earlier(group)) {
+      if (high(group) == high && low(group) == low(row) && index(group) == index(row)) {
+        int last = count(group) == 1 ? group : earlier(sibling(group));
+        cells[last * WIDTH + SIBLING] = row;
+        cells[sibling(group) * WIDTH + EARLIER] = row;
+        cells[group * WIDTH + COUNT]++;
+        return;
+      }
+    }
+    cells[row * WIDTH + EARLIER] = newest;
+    cells[row * WIDTH + COUNT] = 1;
+    buckets[bucketOf(high)] = row + 1;
+    earlierOfIndex[row] = newestOf(index(row));
+    if (index(row) >= newestOfIndex.length) {
+      newestOfIndex = Arrays.copyOf(newestOfIndex, 2 * index(row) + 1);
+    }
+    newestOfIndex[index(row)] = row + 1;
+  }
+
+  /** The first row of this epoch or a later one, or the size if there is none. */
+  int firstRowFrom(long epoch) {
+    // Unless some have no rows, an epoch's place is known without a search.
+    long guess = Math.max(0, epoch - from);
+    if (guess == 0) {
+      return 0;
+    } else if (guess < epochs.size() && epochs.getLong((int) guess) == epoch) {
+      return starts.getInt((int) guess);
+    }
+    int found = Arrays.binarySearch(epochs.elements(), 0, epochs.size(), epoch);
+    int place = found >= 0 ? found : -found - 1;
+    return place == epochs.size() ? size : starts.getInt(place);
+  }
+
+  /** The newest group that could have this digest, or -1. */
+  int newest(long high) {
+    return buckets[bucketOf(high)] - 1;
+  }
+
+  /** The newest group of an index, or -1. */
+  int newestOf(int index) {
+    return index < newestOfIndex.length ? newestOfIndex[index] - 1 : -1;
+  }
+
+  /** The group before this one in its index, or -1. */
+  int earlierOfIndex(int group) {
+    return earlierOfIndex[group];
+  }
+
+  /** The next group of a chain, or -1. */
+  int earlier(int group) {
+    return cells[group * WIDTH + EARLIER];
+  }
+
+  /**
+   * Adds {@code tag} plus each group from {@code first} until {@code end} whose digest differs from
+   * this one only in the bits of {@code rest}. A key's groups come oldest first.
+   */
+  void find(long high, long rest, int first, int end, long tag, LongArrayList found) {
+    int known = found.size();
+    for (int bucket = bucketOf(high & ~rest); bucket <= bucketOf(high | rest); bucket++) {
+      for (int group = buckets[bucket] - 1; group >= first; group = earlier(group)) {
+        if (((high(group) ^ high) & ~rest) == 0 && group < end) {
+          found.add(tag + group);
+        }
+      }
+    }
+    if (found.size() > known + 1) {
+      LongArrays.reverse(found.elements(), known, found.size());
+    }
+  }
+
+  private int bucketOf(long high) {
+    return (int) (high >>> shift);
+  }
+
+  long high(int row) {
+    return (long) cells[row * WIDTH + UPPER] << Integer.SIZE
+        | Integer.toUnsignedLong(cells[row * WIDTH + LOWER]);
+  }
+
+  int low(int row) {
+    return cells[row * WIDTH + LOW];
+  }
+
+  int index(int row) {
+    return cells[row * WIDTH + INDEX_AND_EPOCH] >>> EPOCH_BITS;
+  }
+
+  long epoch(int row) {
+    return epochs.getLong(cells[row * WIDTH + INDEX_AND_EPOCH] & ((1 << EPOCH_BITS) - 1));
+  }
+
+  /** How many rows a group has. It is 0 for a row that is not its group's first. */
+  int count(int row) {
+    return cells[row * WIDTH + COUNT];
+  }
+
+  int position(int row) {
+    return cells[row * WIDTH + POSITION];
+  }
+
+  /** The next row of this one's group. It is 0 after the last. */
+  int sibling(int row) {
+    return cells[row * WIDTH + SIBLING];
+  }
+
+  /** It is an error to ask for the event of an index whose queries read only keys. */
+  Event event(int row) {
+    return requireNonNull(events[row]);
+  }
+}

@@ -1,0 +1,184 @@
+package obligo.engine.settler;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/**
+ * The values that a state's keys were given, as rows in the order of their epochs. A key has at
+ * most one in an epoch. Its rows are chained from the newest back, and an open hash table in the
+ * order of the keys' first bits has the newest.
+ *
+ * <pre>
+ * row | digest, high 64 | low 32, the key's earlier row 32 | epoch 62, value 2 | its earlier rows 32, leap 32 |
+ * </pre>
+ *
+ * <p>A leap is to a row further back, such that any is reached in a logarithmic number of steps.
+ */
+final class StateLog {
+  static final int NONE = -1;
+
+  private static final int WIDTH = 4;
+  private static final int VALUE_BITS = 2;
+
+  private long[] words = {};
+
+  /** Each cell has a row plus one. */
+  private int[] table = new int[2];
+
+  private int size;
+  private int keys;
+
+  int size() {
+    return size;
+  }
+
+  int keys() {
+    return keys;
+  }
+
+  /** It is an error to set a key in an epoch before that of the last row. */
+  void set(long high, int low, long epoch, int value) {
+    int cell = cellOf(high, low);
+    int earlier = table[cell] - 1;
+    if (earlier != NONE && epoch(earlier) == epoch) {
+      words[earlier * WIDTH + 2] = epoch << VALUE_BITS | value;
+      return;
+    }
+    if (size * WIDTH == words.length) {
+      words = Arrays.copyOf(words, (size + size / 2 + 2) * WIDTH);
+    }
+    words[size * WIDTH] = high;
+    words[size * WIDTH + 1] = (long) low << Integer.SIZE | Integer.toUnsignedLong(earlier);
+    words[size * WIDTH + 2] = epoch << VALUE_BITS | value;
+    words[size * WIDTH + 3] =
+        earlier == NONE ? size : (depth(earlier) + 1L) << Integer.SIZE | leapAfter(earlier);
+    table[cell] = ++size;
+    if (earlier == NONE && 2 * ++keys > table.length) {
+      table = new int[2 * table.length];
+      for (int row = 0; row < size; row++) {
+        table[cellOf(high(row), low(row))] = row + 1;
+      }
+    }
+  }
+
+  private int leapAfter(int earlier) {
+    int leap = leap(earlier);
+    return depth(earlier) - depth(leap) == depth(leap) - depth(leap(leap)) ? leap(leap) : earlier;
+  }
+
+  private int depth(int row) {
+    return (int) (words[row * WIDTH + 3] >>> Integer.SIZE);
+  }
+
+  private int leap(int row) {
+    return (int) words[row * WIDTH + 3];
+  }
+
+  /** Of a key's rows up to this one, the last in or before an epoch, or {@link #NONE}. */
+  int lastThrough(int newest, long epoch) {
+    int row = newest;
+    while (row != NONE && epoch(row) > epoch) {
+      row = leap(row) < earlier(row) && epoch(leap(row)) > epoch ? leap(row) : earlier(row);
+    }
+    return row;
+  }
+
+  /** A key's newest row, or {@link #NONE}. */
+  int newest(long high, int low) {
+    return table[cellOf(high, low)] - 1;
+  }
+
+  /** The same for any key that begins with so many first bits of this word. */
+  int newestWithPrefix(long prefix, int bits) {
+    long rest = -1L >>> bits;
+    int last = homeOf(prefix | rest);
+    for (int at = homeOf(prefix & ~rest); ; at++) {
+      int row = table[at & (table.length - 1)] - 1;
+      if (row == NONE ? at >= last : ((high(row) ^ prefix) & ~rest) == 0) {
+        return row;
+      }
+    }
+  }
+
+  /** Reads what a search for this key will into the cache. The result means nothing. */
+  long touch(long high) {
+    return size == 0 ? 0 : high(Math.max(0, table[homeOf(high)] - 1));
+  }
+
+  /** The first row of this epoch or a later one, or the size. Recent ones are found soonest. */
+  int firstRowFrom(long epoch) {
+    int least = size;
+    int most = size;
+    for (int stride = 1; least > 0 && epoch(least - 1) >= epoch; stride *= 2) {
+      most = least - 1;
+      least = Math.max(0, least - stride);
+    }
+    while (least < most) {
+      int middle = (least + most) >>> 1;
+      if (epoch(middle) < epoch) {
+        least = middle + 1;
+      } else {
+        most = middle;
+      }
+    }
+    return least;
+  }
+
+  long high(int row) {
+    return words[row * WIDTH];
+  }
+
+  int low(int row) {
+    return (int) (words[row * WIDTH + 1] >>> Integer.SIZE);
+  }
+
+  /** The row of the same key before this one, or {@link #NONE}. */
+  int earlier(int row) {
+    return (int) words[row * WIDTH + 1];
+  }
+
+  long epoch(int row) {
+    return words[row * WIDTH + 2] >> VALUE_BITS;
+  }
+
+  int value(int row) {
+    return (int) words[row * WIDTH + 2] & ((1 << VALUE_BITS) - 1);
+  }
+
+  /** Of the rows before this one, those that are their keys' last. */
+  BitSet inForceBefore(int end) {
+    var inForce = new BitSet(end);
+    inForce.set(0, end);
+    for (int row = 0; row < end; row++) {
+      if (earlier(row) != NONE) {
+        inForce.clear(earlier(row));
+      }
+    }
+    return inForce;
+  }
+
+  /** A log of only the chosen rows. */
+  StateLog with(IntPredicate chosen) {
+    var kept = new StateLog();
+    for (int row = 0; row < size; row++) {
+      if (chosen.test(row)) {
+        kept.set(high(row), low(row), epoch(row), value(row));
+      }
+    }
+    return kept;
+  }
+
+  private int cellOf(long high, int low) {
+    for (int at = homeOf(high); ; at = (at + 1) & (table.length - 1)) {
+      int row = table[at] - 1;
+      if (row == NONE || (high(row) == high && low(row) == low)) {
+        return at;
+      }
+    }
+  }
+
+  private int homeOf(long high) {
+    return (int) Math.unsignedMultiplyHigh(high, table.length);
+  }
+}
