@@ -1,12 +1,35 @@
 package obligo.protocol;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What turns obligations into answers: a node's settler, or a hub's router. */
 public interface Answerer {
+  /** One answer to all the batches of one asker that {@linkplain Reply#follow follow} it. */
+  interface Watermark {
+    /**
+     * Says that they have been sent all that they need through an epoch. False if there are none.
+     */
+    boolean raise(long through);
+  }
+
   /** The way back to whoever asked one batch. */
   interface Reply {
     void send(Answers answers);
+
+    /**
+     * Has the batch's silence told by its asker's watermark from now on. Null if it cannot be. It
+     * is an error if the batch has an unsent match, or lacks an epoch that the watermark has
+     * passed.
+     *
+     * @param isWorthOne false if it should follow only a watermark that other batches follow
+     */
+    default @Nullable Watermark follow(boolean isWorthOne) {
+      return null;
+    }
+
+    /** It may then have missed the last watermark. A last answer or a cancellation implies this. */
+    default void stopFollowing() {}
 
     /** Sends an answer with no match and no gap, as most are. */
     default void sendSilence(Coverage coverage) {

@@ -4,7 +4,15 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /** One item in a session between two monitors. The asker numbers its batches. */
 public sealed interface Frame
-    permits Frame.Ask, Frame.Cancel, Frame.HandBack, Frame.Answer, Frame.Silence, Notice, Lasting {
+    permits Frame.Ask,
+        Frame.Cancel,
+        Frame.HandBack,
+        Frame.Answer,
+        Frame.Silence,
+        Frame.Follow,
+        Frame.Watermark,
+        Notice,
+        Lasting {
   /** See {@link Answerer#accept}. */
   record Ask(long batch, long answeredThrough, Obligations obligations) implements Frame {}
 
@@ -14,6 +22,12 @@ public sealed interface Frame
   record HandBack(long batch) implements Frame {}
 
   record Answer(long batch, Answers answers) implements Frame {}
+
+  /** A batch begins or ceases to be answered by each {@link Watermark}. */
+  record Follow(long batch, boolean follows) implements Frame {}
+
+  /** The next answer to every batch that follows. It has no match or gap. Only nodes send it. */
+  record Watermark(long through) implements Frame {}
 
   /**
    * The next answer to each of some batches, which has no match or gap. Most answers are such, so

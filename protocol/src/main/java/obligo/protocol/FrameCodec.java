@@ -37,6 +37,9 @@ public final class FrameCodec {
   private static final int LEASE = 7;
   private static final int SILENCE = 8;
   private static final int HAND_BACK = 9;
+  private static final int FOLLOW = 10;
+  private static final int STOP_FOLLOWING = 11;
+  private static final int WATERMARK = 12;
 
   private final Layout layout;
   private final ObligationsCodec obligations;
@@ -44,12 +47,13 @@ public final class FrameCodec {
   private final LastingCodec lasting;
 
   /** By the kind of the frame before. */
-  private final Odds[] kinds = Stream.generate(Odds::new).limit(HAND_BACK + 1).toArray(Odds[]::new);
+  private final Odds[] kinds = Stream.generate(Odds::new).limit(WATERMARK + 1).toArray(Odds[]::new);
 
   private final Odds askedSteps = new Odds();
   private final Odds resumptions = new Odds();
   private final Odds cancelledSteps = new Odds();
   private final Odds answeredSteps = new Odds();
+  private final Odds followingSteps = new Odds();
   private final Odds silentCounts = new Odds();
   private final Odds firstSilentSteps = new Odds();
   private final Contexts silentSteps = new Contexts(3);
@@ -59,6 +63,7 @@ public final class FrameCodec {
   private long asked = -1;
   private long answered = -1;
   private long silent = -1;
+  private long following = -1;
   private long cancelled = -1;
   private long ended = -1;
   private int lastKind = END;
@@ -114,6 +119,17 @@ public final class FrameCodec {
       case Frame.HandBack handBack -> {
         writeKind(HAND_BACK);
         out.signed(handBack.batch() - answered);
+      }
+      case Frame.Follow follow -> {
+        writeKind(follow.follows() ? FOLLOW : STOP_FOLLOWING);
+        // It is mostly the batch that was answered last.
+        out.signed(
+            followingSteps, follow.batch() == answered ? 1 : 2 * (follow.batch() - following));
+        following = follow.batch();
+      }
+      case Frame.Watermark watermark -> {
+        writeKind(WATERMARK);
+        answers.writeCoverage(out, Coverage.of(watermark.through()));
       }
       case Frame.Silence silence -> write(silence);
       case Lasting about -> {
@@ -233,6 +249,13 @@ public final class FrameCodec {
         yield new Frame.Answer(answered, answers.read(in));
       }
       case HAND_BACK -> new Frame.HandBack(answered + in.signed());
+      case FOLLOW, STOP_FOLLOWING -> {
+        long step = in.signed(followingSteps);
+        following = step == 1 ? answered : following + step / 2;
+        yield new Frame.Follow(following, kind == FOLLOW);
+      }
+      case WATERMARK ->
+          new Frame.Watermark(in.within(answers.readCoverage(in).least(), 0, Epochs.MAX));
       case SILENCE -> readSilence(in);
       case LASTING -> lasting.read(in);
       case LEASE ->

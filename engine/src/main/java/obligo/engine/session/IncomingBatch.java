@@ -27,6 +27,7 @@ final class IncomingBatch implements Answerer.Reply {
 
   private @Nullable Coverage told;
   private boolean isCancelled;
+  private boolean isFollowing;
 
   IncomingBatch(Sessions sessions, Session session, Frame.Ask ask, int waitMs) {
     this.sessions = sessions;
@@ -45,8 +46,39 @@ final class IncomingBatch implements Answerer.Reply {
     sessions.answer(session, this, answers, told);
     told = answers.coverage();
     if (answers.isLast()) {
+      var _ = leaveFollowers();
       session.incoming.remove(id);
     }
+  }
+
+  /** An asker that waits for each answer, or for the first, is answered by name. */
+  @Override
+  public Answerer.@Nullable Watermark follow(boolean isWorthOne) {
+    if (isCancelled || told == null || waitMs == 0 || !(isWorthOne || session.following > 0)) {
+      return null;
+    }
+    isFollowing = true;
+    session.following++;
+    sessions.sendInOrder(session, new Frame.Follow(id, true));
+    return sessions.watermarkOf(session);
+  }
+
+  @Override
+  public void stopFollowing() {
+    if (leaveFollowers()) {
+      sessions.sendInOrder(session, new Frame.Follow(id, false));
+    }
+  }
+
+  boolean isFollowing() {
+    return isFollowing;
+  }
+
+  private boolean leaveFollowers() {
+    boolean wasFollowing = isFollowing;
+    session.following -= wasFollowing ? 1 : 0;
+    isFollowing = false;
+    return wasFollowing;
   }
 
   @Override
@@ -79,6 +111,7 @@ final class IncomingBatch implements Answerer.Reply {
 
   void cancel() {
     isCancelled = true;
+    var _ = leaveFollowers();
     silence = null;
     whenCancelled.run();
   }

@@ -21,8 +21,16 @@ final class OutgoingBatch {
   boolean hasLeft;
 
   boolean isCancelled;
+  final Peers.Listener listener;
+
+  /** While it follows a watermark, its place among the followers has the newer value. */
+  long answeredThrough = -1;
+
+  @Nullable Followers followers;
+  int place;
+
   private final boolean isOfAHub;
-  private final Peers.Listener listener;
+
   private long id;
 
   /** It is chosen once, so an answer means the same whichever asking it is to. */
@@ -30,7 +38,7 @@ final class OutgoingBatch {
 
   private boolean isOrdered;
   private boolean wantsWholeKeys;
-  private long answeredThrough = -1;
+
   private @Nullable AnswersAhead ahead;
 
   OutgoingBatch(
@@ -80,6 +88,21 @@ final class OutgoingBatch {
     return new Frame.Ask(id, isOfAHub ? -1 : answeredThrough, obligations);
   }
 
+  void stopFollowing() {
+    if (followers != null) {
+      answeredThrough = followers.through(place);
+      followers.remove(place);
+      followers = null;
+    }
+  }
+
+  void follow(Followers all) {
+    if (isOfAHub || ahead != null || followers != null) {
+      throw new BadInput("A batch cannot follow a watermark");
+    }
+    all.add(this);
+  }
+
   void noteRestart() {
     if (isOfAHub) {
       answeredThrough = -1;
@@ -95,6 +118,7 @@ final class OutgoingBatch {
 
   void take(Answers answers, SessionMeter meter) {
     long through = answers.coverage().least();
+    answeredThrough = followers == null ? answeredThrough : followers.through(place);
     if (through < answeredThrough) {
       throw new BadInput("An answer covers less than the one before it");
     }
@@ -116,6 +140,9 @@ final class OutgoingBatch {
     if (covered != null) {
       ahead = null;
       answeredThrough = through;
+      if (followers != null) {
+        followers.setThrough(place, through);
+      }
       listener.answered(covered);
     }
   }

@@ -50,6 +50,15 @@ final class Session {
 
   private long voidedRowsATurn;
 
+  /** Of the batches that this monitor has asked. */
+  final Followers followers = new Followers();
+
+  /** How many of the peer's batches follow this monitor's watermark. */
+  int following;
+
+  /** It ends the next message, unless it is -1. */
+  long watermark = -1;
+
   /** When its last message came. */
   long heardAtMs;
 
@@ -108,6 +117,14 @@ final class Session {
     return deferredRows;
   }
 
+  void writeInOrder(Frame frame) {
+    if (deferred.isEmpty()) {
+      channel.write(frame);
+    } else {
+      deferred.add(_ -> channel.write(frame));
+    }
+  }
+
   /**
    * Asks these over the next turns, newest first. All owners ask a new hub at once for seconds of
    * work, and what is new would else wait behind that.
@@ -132,7 +149,7 @@ final class Session {
   }
 
   boolean hasMessage() {
-    return channel.hasMessage() || !unasked.isEmpty() || hasSilence();
+    return channel.hasMessage() || !unasked.isEmpty() || watermark >= 0 || hasSilence();
   }
 
   private boolean hasSilence() {
@@ -147,6 +164,10 @@ final class Session {
       write(unasked.removeFirst());
     }
     writeSilence();
+    if (watermark >= 0) {
+      channel.write(new Frame.Watermark(watermark));
+      watermark = -1;
+    }
     int ofFrames = channel.unsentBytes();
     byte[] message = channel.takeMessage();
     if (isWithAHub) {

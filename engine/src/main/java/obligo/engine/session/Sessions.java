@@ -224,6 +224,7 @@ public final class Sessions implements Peers {
 
   private void cancel(OutgoingBatch asked) {
     asked.isCancelled = true;
+    asked.stopFollowing();
     if (outgoing.remove(keyOf(asked.peer, asked.id())) == null) {
       return;
     } else if (!asked.hasLeft) {
@@ -287,13 +288,41 @@ public final class Sessions implements Peers {
   void answer(Session session, IncomingBatch batch, Answers answers, @Nullable Coverage told) {
     boolean isAwaited =
         layout.isHub(session.peer)
-            ? told == null || told.through() < turns.lastEpoch()
+            ? told == null || (!batch.isFollowing() && told.through() < turns.lastEpoch())
             : told == null && batch.isOverdue();
     int waitMs = isAwaited ? 0 : batch.waitMs;
     if (session.peer == self) {
       toSelf.add(new Frame.Answer(batch.id, answers));
     } else {
       sendWithin(session.peer, waitMs, answers.matches().size(), own -> own.answer(batch, answers));
+    }
+  }
+
+  /** Has a frame ride on the next packet that leaves after all that waits for a turn. */
+  void sendInOrder(Session session, Frame frame) {
+    if (session.peer == self) {
+      toSelf.add(frame);
+    } else {
+      session.writeInOrder(frame);
+    }
+  }
+
+  Answerer.Watermark watermarkOf(Session session) {
+    return new WatermarkOf(this, session);
+  }
+
+  private record WatermarkOf(Sessions sessions, Session session) implements Answerer.Watermark {
+    @Override
+    public boolean raise(long through) {
+      if (session.following == 0) {
+        return false;
+      } else if (session.peer == sessions.self) {
+        sessions.toSelf.add(new Frame.Watermark(through));
+      } else {
+        int waitMs = sessions.layout.isHub(session.peer) ? Turns.LONGEST_WAIT_MS : ROUND_MS;
+        sessions.sendWithin(session.peer, waitMs, 0, own -> own.watermark = through);
+      }
+      return true;
     }
   }
 
@@ -381,6 +410,15 @@ public final class Sessions implements Peers {
         var answers = new Answers(new Matches(), List.of(), silence.coverage());
         silence.batches().forEach(batch -> take(peer, batch, answers));
       }
+      case Frame.Follow follow -> {
+        OutgoingBatch asked = outgoing.get(keyOf(peer, follow.batch()));
+        if (asked != null && follow.follows()) {
+          asked.follow(with(peer).followers);
+        } else if (asked != null) {
+          asked.stopFollowing();
+        }
+      }
+      case Frame.Watermark watermark -> with(peer).followers.raise(watermark.through());
       case Lasting lasting -> host.lasting(peer, lasting);
       case Notice notice -> host.notice(peer, notice);
     }
@@ -391,6 +429,7 @@ public final class Sessions implements Peers {
     if (asked != null && asked.peer == peer) {
       asked.take(answers, meter);
       if (answers.isLast()) {
+        asked.stopFollowing();
         outgoing.remove(keyOf(peer, batch));
       }
     }
@@ -439,6 +478,7 @@ public final class Sessions implements Peers {
     public void restarted(int peer) {
       Session lost = with(peer);
       sessions[peer] = null;
+      lost.followers.removeAll();
       holding.clear(peer);
       List<OutgoingBatch> open =
           outgoing.values().stream().filter(each -> each.peer == peer).toList();
