@@ -91,7 +91,12 @@ public final class AddedTypes {
   }
 
   private static Batch retyped(Batch batch, IntPredicate changes, IntUnaryOperator newType) {
-    if (batch.events().stream().noneMatch(event -> changes.test(event.type()))) {
+    // Both kinds of change are to the higher types.
+    int highest = -1;
+    for (int i = 0; i < batch.events().size(); i++) {
+      highest = Math.max(highest, batch.events().get(i).type());
+    }
+    if (!changes.test(highest)) {
       return batch;
     }
     List<Event> events =

@@ -294,6 +294,9 @@ final class Join {
         own.answer();
         if (own.hasEnded()) {
           own.leaveJoin();
+        } else if (own.hasOverstayed()) {
+          own.leaveJoin();
+          stalled.accept(own);
         } else {
           sleep(own);
         }

@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * {@link Join}.
  */
 abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
-  /** A batch that ends within so many epochs is brief. */
+  /** A batch is brief if most of its open windows end within so many epochs. */
   static final int BRIEF_EPOCHS = 128;
 
   /** A brief batch that is due again within so many epochs is worth a watermark in each. */
   private static final int SOON_EPOCHS = 4;
 
+  private static final int FEW_DUES = 8;
   private static final Matches NO_MATCHES = new Matches();
 
   final Obligations rows;
@@ -44,7 +45,11 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   /** The first epoch whose silence the asker may be waiting for, and will not hear by itself. */
   private long due;
 
+  /** When its room must be chosen again. */
+  private long briefUntil = Epochs.FOREVER;
+
   private boolean isFollowing;
+  private long duesPassed;
   private boolean ended;
 
   OpenBatch(Request request) {
@@ -87,7 +92,7 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   /** The next epoch in which a join must look at it, even if none of its keys comes. */
   long nextAlarm() {
-    return due;
+    return Math.min(due, briefUntil);
   }
 
   /** Notes that a join's newest epoch sets all keys of all states, as a gap does. */
@@ -157,6 +162,22 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     gaps.add(new Gap(gap.node(), continues ? gaps.removeLast().from() : from, gap.to()));
   }
 
+  /** Finds out whether it is brief, which then holds for {@link #BRIEF_EPOCHS}. */
+  final boolean reviewBrevity() {
+    int majority = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      long left = rows.to(row) - through;
+      majority += left <= 0 ? 0 : left <= BRIEF_EPOCHS ? 1 : -1;
+    }
+    boolean isBrief = majority > 0 && !isPatient();
+    briefUntil = isBrief ? through + BRIEF_EPOCHS : Epochs.FOREVER;
+    return isBrief;
+  }
+
+  final boolean hasOverstayed() {
+    return through >= briefUntil;
+  }
+
   /** Has it counted in this room from now on, or in none. */
   final void moveTo(@Nullable Room next) {
     if (room != null) {
@@ -187,7 +208,8 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
 
   /** The watermark that tells its silence from now on, if it has just begun to follow one. */
   final @Nullable Watermark beginFollowing() {
-    boolean isOftenDue = lastEpoch - through <= BRIEF_EPOCHS || !(this instanceof KeyedBatch);
+    boolean isOftenDue =
+        briefUntil < Epochs.FOREVER || rows.isPaced() || !(this instanceof KeyedBatch);
     Watermark watermark =
         isFollowing || !isOftenDue || unsent() > 0
             ? null
@@ -244,7 +266,8 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   }
 
   private long nextDue() {
-    if (lastEpoch - through <= BRIEF_EPOCHS) {
+    // Most batches follow a watermark before it pays to sort their windows.
+    if (++duesPassed < FEW_DUES) {
       return firstDueOfRows();
     } else if (dueEpochs == null) {
       dueEpochs = new DueEpochs(rows);

@@ -363,9 +363,7 @@ public final class Settler implements Answerer {
     if (nextSegment(batch) != null) {
       queueOf(batch).add(batch);
     } else if (batch.through() >= live.through()) {
-      boolean isBrief =
-          !batch.isPatient() && batch.lastEpoch() - live.through() <= OpenBatch.BRIEF_EPOCHS;
-      if (batch.waitIn(isBrief ? brief : others)) {
+      if (batch.waitIn(batch.reviewBrevity() ? brief : others)) {
         live.add(batch);
       }
     } else if (batch.waitIn(past) && (scan == null || !scan.admit(batch))) {

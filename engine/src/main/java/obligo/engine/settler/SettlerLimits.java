@@ -12,8 +12,8 @@ import obligo.engine.heap.ProcessHeap;
  * @param tests a query's least {@linkplain Allowances allowance} for an epoch
  */
 public record SettlerLimits(long indexBytes, long roomBytes, int matches, int tests) {
-  public static final SettlerLimits USUAL =
-      new SettlerLimits(64L << 20, 64L << 20, 1 << 16, 1 << 17);
+  /** Those of a node that has a heap of 3 GiB to itself. */
+  public static final SettlerLimits USUAL = of(new ProcessHeap(3L << 30, 1));
 
   /** Makes the rare paths common, for the simulator. */
   public static final SettlerLimits TINY = new SettlerLimits(20_000, 30_000, 2, 4);
@@ -26,8 +26,8 @@ public record SettlerLimits(long indexBytes, long roomBytes, int matches, int te
     return new SettlerLimits(
         heap.roomOfAMonitor(HeapShare.HISTORIES),
         heap.roomOfAMonitor(HeapShare.OBLIGATIONS) / 6,
-        Math.clamp(heap.roomOfAMonitor(HeapShare.PAST_MATCHES) / MATCH_BYTES, 1, USUAL.matches),
-        USUAL.tests);
+        Math.clamp(heap.roomOfAMonitor(HeapShare.PAST_MATCHES) / MATCH_BYTES, 1, 1 << 16),
+        1 << 17);
   }
 
   public SettlerLimits withIndexBytes(long bytes) {
