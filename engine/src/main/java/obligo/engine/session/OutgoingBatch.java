@@ -125,13 +125,17 @@ final class OutgoingBatch {
     for (int row = 0; row < answers.matches().size(); row++) {
       if (answers.matches().obligation(row) >= obligations.size()) {
         throw new BadInput("An answer has a match for no obligation");
-      } else if (wasCovered(answers.matches(), row)) {
+      }
+    }
+    order.restore(answers.matches());
+    for (int row = 0; row < answers.matches().size(); row++) {
+      if (wasCovered(answers.matches(), row)) {
         meter.lateMatch(
             "participant %d had answered through epoch %d, and then told of a match in epoch %d"
                 .formatted(peer, answeredThrough, answers.matches().epoch(row)));
       }
     }
-    order.restore(answers.matches());
+
     answers.matches().restoreNodes(obligations);
     if (ahead == null && !isOfAHub && answers.isAhead()) {
       ahead = new AnswersAhead();
