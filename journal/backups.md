@@ -86,10 +86,21 @@ It also names its incarnation, or the sinks of the old cluster and the new would
 | the new cluster keeps calling the old addresses | they may be a stranger's by then, and it reaches only what `restore` could |
 | clients compare incarnations | with TLS, a client that has the new authority cannot reach the old cluster. One that has only the old has nothing to compare |
 
+## A sink took one event's verdict for another's
+
+An epoch that an HTTP source had open at the backup is sealed again with other events, which moves their indexes. The sink knew instances by index alone, and so could leave out a verdict that its topic never got.
+
+| way | verdict |
+| --- | --- |
+| order an epoch by arrival, so that saved events keep their indexes | no: events that are sent again would still take those of lost ones |
+| write every verdict again that differs | no: each met instance that the gap covers would come twice |
+| **compare triggers; and where a met verdict leaves none to compare, ask the source whether it sealed that epoch again** | built. An instance takes 64 bytes, up from 22. `InstancesTest` has the cases |
+
+Two events with equal fields in one such epoch count as one, if the topic had the verdict of only one.
+
 ## Still open
 
 - A change of rules that came after the backup cannot be made again at its first epoch.
-- A sink knows an instance by its event's index. An epoch that an HTTP source had open at the backup is sealed again with fewer events, which moves their indexes.
 - A sink holds all instances that it wrote after the backup in its heap.
 - A backup needs a leader for every group, so there is none while a site's journals are away.
 - A hold of 2 s must cover four rounds to every leader. That was tried with eight processes on one machine, and not with hundreds.

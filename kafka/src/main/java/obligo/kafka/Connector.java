@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import obligo.client.Endpoints;
 import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
@@ -65,16 +66,24 @@ public final class Connector {
           new LocalLeader(
               any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
       threads.add(
-          new Thread(new VerdictWriter(sink, origin(), folder, any, watcher), sink.topic().name()));
+          new Thread(
+              new VerdictWriter(sink, origin(sources, workload), folder, any, watcher),
+              sink.topic().name()));
     }
     threads.forEach(Thread::start);
   }
 
-  private SinkHistory.Origin origin() {
+  private SinkHistory.Origin origin(Sources sources, WorkloadFolder workload) {
     return new SinkHistory.Origin(
         HexFormat.of().formatHex(Sha256.of("sink " + deployment.digestSecret()), 0, Long.BYTES),
         deployment.settings().incarnation(),
-        deployment.partitions().size());
+        deployment.partitions().size(),
+        Set.copyOf(
+            sources.all().stream()
+                .filter(it -> !it.isOfATopic())
+                .flatMap(it -> it.nodes().stream())
+                .map(workload.topology().nodes()::get)
+                .toList()));
   }
 
   private long beginningMs(Source source) {

@@ -1,25 +1,52 @@
 package obligo.kafka;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** An exact set of instances, in limited room. */
+/**
+ * The instances whose verdicts a topic got before a restore, in limited room. A restore can give an
+ * event's index to another, so they are known by their triggers too. Met verdicts have none.
+ */
 final class Instances {
-  private static final int BYTES_OF_AN_INSTANCE = 22;
-  private static final int BYTES_OF_A_GROUP = 320;
+  private static final int BYTES_OF_AN_INSTANCE = 64;
+  private static final int BYTES_OF_A_GROUP = 480;
+  private static final long NO_TRIGGER = 0;
+  private static final ObjectReader READER =
+      JsonMapper.shared().reader().with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
-  /** The members of a verdict's JSON that say whose it is. */
-  record Instance(String rule, @Nullable String node, long epoch, @Nullable Integer index) {
-    private static final ObjectReader READER = JsonMapper.shared().readerFor(Instance.class);
-
+  /**
+   * The members of a verdict's JSON that say whose it is.
+   *
+   * @param digest of its epoch and its trigger
+   */
+  record Instance(String rule, @Nullable String node, long epoch, int index, long digest) {
     static Instance of(byte[] verdict) {
-      return READER.readValue(verdict);
+      return of(READER.readTree(verdict));
+    }
+
+    private static Instance of(JsonNode verdict) {
+      long epoch = verdict.required("epoch").asLong();
+      return new Instance(
+          verdict.required("rule").asString(),
+          verdict.has("node") ? verdict.get("node").asString() : null,
+          epoch,
+          verdict.path("index").asInt(0),
+          verdict.has("trigger")
+              ? ByteBuffer.wrap(Sha256.of(epoch + " " + verdict.get("trigger"))).getLong() | 1
+              : NO_TRIGGER);
     }
 
     private Group group() {
@@ -27,18 +54,22 @@ final class Instances {
     }
 
     private long numberInGroup() {
-      return epoch << Integer.SIZE | (index == null ? 0 : index);
+      return epoch << Integer.SIZE | index;
     }
   }
 
   private record Group(String rule, @Nullable String node, long era) {}
 
-  private final Map<Group, LongSet> groups = new HashMap<>();
+  private record Members(Long2LongMap digestsByNumber, LongSet digests) {}
+
+  private final Map<Group, Members> groups = new HashMap<>();
   private final long roomBytes;
+  private final ResealedEpochs resealed;
   private long size;
 
-  Instances(long roomBytes) {
+  Instances(long roomBytes, ResealedEpochs resealed) {
     this.roomBytes = roomBytes;
+    this.resealed = resealed;
   }
 
   /** Returns whether it is new. */
@@ -48,18 +79,52 @@ final class Instances {
           "the topic has over %d verdicts from after a backup that was restored, and the connector needs a larger heap to leave them out"
               .formatted(size));
     }
-    LongSet group = groups.computeIfAbsent(instance.group(), _ -> new LongOpenHashSet(1));
-    boolean isNew = group.add(instance.numberInGroup());
+    Members group =
+        groups.computeIfAbsent(
+            instance.group(),
+            _ -> new Members(new Long2LongOpenHashMap(1), new LongOpenHashSet(1)));
+    boolean isNew = !group.digestsByNumber.containsKey(instance.numberInGroup());
+    isNew |=
+        group.digestsByNumber.put(instance.numberInGroup(), instance.digest) != instance.digest;
+    if (instance.digest != NO_TRIGGER) {
+      group.digests.add(instance.digest);
+    }
     size += isNew ? 1 : 0;
     return isNew;
   }
 
-  /** While it is empty, this reads no JSON. */
-  boolean hasThatOf(byte[] verdict) {
+  /**
+   * Where it cannot tell, the answer is no: a repeat does less harm than a loss. While it is empty,
+   * this reads no JSON.
+   */
+  boolean hasThatOf(byte[] line) {
     if (size == 0) {
       return false;
     }
+    JsonNode verdict = READER.readTree(line);
     Instance instance = Instance.of(verdict);
-    return groups.getOrDefault(instance.group(), LongSet.of()).contains(instance.numberInGroup());
+    Members group = groups.get(instance.group());
+    if (group == null) {
+      return false;
+    }
+    boolean hasItsIndex = group.digestsByNumber.containsKey(instance.numberInGroup());
+    if (group.digests.contains(instance.digest)) {
+      return hasItsIndex || mayHaveMoved(verdict);
+    } else if (!hasItsIndex) {
+      return false;
+    }
+    boolean hadATrigger = group.digestsByNumber.get(instance.numberInGroup()) != NO_TRIGGER;
+    if (hadATrigger == (instance.digest != NO_TRIGGER)) {
+      // Two triggers differ, or there are none to tell the verdicts apart.
+      return !hadATrigger;
+    }
+    // One of the two is met. A gap can make that undecided, but only other events make it broken.
+    return !verdict.required("verdict").asString().equals("broken") && !mayHaveMoved(verdict);
+  }
+
+  private boolean mayHaveMoved(JsonNode verdict) {
+    return verdict.has("time")
+        && resealed.has(
+            verdict.required("node").asString(), Instant.parse(verdict.get("time").asString()));
   }
 }

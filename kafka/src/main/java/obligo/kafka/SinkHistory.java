@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import obligo.formats.Cursor;
@@ -38,8 +39,9 @@ final class SinkHistory {
    * Whose verdicts a sink writes.
    *
    * @param lineage is the same for a cluster and for all that are restored from it
+   * @param httpNodes those that have a source over HTTP
    */
-  record Origin(String lineage, String incarnation, int partitions) {}
+  record Origin(String lineage, String incarnation, int partitions, Set<String> httpNodes) {}
 
   record Mark(long number, String incarnation, String cursor, List<Long> ends) {
     /** Each level is written half as often as the last, so compaction thins marks out with age. */
@@ -58,12 +60,17 @@ final class SinkHistory {
   private final Origin origin;
   private final Producer<byte[], byte[]> producer;
   private final Map<String, Mark> marks = new HashMap<>();
-  private final Instances written = new Instances(Runtime.getRuntime().maxMemory() / 2);
+  private final Instances written;
 
-  SinkHistory(WrittenTopic verdicts, Origin origin, Producer<byte[], byte[]> producer)
+  SinkHistory(
+      WrittenTopic verdicts,
+      Origin origin,
+      ResealedEpochs resealed,
+      Producer<byte[], byte[]> producer)
       throws InterruptedException {
     this.verdicts = verdicts;
     this.origin = origin;
+    written = new Instances(Runtime.getRuntime().maxMemory() / 2, resealed);
     this.producer = producer;
     topic = new WrittenTopic(verdicts.clients(), verdicts.admin(), nameFor(verdicts.name()));
     topic.read(0, topic.firsts().getFirst(), topic.ends().getFirst(), this::load);

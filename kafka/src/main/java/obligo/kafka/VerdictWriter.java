@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import obligo.client.Endpoints;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.formats.Cursor;
@@ -100,8 +101,11 @@ final class VerdictWriter implements Runnable {
   }
 
   private void resume(Admin admin, Producer<byte[], byte[]> producer) throws InterruptedException {
+    var resealed =
+        new ResealedEpochs(origin.httpNodes(), () -> new Operator(cluster).get("/v1/status"));
     var history =
-        new SinkHistory(new WrittenTopic(clients, admin, sink.topic().name()), origin, producer);
+        new SinkHistory(
+            new WrittenTopic(clients, admin, sink.topic().name()), origin, resealed, producer);
     isSuperseded = history.isSuperseded();
     if (isSuperseded) {
       throw new BadInput(

@@ -1178,6 +1178,15 @@ components:
         stalled: {type: boolean, description: Whether it has waited for longer than a failover explains.}
         silent_writers: {type: integer, description: How many writers or partitions it waits for.}
         fast_clock: {type: [string, "null"], description: Present if a writer's times have just been ahead of the nodes' clocks.}
+        lost:
+          description: The times that it has ended as gaps because events were lost, in milliseconds since 1970. Old ones may be joined.
+          type: array
+          items:
+            type: object
+            required: [from_ms, until_ms]
+            properties:
+              from_ms: {type: integer, format: int64}
+              until_ms: {type: integer, format: int64}
         known_types:
           description: For each change that declared events, how many types there were then, and from which epoch on it has saved them all.
           type: array

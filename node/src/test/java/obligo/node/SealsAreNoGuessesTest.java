@@ -170,6 +170,7 @@ class SealsAreNoGuessesTest {
           return cluster.get("c", verdicts).body().contains("\"verdict\"");
         });
     assertThat(cluster.get("c", verdicts).body()).contains("\"undecided\"");
+    cluster.awaitInStatus("\"lost\":[{\"from_ms\":");
   }
 
   @Test

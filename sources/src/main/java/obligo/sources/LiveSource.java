@@ -22,7 +22,7 @@ import obligo.sources.NoRoomForRecords.Kind;
  *
  * <pre>
  * entry    = (see {@link Batcher}) position writersClock
- * seal     = count (epoch index time)* position more writersClock      see {@link LateEvent}
+ * seal     = count (epoch index time)* position more writersClock lost*      see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
  * </pre>
@@ -74,6 +74,7 @@ public final class LiveSource {
   private final SteadyWriters steady;
   private final KnownTypes knownTypes;
   private final WritersClock writersClock;
+  private final LostTimes lost = new LostTimes();
   private final Offsets offsets = new Offsets();
   private RecordCounts counts = RecordCounts.NONE;
   private long positions;
@@ -122,8 +123,9 @@ public final class LiveSource {
         steady.read(in);
         knownTypes.read(in);
       }
-      if (isNewest && in.hasMore()) {
-        writersClock.read(in);
+      if (in.hasMore()) {
+        (isNewest ? writersClock : new WritersClock(source)).read(in);
+        lost.read(in);
       }
     }
     if (source.isOfATopic()) {
@@ -362,13 +364,18 @@ public final class LiveSource {
 
   /** Takes the batches that {@link #due} has just returned as sealed. */
   public Seal seal(List<Batch> batches) {
+    long fromMs = sealedUntilMs();
     batcher.sealed(batches);
+    if (fromMs < lostUntilMs) {
+      lost.add(fromMs, Math.min(lostUntilMs, sealedUntilMs()));
+    }
     var position = new ByteWriter();
     LateEvent.writeAll(batcher.lateEvents(), position);
     writePosition(frontiers.names(), position);
     steady.write(position);
     knownTypes.write(position);
     writersClock.write(position);
+    lost.write(position);
     return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
   }
 
@@ -399,7 +406,8 @@ public final class LiveSource {
         behindMs > patienceMs + times.epochMs(),
         silent.size() + frontiers.silent(nowMs).size(),
         nowMs - fastClockMs < A_LEAD_IS_NEWS_FOR_MS ? fastClock : null,
-        knownTypes.steps());
+        knownTypes.steps(),
+        lost.spans());
   }
 
   private Optional<String> aboutSilent(List<String> silent) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentWriters how many it waits for
  * @param fastClock what to say if a writer's times have just been ahead of the node's clock
  * @param knownTypes in ascending order
+ * @param lost see {@link LostTimes}
  */
 public record SourceStatus(
     String sealedUntil,
@@ -32,7 +33,8 @@ public record SourceStatus(
     boolean stalled,
     int silentWriters,
     @Nullable String fastClock,
-    List<KnownTypes.Step> knownTypes) {
+    List<KnownTypes.Step> knownTypes,
+    List<LostTimes.Span> lost) {
   SourceStatus withSilent(int partitions, boolean hasHalted) {
     return new SourceStatus(
         sealedUntil,
@@ -47,6 +49,7 @@ public record SourceStatus(
         stalled || hasHalted,
         partitions,
         fastClock,
-        knownTypes);
+        knownTypes,
+        lost);
   }
 }

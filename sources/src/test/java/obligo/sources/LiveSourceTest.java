@@ -110,6 +110,23 @@ class LiveSourceTest {
   }
 
   @Test
+  void everySuccessorNamesTheTimeThatWasSealedAgainAfterARestore() {
+    var node = new TestNode(NAMED);
+    node.runUntil(20_000);
+    node.post("a", sale(1, 20_000));
+    node.post("b", "");
+    node.runUntil(21_000);
+    node.restoreAfter(9_000);
+    node.runUntil(60_000);
+    List.of("a", "b").forEach(writer -> node.post(writer, ""));
+    node.runUntil(61_000);
+    node.post("a", "");
+    node.failOverFor(0);
+    assertThat(node.status().lost())
+        .containsExactly(new LostTimes.Span(Shop.NOON_MS + 18_000, Shop.NOON_MS + 30_000));
+  }
+
+  @Test
   void aLateEventGoesInTheFirstOpenEpochWhichIsAGapIfItChangesAState() {
     var node = new TestNode(ANY + ", 'max_lateness': '2s'");
     node.runUntil(20_000);

@@ -104,6 +104,7 @@ class StallsTest {
             false,
             0,
             null,
+            List.of(),
             List.of());
     var node =
         new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, Map.of(), source);

@@ -1,0 +1,59 @@
+package obligo.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An epoch is a second. The source of node a has sealed those from 5 to 7 again. */
+class InstancesTest {
+  private static final String STATUS =
+      """
+      {"nodes": [{"name": "a", "source":
+        {"sealed_until": "1970-01-01T00:00:09Z", "lost": [{"from_ms": 5000, "until_ms": 8000}]}}]}
+      """;
+
+  private final Instances written =
+      new Instances(1 << 20, new ResealedEpochs(Set.of("a"), () -> STATUS));
+
+  @ParameterizedTest(name = "in epoch {0}, after {1}, {2} is left out: {3}")
+  @CsvSource({
+    "5, 0 broken x, 0 undecided y, false",
+    "5, 0 met, 0 undecided y, false",
+    "5, 0 broken x, 0 met, false",
+    "5, 1 broken x, 0 undecided x, true",
+    "5, 0 broken x, 0 undecided x, true",
+    "5, 0 met, 0 met, true",
+    "4, 0 met, 0 undecided x, true",
+    "8, 0 undecided x, 0 met, true",
+    "4, 0 broken x, 1 broken x, false",
+    "4, 0 broken x, 0 broken y, false",
+    "4, 0 met, 0 broken y, false",
+    "4, 0 met, 1 met, false"
+  })
+  void aVerdictIsLeftOutOnlyIfItsEventHadOne(long epoch, String old, String now, boolean leftOut) {
+    written.add(Instances.Instance.of(line(epoch, old)));
+    assertThat(written.hasThatOf(line(epoch, now))).isEqualTo(leftOut);
+  }
+
+  @Test
+  void nothingIsGuessedWhileTheSourceCannotSay() {
+    written.add(Instances.Instance.of(line(9, "0 met")));
+    assertThatThrownBy(() -> written.hasThatOf(line(9, "0 undecided x")))
+        .hasMessageContaining("waits for the source of a");
+  }
+
+  private static byte[] line(long epoch, String indexVerdictAndId) {
+    String[] words = indexVerdictAndId.split(" ", -1);
+    String trigger = words.length < 3 ? "" : ",'trigger':{'type':'ask','id':'" + words[2] + "'}";
+    return "{'rule':'r','node':'a','epoch':%d,'index':%s,'verdict':'%s'%s,'time':'%s'}"
+        .formatted(epoch, words[0], words[1], trigger, Instant.ofEpochSecond(epoch))
+        .replace('\'', '"')
+        .getBytes(UTF_8);
+  }
+}
