@@ -39,6 +39,17 @@ class GoldenPostsTest {
   }
 
   @Test
+  void aRestoreIsWrittenAsItWas() {
+    var node = new TestNode("'lateness': '2s', 'writers': 'any'");
+    node.runUntil(20_000);
+    node.restoreAfter(5_000);
+    GOLDEN.pin("source-post-after-a-restore", node.lastEntry());
+    node.take(LiveSource.NO_WRITER, "", true);
+    node.runUntil(40_000);
+    GOLDEN.pin("source-position-with-a-loss", node.position.orElseThrow());
+  }
+
+  @Test
   void steadyWritersAreWrittenAsTheyWere() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
     node.runUntil(20_000);

@@ -23,6 +23,7 @@ import obligo.monitor.plan.PlanCache;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Settings;
+import obligo.sources.ClockWarnings;
 import obligo.sources.Sources;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +46,8 @@ import picocli.CommandLine.Parameters;
 public final class CheckCommand implements Subcommand {
   /** Which hub owns a rule is the same in every cluster that has two partitions or more. */
   private static final Layout HUBS = new Layout(List.of(), 2);
+
+  private static final int MOST_WARNINGS = 20;
 
   @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
   Path folder = Path.of("");
@@ -74,7 +77,9 @@ public final class CheckCommand implements Subcommand {
   public Integer call() throws IOException {
     WorkloadFolder workload = monitors.load(folder);
     RuleSet rules = workload.ruleSet();
-    var _ = Sources.of(workload).settingsFilesIn(workload.path());
+    Sources sources = Sources.of(workload);
+    var _ = sources.settingsFilesIn(workload.path());
+    warn(ClockWarnings.of(sources, rules));
     boolean predicts = sample || deploymentFile != null;
     if (plan || predicts || !names.isEmpty()) {
       System.out.print(
@@ -98,6 +103,16 @@ public final class CheckCommand implements Subcommand {
         counted(rules.states().size(), "state"),
         counted(rules.topology().nodes().size(), "node"));
     return 0;
+  }
+
+  private static void warn(List<String> aboutClocks) {
+    if (!aboutClocks.isEmpty()) {
+      System.err.println("warning: these windows compare the clocks of different writers");
+    }
+    aboutClocks.stream().limit(MOST_WARNINGS).forEach(line -> System.err.println("  " + line));
+    if (aboutClocks.size() > MOST_WARNINGS) {
+      System.err.println("  and " + (aboutClocks.size() - MOST_WARNINGS) + " more");
+    }
   }
 
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {

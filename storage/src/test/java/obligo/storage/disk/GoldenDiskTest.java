@@ -35,6 +35,13 @@ class GoldenDiskTest {
   @TempDir Path root;
 
   @Test
+  void aLossNoteIsWrittenAndReadAsItWas() {
+    var file = new ArchiveFile(0, Boundary.START, 10, 200, 3000);
+    Golden.of(Format.SNAPSHOT.id()).pin("loss-note", LossNote.text(file, 40));
+    assertThat(LossNote.epochIn(Golden.DATA.resolve("snapshot.2/loss-note"), file)).hasValue(40);
+  }
+
+  @Test
   void aSnapshotIsWrittenAndReadAsItWas() {
     Golden.of(Format.SNAPSHOT.id()).pin("snapshot", SNAPSHOT.encode().toByteArray());
 
