@@ -428,7 +428,8 @@ public final class VirtualCluster {
             ? CatchUpLimits.of(budget.heap().process())
             : given;
     double share = Math.min(1, (double) budget.workAStep() / Budget.DEFAULT.workAStep());
-    return sized.withWorkAStep((int) Math.ceil(share * given.workAStep()));
+    return sized.withWorkAStep(
+        Math.max(CatchUpLimits.TINY.workAStep(), (int) (share * given.workAStep())));
   }
 
   private Monitor ofOldCore(VirtualMonitor replica, Rulebook known, Wire wire) {

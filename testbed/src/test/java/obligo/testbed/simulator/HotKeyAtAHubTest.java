@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.golden.KnownBug;
+import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -70,6 +71,7 @@ class HotKeyAtAHubTest {
   }
 
   @Test
+  @OldCoreOnly("the old router's lists of matches, which it weighs")
   void countsThatOverflowTheirRoomAreGivenBack() {
     assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::matchBytes)).isBetween(0L, HEAP / 10);
   }

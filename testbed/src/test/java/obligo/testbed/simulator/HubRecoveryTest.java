@@ -24,6 +24,7 @@ import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.metrics.TrafficListener;
+import obligo.protocol.Obligations;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +224,11 @@ class HubRecoveryTest {
                 if (seat.participant() == HUB && content == Content.OBLIGATION) {
                   copies.incrementAndGet();
                 }
+              }
+
+              @Override
+              public void wroteObligations(Obligations batch, boolean isToAHub, int bytes) {
+                copies.addAndGet(seat.participant() == HUB ? batch.size() : 0);
               }
 
               @Override
