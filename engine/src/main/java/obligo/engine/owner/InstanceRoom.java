@@ -1,5 +1,6 @@
 package obligo.engine.owner;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +149,7 @@ public final class InstanceRoom {
   }
 
   private void evict(List<InstanceHolder> holders, long taken, Consumer<OpenInstance> evicted) {
+    List<InstanceHolder> crowded = holders.stream().filter(this::isCrowded).toList();
     for (Use use : uses.values()) {
       use.bytesEach = Math.max(use.bytesEach, use.bytes / Math.max(1, use.instances));
       // Those that are evicted have not ended.
@@ -155,14 +157,24 @@ public final class InstanceRoom {
     }
     long excess = taken - (limit - limit / RESERVED_PART);
     for (InstanceHolder largest :
-        holders.stream()
+        crowded.stream()
             .sorted(Comparator.comparingLong(InstanceHolder::bytes).reversed())
             .toList()) {
-      if (excess > 0 && largest.size() > 1) {
+      if (excess > 0) {
         excess -= largest.bytes();
         largest.evict(evicted);
       }
     }
+  }
+
+  /** Each rule may always have one instance, so a holder of only such would come back at once. */
+  private boolean isCrowded(InstanceHolder holder) {
+    var rules = new BitSet();
+    holder.forEachOpen((rule, _) -> rules.set(rule));
+    return holder.size() > 1
+        && rules.stream()
+            .mapToObj(rule -> uses.get(new Rule(holder.version(), rule)))
+            .anyMatch(use -> use != null && use.instances > 1);
   }
 
   private void count(List<InstanceHolder> holders, long oldByMs) {

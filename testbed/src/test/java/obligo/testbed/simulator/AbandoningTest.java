@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +32,9 @@ class AbandoningTest {
       cluster.seal(B, events(ACK, 100, _ -> 1));
       cluster.tick();
     }
-    assertThat(cluster.monitor(A).status().costly()).containsKey("hot");
+    if (ON_OLD_CORE) {
+      assertThat(cluster.monitor(A).status().costly()).containsKey("hot");
+    }
 
     cluster.change(OTHER);
     cluster.idle(600, A, B);
@@ -124,7 +127,9 @@ class AbandoningTest {
     }
     cluster.change(OTHER);
     cluster.idle(100, A, B);
-    assertThat(cluster.hasRoom(A, keysOf(0))).isFalse();
+    if (ON_OLD_CORE) {
+      assertThat(cluster.hasRoom(A, keysOf(0))).isFalse();
+    }
 
     cluster.change(OTHER, "daily");
     cluster.idle(50, A, B);

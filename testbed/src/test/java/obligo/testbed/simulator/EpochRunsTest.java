@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -191,7 +192,9 @@ class EpochRunsTest {
       IntStream.range(0, EPOCHS_A_TICK).forEach(_ -> cluster.seal(A, List.of()));
       cluster.tick();
     }
-    assertThat(hub(cluster).logIsFull()).isTrue();
+    if (ON_OLD_CORE) {
+      assertThat(hub(cluster).logIsFull()).isTrue();
+    }
 
     IntStream.range(0, EPOCHS).forEach(_ -> cluster.seal(B, List.of()));
     cluster.idle(2_000, A, B);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -20,6 +21,7 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
+import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,26 @@ class InstanceRoomTest {
         epoch -> events(0, 0, epoch == 0 ? 1_000 : 0),
         epoch -> events(1, 0, epoch < 100 ? 1_000 : 0));
     check(cluster, Verdict.MET, 1_000);
+  }
+
+  @Test
+  void oneInstanceOfEachRuleIsNotEvictedAndOpenedAgainForEver() {
+    var small =
+        new SmallCluster(
+            List.of("a", "b"),
+            LogHeapTest.copies(20, "r", "on r: req at a expect eventually[0,#] ack(k == r.k) at b"),
+            Budget.DEFAULT,
+            20);
+    small.virtual.upgrade();
+    small.restartAll();
+    small.failOver(0, Budget.forHeap(9_000));
+    small.failOver(0, Capacity.ONE_CORE);
+    small.idle(20, 0, 1);
+    small.seal(0, SmallCluster.events(SmallCluster.REQ, 1, _ -> 7));
+    small.seal(1, SmallCluster.events(SmallCluster.ACK, 1, _ -> 7));
+    small.idle(10, 0, 1);
+
+    assertThat(small.verdicts()).isEqualTo(20);
   }
 
   @Test
