@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Endpoints;
@@ -26,6 +27,10 @@ public final class ConnectionOptions {
 
   @Option(names = "--ca", paramLabel = "FILE", description = "The authority to trust for --url.")
   @Nullable Path authority;
+
+  public Optional<DataFolder> folder() {
+    return Optional.ofNullable(data).map(DataFolder::new);
+  }
 
   public Endpoints endpoints() throws IOException {
     if (data != null && urls.isEmpty() && tokenFile == null) {

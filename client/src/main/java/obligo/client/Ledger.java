@@ -6,6 +6,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -24,7 +25,6 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Position;
-import obligo.model.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,10 +157,7 @@ public final class Ledger implements AutoCloseable {
     this.seeker = new Seeker(endpoints);
     this.codecs = new Codecs(SchemaJson.fromText(get("/v1/schema")));
     this.node =
-        vocabulary()
-            .topology()
-            .number(name)
-            .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
+        numberOf(name).orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
     this.positionPath = "/v1/nodes/" + name + "/position";
     this.backlog = new Backlog(options.keepBytes());
     this.position = position(Json.parse(get(positionPath)));
@@ -192,9 +189,9 @@ public final class Ledger implements AutoCloseable {
         vocabulary()
             .schema()
             .type(type)
-            .or(() -> newestSchema().type(type))
+            .or(() -> newestVocabulary().schema().type(type))
             .orElseThrow(() -> new BadInput("the type " + Json.quote(type) + " is not declared"));
-    return new EventBuilder(declared, vocabulary().topology());
+    return new EventBuilder(declared, this::numberOf);
   }
 
   /** Sends the last events of the current epoch, and seals it. */
@@ -237,7 +234,7 @@ public final class Ledger implements AutoCloseable {
   public Encoded encode(Batch batch) {
     int known = vocabulary().schema().types().size();
     int newest = typesNeededBy(batch) - 1;
-    if (newest >= known && newest >= newestSchema().types().size()) {
+    if (newest >= known && newest >= newestVocabulary().schema().types().size()) {
       throw new BadInput("no type of event has the number " + newest);
     }
     return new Encoded(BatchLimits.check(batch), codecs.batches);
@@ -329,21 +326,26 @@ public final class Ledger implements AutoCloseable {
     return seeker.text(call, endpoints.patience());
   }
 
-  private Schema newestSchema() {
-    Schema told =
-        SchemaJson.fromText(new Operator(endpoints).get("/v1/schema?confirm=true")).schema();
-    if (!told.agreesWith(vocabulary().schema())) {
+  /** If it knows no node of that name, it asks the cluster. */
+  private OptionalInt numberOf(String name) {
+    OptionalInt known = vocabulary().topology().number(name);
+    return known.isPresent() ? known : newestVocabulary().topology().number(name);
+  }
+
+  private Vocabulary newestVocabulary() {
+    Vocabulary told = SchemaJson.fromText(new Operator(endpoints).get("/v1/schema?confirm=true"));
+    if (!told.agreesWith(vocabulary())) {
       // What is encoded already would be read as events of other types.
       var undone =
           new BadInput(
-              "a restore has undone events that this ledger knows, and others have their numbers."
+              "a restore has undone events or nodes that this ledger knows, and others have their numbers."
                   + " Open another ledger");
       fail(undone);
       throw undone;
     }
     synchronized (this) {
-      codecs = new Codecs(vocabulary().widened(told));
-      return vocabulary().schema();
+      codecs = new Codecs(vocabulary().widened(told.schema(), told.topology()));
+      return vocabulary();
     }
   }
 

@@ -231,7 +231,7 @@ public final class Subscriber implements AutoCloseable {
   private void learn(Version version) {
     versions.add(version);
     versionTold = version.number();
-    vocabulary = vocabulary().widened(version.schema());
+    vocabulary = vocabulary().widened(version.schema(), version.topology());
   }
 
   private boolean take(Verdicts frame, Consumer<Verdicts> consumer) {

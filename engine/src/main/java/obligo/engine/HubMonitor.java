@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
 import obligo.engine.hub.Router;
@@ -80,15 +81,18 @@ public final class HubMonitor implements Hub {
         new Sessions(
             layout, self, wire, host, new Fingerprints(context.fingerprintBits()), context.meter());
     router = new Router(sessions, layout.partitionOf(self), layout.partitions());
+    membership = new Membership(layout, self, sessions);
     plans =
         new Plans(
             context.rulebook(),
             context.planCache(),
             plan -> {
+              int[] nodes = layout.nodesOf(self, plan.ruleSet().topology());
+              membership.admit(nodes);
+              IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
               sessions.add(context.planCache().vocabularyOf(plan));
             });
-    membership = new Membership(layout, self, sessions);
     checkpoints =
         new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
   }

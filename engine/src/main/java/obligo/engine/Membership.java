@@ -24,7 +24,7 @@ final class Membership {
   private final int self;
   private final Sessions sessions;
   private final int[] otherHubs;
-  private final int[] ownNodes;
+  private int[] ownNodes;
   private final Map<Integer, Lease> leases = new TreeMap<>();
 
   /** By participant. One that has not been heard from may need everything. */
@@ -43,7 +43,18 @@ final class Membership {
     otherHubs =
         IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
     ownNodes = layout.nodesOf(self);
-    lowWatermarks = new long[layout.participants()];
+    lowWatermarks = new long[layout.capacity()];
+  }
+
+  /**
+   * Takes the nodes of a version. No journal is trimmed until each new one has said what it needs.
+   */
+  void admit(int[] nodes) {
+    if (nodes.length > ownNodes.length) {
+      int known = ownNodes.length;
+      ownNodes = nodes;
+      IntStream.of(nodes).skip(known).filter(leases::containsKey).forEach(this::brief);
+    }
   }
 
   /** Whether this hub has dealings with a participant besides obligations. */

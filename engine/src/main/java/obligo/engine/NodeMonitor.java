@@ -60,6 +60,7 @@ public final class NodeMonitor implements Monitor {
   private @Nullable EventOwner owner;
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
+  private int versionsPlanned;
   private long nowMs;
   private Consumer<Standing> watcher = _ -> {};
 
@@ -94,6 +95,10 @@ public final class NodeMonitor implements Monitor {
             context.rulebook(),
             cache,
             plan -> {
+              if (++versionsPlanned > 1) {
+                settler.addStates(
+                    plan.ruleSet().states(), producer.rulebook().version(versionsPlanned).start());
+              }
               settler.addPlan(plan);
               urgent.addPlan(plan);
               sessions.add(cache.vocabularyOf(plan));

@@ -1,6 +1,7 @@
 package obligo.formats;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.model.Batch;
@@ -39,6 +40,7 @@ public final class BatchBytes {
   private final EventType[] types;
   private final Field[][] fieldsOfType;
   private final int nodes;
+  private final BitSet numbersOfHubs = new BitSet();
   private final boolean takesLaterTypes;
 
   /** For a topology of that many nodes. */
@@ -58,6 +60,8 @@ public final class BatchBytes {
 
   public BatchBytes(Vocabulary vocabulary) {
     this(vocabulary.schema(), vocabulary.topology().nodes().size());
+    numbersOfHubs.set(0, nodes);
+    vocabulary.topology().numbers().forEach(numbersOfHubs::clear);
   }
 
   /** For events that have been checked, under a cluster's first schema. */
@@ -193,6 +197,14 @@ public final class BatchBytes {
     }
   }
 
+  int readNode(ByteReader in) {
+    int node = in.readBelow(nodes);
+    if (numbersOfHubs.get(node)) {
+      throw in.bad("no node has the number " + node);
+    }
+    return node;
+  }
+
   public Event readEvent(ByteReader in) {
     return readEvent(in, new String[1]);
   }
@@ -221,7 +233,7 @@ public final class BatchBytes {
           }
         }
         case BOOL -> words[slot] = in.readBelow(2);
-        case NODE -> words[slot] = in.readBelow(nodes);
+        case NODE -> words[slot] = readNode(in);
         case TEXT -> event.texts()[slot] = BatchLimits.checkText(in.readText(recentTexts));
         case UUID -> {
           words[slot] = in.readLong();

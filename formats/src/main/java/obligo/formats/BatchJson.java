@@ -219,7 +219,7 @@ public final class BatchJson {
       return vocabulary
           .topology()
           .number(name)
-          .orElseThrow(() -> bad("must name a node, but is " + Json.quote(name)));
+          .orElseThrow(() -> new NotDeclared(bad("must name a node, but is " + Json.quote(name))));
     }
 
     private int readOffset() {

@@ -8,10 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.model.Batch;
 import obligo.model.Deferred;
 import obligo.model.Event;
 import obligo.model.Schema;
+import obligo.model.Topology;
 
 /**
  * The binary body of {@code POST /v1/batches}. An instance may be shared by threads.
@@ -28,6 +30,11 @@ public final class BatchRequest {
 
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
+  private final Topology firstNodes;
+
+  /** For each count of the nodes that were added, from none to all: a digest of so many. */
+  private final long[] addedNodes;
+
   private final long fingerprint;
   private final Map<Integer, Long> sentFingerprints = new ConcurrentHashMap<>();
   private final Deferred<Set<Long>> earlier = new Deferred<>(this::earlierFingerprints);
@@ -35,7 +42,14 @@ public final class BatchRequest {
   public BatchRequest(Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
     this.batches = new BatchBytes(vocabulary);
-    this.fingerprint = fingerprint(vocabulary);
+    List<String> names = vocabulary.topology().nodes();
+    List<String> first = names.stream().takeWhile(name -> !name.equals(Topology.NO_NODE)).toList();
+    firstNodes = new Topology(first, Map.of());
+    addedNodes = new long[names.size() - first.size() + 1];
+    for (int count = 1; count < addedNodes.length; count++) {
+      addedNodes[count] = digest(addedNodes[count - 1] + " " + names.get(first.size() + count - 1));
+    }
+    this.fingerprint = fingerprintWith(vocabulary.schema().types().size());
   }
 
   /** A digest of the declarations and the nodes. */
@@ -53,7 +67,7 @@ public final class BatchRequest {
    */
   public byte[] write(int node, List<byte[]> encodedBatches, int types) {
     return body(
-        sentFingerprints.computeIfAbsent(types, this::fingerprintOfFirst), node, encodedBatches);
+        sentFingerprints.computeIfAbsent(types, this::fingerprintWith), node, encodedBatches);
   }
 
   private static byte[] body(long fingerprint, int node, List<byte[]> encodedBatches) {
@@ -98,28 +112,35 @@ public final class BatchRequest {
       throw new UnreadableData("the body", e);
     }
     long theirs = in.readLong();
-    if (theirs != fingerprint && !earlier.get().contains(theirs)) {
+    if (theirs != fingerprint && !isEarlier(theirs)) {
       throw new NotDeclared(
           "these batches were encoded for other declarations or nodes; see GET /v1/schema");
     }
-    return in.readBelow(vocabulary.topology().nodes().size());
+    return batches.readNode(in);
+  }
+
+  private boolean isEarlier(long theirs) {
+    return LongStream.of(addedNodes).anyMatch(nodes -> earlier.get().contains(theirs ^ nodes));
   }
 
   /** A sender that has not heard of the newest events numbers the others as we do. */
   private Set<Long> earlierFingerprints() {
-    return IntStream.range(0, vocabulary.schema().types().size())
+    return IntStream.rangeClosed(0, vocabulary.schema().types().size())
         .mapToObj(this::fingerprintOfFirst)
         .collect(Collectors.toSet());
   }
 
-  private long fingerprintOfFirst(int types) {
-    var schema = new Schema(vocabulary.schema().types().subList(0, types));
-    return fingerprint(new Vocabulary(schema, vocabulary.topology()));
+  private long fingerprintWith(int types) {
+    return fingerprintOfFirst(types) ^ addedNodes[addedNodes.length - 1];
   }
 
-  private static long fingerprint(Vocabulary vocabulary) {
+  private long fingerprintOfFirst(int types) {
+    var schema = new Schema(vocabulary.schema().types().subList(0, types));
     // The setting for undeclared types changes the meaning of no byte, so it is left out.
-    String text = SchemaJson.toText(new Vocabulary(vocabulary.schema(), vocabulary.topology()));
+    return digest(SchemaJson.toText(new Vocabulary(schema, firstNodes)));
+  }
+
+  private static long digest(String text) {
     return new ByteReader(Sha256.of(text)).readLong();
   }
 }

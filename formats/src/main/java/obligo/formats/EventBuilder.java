@@ -2,8 +2,10 @@ package obligo.formats;
 
 import java.math.BigDecimal;
 import java.util.HexFormat;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -32,13 +34,18 @@ public final class EventBuilder {
   }
 
   private final EventType type;
-  private final Topology topology;
+  private final Function<String, OptionalInt> nodes;
   private final Event event;
   private final boolean[] given;
 
   public EventBuilder(EventType type, Topology topology) {
+    this(type, topology::number);
+  }
+
+  /** {@code nodes} gives the number of each node by its name. */
+  public EventBuilder(EventType type, Function<String, OptionalInt> nodes) {
     this.type = type;
-    this.topology = topology;
+    this.nodes = nodes;
     this.event = type.blank();
     this.given = new boolean[type.fields().size()];
   }
@@ -175,9 +182,10 @@ public final class EventBuilder {
 
   private int node(Field field, @Nullable Object value) {
     String name = text(field, value);
-    return topology
-        .number(name)
-        .orElseThrow(() -> bad(field, "must name a node, but is " + Json.quote(name)));
+    return nodes
+        .apply(name)
+        .orElseThrow(
+            () -> new NotDeclared(bad(field, "must name a node, but is " + Json.quote(name))));
   }
 
   /** Only the full form: {@link UUID#fromString} would also take "1-2-3-4-5". */

@@ -4,6 +4,10 @@ import obligo.model.BadInput;
 
 /** Input that could be right after all, if more events have been declared than its reader knows. */
 public final class NotDeclared extends BadInput {
+  NotDeclared(BadInput complaint) {
+    this(String.valueOf(complaint.getMessage()));
+  }
+
   public NotDeclared(String message) {
     super(message);
   }

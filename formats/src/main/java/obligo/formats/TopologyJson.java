@@ -52,10 +52,34 @@ public final class TopologyJson {
   }
 
   public static String toText(Topology topology) {
+    return write(topology, false);
+  }
+
+  /** With the numbers of the nodes too, if some were added or retired. */
+  public static String toStored(Topology topology) {
+    return write(topology, !topology.nodes().equals(topology.namesIn(ALL)));
+  }
+
+  public static Topology fromStored(String text) {
+    Json document = Json.parse(text);
+    Topology plain = from(document);
+    return document
+        .find("by_number")
+        .map(names -> plain.numberedAs(names.elements().stream().map(Json::text).toList()))
+        .orElse(plain);
+  }
+
+  private static String write(Topology topology, boolean withNumbers) {
     return Json.write(
         out -> {
-          out.writeStartObject().writeArrayPropertyStart("nodes");
-          topology.nodes().forEach(out::writeString);
+          out.writeStartObject();
+          if (withNumbers) {
+            out.writeArrayPropertyStart("by_number");
+            topology.nodes().forEach(out::writeString);
+            out.writeEndArray();
+          }
+          out.writeArrayPropertyStart("nodes");
+          topology.namesIn(ALL).forEach(out::writeString);
           out.writeEndArray().writeObjectPropertyStart("groups");
           for (var group : topology.groups().entrySet()) {
             if (!group.getKey().equals(ALL)) {

@@ -35,8 +35,17 @@ public sealed interface VerdictFrame {
    * The names of the rules, by number, and the events, that are in force from an epoch on. It comes
    * before any verdict of these epochs, and may come again.
    */
-  record Version(int number, long start, List<String> rules, Schema schema)
-      implements VerdictFrame {}
+  record Version(int number, long start, List<String> rules, Schema schema, List<String> nodes)
+      implements VerdictFrame {
+    /** One that has no other nodes than the stream's start, and so lists none. */
+    public Version(int number, long start, List<String> rules, Schema schema) {
+      this(number, start, rules, schema, List.of());
+    }
+
+    public Topology topology() {
+      return new Topology(nodes, Map.of());
+    }
+  }
 
   /**
    * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
@@ -97,13 +106,18 @@ public sealed interface VerdictFrame {
         out.writeVarint(partitions);
         out.writeText(SchemaJson.toText(vocabulary));
       }
-      case Version(int version, long start, List<String> rules, Schema schema) -> {
+      case Version(
+              int version,
+              long start,
+              List<String> rules,
+              Schema schema,
+              List<String> nodes) -> {
         out.writeByte('R');
         out.writeVarint(version);
         out.writeVarint(start);
         out.writeVarint(rules.size());
         rules.forEach(out::writeText);
-        out.writeText(SchemaJson.toText(new Vocabulary(schema, new Topology(List.of(), Map.of()))));
+        out.writeText(SchemaJson.toText(new Vocabulary(schema, new Topology(nodes, Map.of()))));
       }
       case Verdicts(int partition, long first, int history, VerdictBlock block) -> {
         out.writeByte('V');
@@ -138,12 +152,7 @@ public sealed interface VerdictFrame {
     VerdictFrame read =
         switch (in.readByte()) {
           case 'S' -> readStart(in);
-          case 'R' ->
-              new Version(
-                  in.readInt(),
-                  in.readAtMost(Epochs.FOREVER),
-                  readNames(in),
-                  SchemaJson.fromText(in.readText()).schema());
+          case 'R' -> readVersion(in);
           case 'V' ->
               new Verdicts(
                   in.readInt(),
@@ -167,6 +176,14 @@ public sealed interface VerdictFrame {
       throw new UnreadableData("the stream of verdicts", e);
     }
     return new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
+  }
+
+  private static Version readVersion(ByteReader in) {
+    int number = in.readInt();
+    long start = in.readAtMost(Epochs.FOREVER);
+    List<String> rules = readNames(in);
+    Vocabulary declared = SchemaJson.fromText(in.readText());
+    return new Version(number, start, rules, declared.schema(), declared.topology().nodes());
   }
 
   private static List<String> readNames(ByteReader in) {

@@ -26,7 +26,7 @@ public final class VerdictJson implements VerdictSink {
 
   private @Nullable Schema schemaOfEvents;
   private @Nullable EventJson events;
-  private final Vocabulary vocabulary;
+  private Vocabulary vocabulary;
   private final Versions versions;
   private final OutputStream out;
   private final StringBuilder lines = new StringBuilder();
@@ -80,6 +80,10 @@ public final class VerdictJson implements VerdictSink {
 
   private void beginLine(int rule, int node, long epoch, int index, Verdict verdict) {
     Version version = versions.inForceAt(epoch);
+    if (version.nodes().size() > vocabulary.topology().nodes().size()) {
+      vocabulary = vocabulary.widened(version.schema(), version.topology());
+      events = null;
+    }
     lines.append("{\"rule\":\"").append(version.rules().get(rule));
     if (node == NONE) {
       lines.append("\",\"epoch\":").append(epoch);

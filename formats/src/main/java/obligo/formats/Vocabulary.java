@@ -24,11 +24,25 @@ public record Vocabulary(
     this(schema, topology, false);
   }
 
-  /** With whichever schema is the later one. Events are only ever added. */
-  public Vocabulary widened(Schema other) {
-    return other.types().size() > schema.types().size()
-        ? new Vocabulary(other, topology, allowsUndeclared, timetable)
-        : this;
+  /** Whether those have an event or a node that this lacks. Both are only ever added. */
+  public boolean lacksAnyOf(Schema events, Topology nodes) {
+    return events.isLaterThan(schema) || nodes.nodes().size() > topology.nodes().size();
+  }
+
+  /** With whichever schema, and whichever topology, is the later one. */
+  public Vocabulary widened(Schema events, Topology nodes) {
+    return new Vocabulary(
+        events.isLaterThan(schema) ? events : schema,
+        nodes.nodes().size() > topology.nodes().size() ? nodes : topology,
+        allowsUndeclared,
+        timetable);
+  }
+
+  /** Whether what both have has the same numbers in each. Only a restore can make that false. */
+  public boolean agreesWith(Vocabulary other) {
+    int common = Math.min(topology.nodes().size(), other.topology.nodes().size());
+    return schema.agreesWith(other.schema)
+        && topology.nodes().subList(0, common).equals(other.topology.nodes().subList(0, common));
   }
 
   public Vocabulary withTimetable(Optional<EpochTimes> other) {
@@ -41,6 +55,6 @@ public record Vocabulary(
   }
 
   public String nodeName(int node) {
-    return topology.nodes().get(node);
+    return topology.name(node);
   }
 }

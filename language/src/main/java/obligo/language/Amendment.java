@@ -48,11 +48,11 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
     sources.forEach(ThousandsSeparators::refuse);
     Difference difference = Difference.between(base, next).abandoning(abandoned);
     var original = new TextPatch.Original(Revision.textOf(base));
-    String groups = TopologyJson.toText(topology);
+    String groups = TopologyJson.toStored(topology);
     var revision =
         new Revision(
             Revision.digestOf(next),
-            groups.equals(TopologyJson.toText(base.topology())) ? "" : groups,
+            groups.equals(TopologyJson.toStored(base.topology())) ? "" : groups,
             sources.stream()
                 .map(file -> new Revision.File(file.name(), original.patchTo(file.text())))
                 .toList(),

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.model.EventType;
 import obligo.model.Schema;
@@ -16,12 +15,14 @@ import obligo.model.Topology;
  * What a change from one rule set to another comes to. The lists hold names, mostly of rules.
  *
  * @param declared the events that are new
+ * @param states those that are new
  * @param changed those that ask something else, or ask it of other nodes
  * @param reworded those of which only the description or the labels differ
  * @param abandoned see {@link Rulebook.Version#abandoned}
  */
 public record Difference(
     List<String> declared,
+    List<String> states,
     List<String> added,
     List<String> changed,
     List<String> reworded,
@@ -43,9 +44,8 @@ public record Difference(
           "this cluster's epochs last %1$dms, and that is fixed for its life; declare: epoch %1$dms"
               .formatted(before.epochMillis()));
     }
-    requireSame("node", before.topology().nodes(), after.topology().nodes(), name -> name);
+    requireSameNumbers(before.topology(), after.topology());
     List<String> declared = newEvents(before.schema(), after.schema());
-    requireSame("state", before.states(), after.states(), State::name);
     Map<String, Rule> left = new LinkedHashMap<>();
     before.rules().forEach(rule -> left.put(rule.name(), rule));
     List<String> added = new ArrayList<>();
@@ -61,6 +61,7 @@ public record Difference(
     }
     return new Difference(
         declared,
+        newStates(before.states(), after.states()),
         added,
         changed,
         reworded,
@@ -72,11 +73,26 @@ public record Difference(
   /** The names are sorted, so that a request that is made again has the same bytes. */
   Difference abandoning(List<String> names) {
     return new Difference(
-        declared, added, changed, reworded, removed, groups, List.copyOf(new TreeSet<>(names)));
+        declared,
+        states,
+        added,
+        changed,
+        reworded,
+        removed,
+        groups,
+        List.copyOf(new TreeSet<>(names)));
+  }
+
+  /** The nodes that are added and retired. */
+  public Group nodes() {
+    return groups.stream()
+        .filter(it -> it.name.equals("all"))
+        .findAny()
+        .orElse(new Group("all", List.of(), List.of()));
   }
 
   public boolean changesNothing() {
-    return List.of(declared, added, changed, reworded, removed, groups, abandoned).stream()
+    return List.of(declared, states, added, changed, reworded, removed, groups, abandoned).stream()
         .allMatch(List::isEmpty);
   }
 
@@ -109,25 +125,26 @@ public record Difference(
     return after.types().stream().skip(before.types().size()).map(EventType::name).toList();
   }
 
-  /** Nodes travel by number, and a new state would need a past that journals have forgotten. */
-  private static <T> void requireSame(
-      String kind, List<T> before, List<T> after, Function<T, String> nameOf) {
-    int at = 0;
-    while (at < before.size() && at < after.size() && before.get(at).equals(after.get(at))) {
-      at++;
+  /** Checkpoints hold the values of a state under its name. */
+  private static List<String> newStates(List<State> before, List<State> after) {
+    for (State old : before) {
+      if (!after.contains(old)) {
+        throw new BadInput(
+            ("the state '%s' is changed or missing, but nodes hold its values as it was declared; keep"
+                    + " that, and declare the new form under another name")
+                .formatted(old.name()));
+      }
     }
-    if (at == before.size() && at == after.size()) {
-      return;
+    return after.stream().skip(before.size()).map(State::name).toList();
+  }
+
+  private static void requireSameNumbers(Topology before, Topology after) {
+    for (int node : before.numbers().toArray()) {
+      if (!after.name(node).equals(before.name(node))) {
+        throw new BadInput(
+            "the node '%s' has lost its number, by which it is stored; use the cluster's own deployment file"
+                .formatted(before.name(node)));
+      }
     }
-    List<String> oldNames = before.stream().map(nameOf).toList();
-    boolean isNew = at < after.size() && !oldNames.contains(nameOf.apply(after.get(at)));
-    throw new BadInput(
-        ("the %s '%s' %s, but a running cluster keeps its %ss as they were first listed;"
-                + " start another cluster for that")
-            .formatted(
-                kind,
-                nameOf.apply((isNew ? after : before).get(at)),
-                isNew ? "is new" : "is changed, moved or missing",
-                kind));
   }
 }

@@ -48,7 +48,7 @@ record Revision(
     String original = textOf(base);
     List<RuleFile> sources =
         files.stream().map(file -> new RuleFile(file.name, file.patch.applyTo(original))).toList();
-    Topology nodes = topology.isEmpty() ? base.topology() : TopologyJson.fromText(topology);
+    Topology nodes = topology.isEmpty() ? base.topology() : TopologyJson.fromStored(topology);
     RuleSet written = new Compilation(Declarations.after(base, nodes)).compile(written(sources));
     Iterator<Rule> fresh = written.rules().iterator();
     List<Rule> rules = new ArrayList<>();
@@ -94,7 +94,7 @@ record Revision(
 
   static long digestOf(RuleSet rules) {
     MessageDigest sha = Sha256.begin();
-    sha.update(TopologyJson.toText(rules.topology()).getBytes(UTF_8));
+    sha.update(TopologyJson.toStored(rules.topology()).getBytes(UTF_8));
     rules.schema().types().forEach(type -> sha.update((type.name() + " ").getBytes(UTF_8)));
     rules.states().forEach(state -> sha.update((state.name() + " ").getBytes(UTF_8)));
     rules.sources().forEach(source -> sha.update(source.text().getBytes(UTF_8)));

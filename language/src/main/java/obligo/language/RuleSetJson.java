@@ -1,8 +1,10 @@
 package obligo.language;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import obligo.formats.Json;
 import obligo.formats.TopologyJson;
+import obligo.model.Topology;
 import tools.jackson.core.JsonGenerator;
 
 /** A rule set in the HTTP API: the members {@code topology} and {@code files} of an object. */
@@ -22,13 +24,17 @@ public final class RuleSetJson {
   }
 
   /** The change from a rule set to this one, or else {@link obligo.model.BadInput}. */
-  public static Amendment readAmendment(RuleSet base, Json object) {
+  public static Amendment readAmendment(
+      RuleSet base, Json object, UnaryOperator<Topology> numbering) {
     List<String> abandoned =
         object.find("abandon").map(Json::elements).orElse(List.of()).stream()
             .map(Json::text)
             .toList();
     return Amendment.of(
-        base, sources(object), TopologyJson.from(object.get("topology")), abandoned);
+        base,
+        sources(object),
+        numbering.apply(TopologyJson.from(object.get("topology"))),
+        abandoned);
   }
 
   public static List<RuleFile> sources(Json object) {

@@ -110,6 +110,11 @@ public record Rulebook(List<Version> versions) {
     return versions.get(number - 1);
   }
 
+  /** See {@link Version#ruleSet}. */
+  public RuleSet newest() {
+    return versions.getLast().ruleSet();
+  }
+
   public Version inForceAt(long epoch) {
     int last = versions.size() - 1;
     while (versions.get(last).start() > epoch) {

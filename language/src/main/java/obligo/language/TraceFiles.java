@@ -15,15 +15,18 @@ import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Topology;
 
 /** A folder's trace, read a batch at a time. */
 public final class TraceFiles implements AutoCloseable {
   private final WorkloadFolder folder;
+  private final Topology numbers;
   private final BatchJson format;
   private final List<BatchJson.Reader> readers = new ArrayList<>();
 
   public TraceFiles(WorkloadFolder folder, Vocabulary vocabulary) {
     this.folder = folder;
+    this.numbers = vocabulary.topology();
     this.format = new BatchJson(vocabulary);
   }
 
@@ -38,7 +41,10 @@ public final class TraceFiles implements AutoCloseable {
     List<Iterator<Batch>> ledgers = new ArrayList<>();
     for (String node : folder.topology().nodes()) {
       Path file = files.get(node);
-      ledgers.add(file == null ? Collections.emptyIterator() : open(file, ledgers.size()));
+      ledgers.add(
+          file == null
+              ? Collections.emptyIterator()
+              : open(file, numbers.number(node).orElseThrow()));
     }
     return ledgers;
   }

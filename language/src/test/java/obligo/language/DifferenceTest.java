@@ -28,6 +28,7 @@ class DifferenceTest {
             new Difference(
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of("grouped"),
                 List.of("told"),
                 List.of(),

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import obligo.language.Place;
 import obligo.language.Value;
 import obligo.model.Epochs;
+import obligo.model.Topology;
 import obligo.model.Verdict;
 
 /**
@@ -212,7 +213,7 @@ public final class Reasons {
   }
 
   private String nameOf(int node) {
-    return node == Facts.ANY_NODE ? "a member" : nodes.get(node);
+    return node == Facts.ANY_NODE ? "a member" : Topology.nameAmong(nodes, node);
   }
 
   public String offset(long other) {

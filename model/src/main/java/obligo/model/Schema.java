@@ -9,6 +9,10 @@ public record Schema(List<EventType> types) {
     return types.get(id);
   }
 
+  public boolean isLaterThan(Schema other) {
+    return types.size() > other.types.size();
+  }
+
   /** Whether one of the two only adds to the other. Only a restore can make that false. */
   public boolean agreesWith(Schema other) {
     int common = Math.min(types.size(), other.types.size());

@@ -77,8 +77,8 @@ public final class FrameCodec {
   FrameCodec(Layout layout, boolean isExchanged, Shapes shapes) {
     this.layout = layout;
     var keys = new KeyCodec(layout.nodes(), isExchanged);
-    obligations = new ObligationsCodec(layout.nodes(), keys, shapes);
-    answers = new AnswersCodec(layout.nodes(), keys);
+    obligations = new ObligationsCodec(layout.capacity(), keys, shapes);
+    answers = new AnswersCodec(layout.capacity(), keys);
     lasting = new LastingCodec(obligations, answers);
   }
 
@@ -260,7 +260,7 @@ public final class FrameCodec {
       case LASTING -> lasting.read(in);
       case LEASE ->
           new Notice.Lease(
-              bytes.readBelow(layout.participants()),
+              bytes.readBelow(layout.capacity()),
               bytes.readAtMost(Long.MAX_VALUE / 2),
               bytes.readBelow(REPLICAS));
       case ENDED -> {

@@ -21,7 +21,7 @@ public final class Relay {
    * @throws BadInput if it is malformed, or this replica is no relay for the two
    */
   public static void forward(Layout layout, Address self, Address from, byte[] packet, Wire wire) {
-    Envelope envelope = Envelope.parse(packet, layout.participants());
+    Envelope envelope = Envelope.parse(packet, layout.capacity());
     if (self.participant() != between(layout, from.participant(), envelope.other().participant())) {
       throw new BadInput("A packet is to be passed on by a replica that may not");
     }
@@ -35,6 +35,9 @@ public final class Relay {
    * nobody can speak for a node to its hub but that hub's own replicas.
    */
   static int between(Layout layout, int one, int other) {
+    if (layout.isHub(one) != layout.isHub(other)) {
+      return layout.isHub(one) ? one : other;
+    }
     return layout.hubOf(Math.max(one, other));
   }
 }

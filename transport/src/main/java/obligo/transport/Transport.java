@@ -67,7 +67,7 @@ public final class Transport {
     this.self = self;
     this.wire = wire;
     this.listener = listener;
-    this.byPeer = new Connection[layout.participants()];
+    this.byPeer = new Connection[layout.capacity()];
     this.detours = new Detours(layout, self, wire);
   }
 

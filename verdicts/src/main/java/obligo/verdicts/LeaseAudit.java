@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  */
 final class LeaseAudit {
   private final BitSet unchecked = new BitSet();
+  private final BitSet checked = new BitSet();
   private final VerdictLogServer.Listener listener;
   private long dueMs;
 
@@ -20,6 +21,11 @@ final class LeaseAudit {
   /** Notes that the log has agreed with an owner's lease, or has given it a new one. */
   void passed(int owner) {
     unchecked.clear(owner);
+    checked.set(owner);
+  }
+
+  void include(int node) {
+    unchecked.set(node, !checked.get(node));
   }
 
   IntStream unchecked() {

@@ -146,6 +146,11 @@ public final class VerdictLogServer {
     return control.whyWaiting(nowMs);
   }
 
+  /** Has a node that was added to the cluster checked too. */
+  public void admit(int node) {
+    audit.include(node);
+  }
+
   /** Whether each of its nodes has shown that the log has all that it takes to be logged. */
   public boolean hasCheckedEveryNode() {
     return audit.isDone();
@@ -157,7 +162,7 @@ public final class VerdictLogServer {
    * @throws BadInput if it is malformed
    */
   public void receive(int owner, int replica, byte[] message, long nowMs) {
-    if (owner < 0 || owner >= layout.participants() || replica < 0) {
+    if (owner < 0 || owner >= layout.capacity() || replica < 0) {
       throw new BadInput("Partition " + partition + " knows no participant " + owner);
     }
     if (message.length > MAX_MESSAGE_BYTES) {

@@ -174,7 +174,7 @@ public final class VerdictStateMachine {
     long least = common.readVarint();
     for (int left = in.readInt(); left > 0; left--) {
       ByteReader bytes = readPart(in);
-      int owner = bytes.readBelow(layout.participants());
+      int owner = bytes.readBelow(layout.capacity());
       loaded.computeIfAbsent(owner, _ -> newOwnerState(owner, amended, epochs)).load(bytes);
       bytes.expectEnd();
     }
@@ -274,7 +274,10 @@ public final class VerdictStateMachine {
 
   private void beginAtTheCut(AcceptedLoss loss, Consumer<Envelope> reply) {
     ownerStates.values().forEach(each -> each.shelf().discard());
-    for (int owner : IntStream.range(0, layout.participants()).filter(this::serves).toArray()) {
+    int numbers = Math.max(layout.participants(), rulebook().newest().topology().nodes().size());
+    // A node's process may have begun before the rules have the node.
+    int end = Math.max(numbers, ownerStates.isEmpty() ? 0 : ownerStates.lastKey() + 1);
+    for (int owner : IntStream.range(0, end).filter(this::serves).toArray()) {
       PendingInstances none = PendingInstances.from(loss.cut(), layout, owner, rulebook());
       var state = new OwnerState(owner, none, cabinet, versionLog, granted, this::windowFor);
       ownerStates.put(owner, state);
@@ -335,7 +338,7 @@ public final class VerdictStateMachine {
   }
 
   private boolean serves(int owner) {
-    return owner < layout.participants() && layout.partitionOf(owner) == partition;
+    return owner < layout.capacity() && layout.partitionOf(owner) == partition;
   }
 
   private OwnerState newOwnerState(int owner, RuleVersionLog of, GrantedEpochs epochs) {

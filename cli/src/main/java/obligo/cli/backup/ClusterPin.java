@@ -108,7 +108,8 @@ final class ClusterPin implements AutoCloseable {
         });
     List<String> leaderless =
         IntStream.concat(
-                IntStream.range(0, cluster.layout().participants()), IntStream.of(ControlLog.GROUP))
+                IntStream.range(0, connection.deployment().participants()),
+                IntStream.of(ControlLog.GROUP))
             .filter(group -> !led.contains(group) || led.indexOf(group) != led.lastIndexOf(group))
             .mapToObj(
                 group -> group == ControlLog.GROUP ? "the control log" : cluster.nameOf(group))

@@ -92,7 +92,8 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
             old.settings().withIncarnation(UUID.randomUUID().toString()),
             old.processes(),
             old.nodes(),
-            old.partitions())
+            old.partitions(),
+            old.addedNodes())
         .withProcesses(process -> process.withData("data/" + process.name()));
   }
 

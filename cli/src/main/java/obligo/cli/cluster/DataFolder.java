@@ -257,7 +257,7 @@ public record DataFolder(Path path) {
   private void requireSameCluster(RuleSet given, Settings settings) {
     Deployment deployment = deployment();
     RuleSet first = WorkloadFolder.loadStored(Path.of(deployment.rules())).ruleSet();
-    if (!first.topology().nodes().equals(given.topology().nodes())
+    if (given.topology().nodes().stream().noneMatch(deployment.names().nodes()::contains)
         || !first.schema().types().stream().allMatch(event -> isDeclared(event, given))) {
       throw new BadInput(path + " holds a cluster with other nodes or events; use another --data");
     }
@@ -278,7 +278,8 @@ public record DataFolder(Path path) {
               + firstEpoch
               + "; keep that, or use another --data");
     }
-    if (!first.rules().equals(given.rules())) {
+    if (!first.rules().equals(given.rules())
+        || !first.topology().nodes().equals(given.topology().nodes())) {
       System.err.println(
           "resuming with the cluster's own rules; change them with ./obligo rules apply");
     }

@@ -81,7 +81,7 @@ public final class Feed {
   public void run(List<Integer> nodes, Runnable watchdog, Consumer<Clock> onStart)
       throws IOException, InterruptedException, ExecutionException {
     Vocabulary vocabulary = new Operator(connection.any()).vocabulary();
-    if (!vocabulary.topology().nodes().equals(folder.topology().nodes())) {
+    if (!vocabulary.topology().nodes().containsAll(folder.topology().nodes())) {
       throw new BadInput("the cluster's nodes are not those of " + folder.path());
     }
     try (var files = new TraceFiles(folder, vocabulary)) {
@@ -252,7 +252,9 @@ public final class Feed {
   }
 
   private Ledger open(Trace trace) {
-    var replicas = connection.replicasOf(trace.node()).withPatience(PATIENCE);
+    int node =
+        connection.deployment().names().number(folder.topology().name(trace.node())).orElseThrow();
+    var replicas = connection.replicasOf(node).withPatience(PATIENCE);
     return Ledger.open(replicas, nameOf(trace), BUFFERS);
   }
 

@@ -38,6 +38,7 @@ public final class Processes implements AutoCloseable {
   private final Thread stopOnExit = new Thread(this::stopAtExit, "stop-processes");
   private final Runnable cleanUp;
   private Optional<Connector> connector = Optional.empty();
+  private Optional<Arrivals> arrivals = Optional.empty();
   private boolean stopped;
   private boolean failed;
   private volatile boolean watched;
@@ -64,6 +65,7 @@ public final class Processes implements AutoCloseable {
         processes.add(spec, java.of(spec), logs.resolve(spec.name() + ".log"));
       }
       processes.addConnector(deploymentFile, specs);
+      processes.arrivals = Optional.of(new Arrivals(deploymentFile, specs));
     } catch (IOException | RuntimeException e) {
       processes.close();
       throw e;
@@ -168,7 +170,7 @@ public final class Processes implements AutoCloseable {
   }
 
   private synchronized boolean look(boolean restart, AfterRestart afterRestart, Set<Long> reported)
-      throws IOException {
+      throws IOException, InterruptedException {
     for (int i = 0; i < children.size() && !stopped; i++) {
       Child child = children.get(i);
       if (child.process().isAlive()) {
@@ -180,6 +182,16 @@ public final class Processes implements AutoCloseable {
         afterRestart.run();
       } else if (reported.add(child.process().pid())) {
         System.err.println(obituary(child));
+      }
+    }
+    if (arrivals.isPresent()) {
+      for (Arrivals.Arrival each : arrivals.get().look()) {
+        System.err.println("starting " + each.spec().name() + ", which is new");
+        add(
+            each.spec(),
+            each.command(),
+            children.getFirst().log().resolveSibling(each.spec().name() + ".log"));
+        afterRestart.run();
       }
     }
     tendConnector();

@@ -32,8 +32,7 @@ public final class TokenCommand implements Subcommand {
   public Integer call() throws IOException {
     Deployment deployment = DeploymentFile.read(file);
     Grant grant = Grant.parse(role);
-    if (grant instanceof Grant.Ledger(String node)
-        && deployment.nodes().stream().noneMatch(each -> each.name().equals(node))) {
+    if (grant instanceof Grant.Ledger(String node) && deployment.names().number(node).isEmpty()) {
       throw new BadInput("the deployment has no node named " + node);
     }
     Tokens tokens = Secrets.of(deployment).tokens();

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 /** {@code ./obligo rules}. */
 @Command(
     name = "rules",
-    description = "Show or change the rules, events and groups of a running cluster.",
+    description = "Show or change the rules, events and nodes of a running cluster.",
     subcommands = {RulesCommand.Apply.class, RulesCommand.Show.class},
     footer = {
       "",
@@ -71,6 +71,12 @@ public final class RulesCommand implements Subcommand {
 
     @Option(names = "--dry-run", description = "Only show what would change.")
     boolean dryRun;
+
+    @Option(
+        names = "--machine",
+        paramLabel = "NAME",
+        description = "Where new nodes are to run, if the cluster has several machines.")
+    @Nullable String machine;
 
     @Option(
         names = "--base",
@@ -121,6 +127,10 @@ public final class RulesCommand implements Subcommand {
         throw new BadInput(
             "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start");
       }
+      List<String> joining = planned.difference().nodes().joining();
+      if (!joining.isEmpty() && cluster.folder().isPresent()) {
+        new NewNodes(cluster.folder().orElseThrow(), machine).start(joining);
+      }
       System.err.println("asking the control log for a first epoch");
       RuleChange made = post(operator, from, rules, false);
       System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
@@ -157,11 +167,15 @@ public final class RulesCommand implements Subcommand {
 
     private static void describe(RuleChange change) {
       Difference difference = change.difference();
-      for (Difference.Group group : difference.groups()) {
+      list("+ node %s", difference.nodes().joining());
+      list("- node %s", difference.nodes().leaving());
+      for (Difference.Group group :
+          difference.groups().stream().filter(it -> !it.equals(difference.nodes())).toList()) {
         list("+ node %s in group " + group.name(), group.joining());
         list("- node %s in group " + group.name(), group.leaving());
       }
       list("+ event %s", difference.declared());
+      list("+ state %s", difference.states());
       list("+ rule %s", difference.added());
       list("~ rule %s", difference.changed());
       list("~ rule %s (description or labels only)", difference.reworded());

@@ -74,7 +74,7 @@ final class EventFiler {
 
   void addPlan(Plan plan, int version) {
     RuleSet rules = plan.ruleSet();
-    codec = new BatchBytes(rules.schema(), rules.topology().nodes().size());
+    codec = new BatchBytes(rules.schema(), Integer.MAX_VALUE);
     for (Lookup lookup : plan.rules().stream().flatMap(Plans::allLookups).toList()) {
       if (-lookup.first() >= longEpochs() && lookup.query() instanceof Query.Events query) {
         wanted.put(Filing.of(query), new Wanted(Filing.of(query), query.index(), version));

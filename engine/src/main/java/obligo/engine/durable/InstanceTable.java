@@ -186,7 +186,6 @@ final class InstanceTable {
 
   private BatchBytes codecOf(int version) {
     RuleSet rules = plans.version(version).ruleSet();
-    return codecs.computeIfAbsent(
-        version, _ -> new BatchBytes(rules.schema(), rules.topology().nodes().size()));
+    return codecs.computeIfAbsent(version, _ -> new BatchBytes(rules.schema(), Integer.MAX_VALUE));
   }
 }

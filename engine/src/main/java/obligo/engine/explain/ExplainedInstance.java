@@ -42,6 +42,6 @@ public record ExplainedInstance(
   }
 
   String nameOf(int number) {
-    return rule.topology().nodes().get(number);
+    return rule.topology().name(number);
   }
 }

@@ -22,7 +22,7 @@ final class Literals {
     FieldType type = field.type();
     return switch (value) {
       case Literal.Word(long word) when type == FieldType.BOOL -> String.valueOf(word != 0);
-      case Literal.Word(long word) when type == FieldType.NODE -> topology.nodes().get((int) word);
+      case Literal.Word(long word) when type == FieldType.NODE -> topology.name((int) word);
       case Literal.Word(long word) -> field.number(word).toPlainString();
       case Literal.Uuid(long high, long low) -> new UUID(high, low).toString();
       case Literal.Text(String text) -> text;

@@ -54,10 +54,10 @@ final class SlabAsker {
     this.inbox = inbox;
     key = new KeyDigest(context.plans().cache().digestSecret());
     singleNodes =
-        IntStream.range(0, context.layout().nodes())
+        IntStream.range(0, context.layout().capacity())
             .mapToObj(node -> new int[] {node})
             .toArray(int[][]::new);
-    batches = new SlabBatch[context.layout().participants()];
+    batches = new SlabBatch[context.layout().capacity()];
     usualRows = new int[batches.length];
   }
 

@@ -115,10 +115,10 @@ public final class Sessions implements Peers {
     this.layout = layout;
     this.self = self;
     this.host = host;
-    sessions = new Session[layout.participants()];
+    sessions = new Session[layout.capacity()];
     nextBatch = new long[sessions.length];
     turns = new Turns(layout);
-    flows = new ThinFlows(layout.nodes());
+    flows = new ThinFlows(layout.capacity());
     transport = new Transport(layout, self, wire, new Streams());
   }
 

@@ -53,7 +53,19 @@ final class NodeStates {
     this.hasPast = hasPast;
   }
 
-  /** A new state begins where the journal does. It is unknown there if anything came earlier. */
+  /**
+   * Has a state that was added to a running cluster begin at an epoch, unknown. A ledger that
+   * restated before then did not speak of it.
+   */
+  void beginAt(State state, long epoch) {
+    histories.computeIfAbsent(
+        state.name(),
+        _ -> StateHistory.startingAt(Math.max(epoch, journal.first()), Matches.UNKNOWN));
+  }
+
+  /**
+   * Any other state begins where the journal does. It is unknown there if anything came earlier.
+   */
   void declare(State state) {
     declared.put(state.name(), state);
     eventTypes.set(state.from().id());

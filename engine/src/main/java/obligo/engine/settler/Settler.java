@@ -153,6 +153,11 @@ public final class Settler implements Answerer {
     unplanned.removeIf(request -> open(request) && forget(request));
   }
 
+  /** Comes before {@link #addPlan} for a version after the first, which starts at that epoch. */
+  public void addStates(List<State> declared, long start) {
+    declared.forEach(state -> states.beginAt(state, start));
+  }
+
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
     isIdle = false;

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import obligo.engine.Tuning;
 import obligo.model.BadInput;
+import obligo.model.Layout;
 import obligo.model.Names;
 import obligo.node.deployment.Deployment.Role;
 import obligo.transport.Address;
@@ -94,7 +96,19 @@ final class Checks {
 
   private void nodes() {
     Set<String> names = new HashSet<>();
-    for (Deployment.Node node : deployment.nodes()) {
+    Layout layout = deployment.layout();
+    List<Deployment.Node> added = deployment.addedNodes();
+    require(
+        added.size() <= Layout.MOST_ADDED,
+        "at most " + Layout.MOST_ADDED + " nodes can be added to a cluster");
+    for (int i = 0; i < added.size(); i++) {
+      int partition = layout.partitionOf(layout.participants() + i);
+      require(
+          added.get(i).partition() == partition,
+          "the added node " + added.get(i).name() + " must be in partition " + partition);
+    }
+    for (Deployment.Node node :
+        Stream.concat(deployment.nodes().stream(), added.stream()).toList()) {
       String what = "node " + node.name();
       require(names.add(node.name()), what + " is listed twice");
       require(

@@ -18,6 +18,7 @@ import obligo.language.Amendment;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.EpochTimes;
 import obligo.model.Layout;
@@ -106,7 +107,13 @@ public record Cluster(
   /** A change, with how far back this cluster's plans read on either side of it. */
   public Proposal propose(Rulebook.Version base, Amendment change) {
     return switch (core) {
-      case OLD -> obligo.monitor.plan.Plans.propose(base, change);
+      case OLD -> {
+        if (!change.difference().states().isEmpty()
+            || !change.next().topology().namesIn("all").equals(vocabulary.topology().nodes())) {
+          throw new BadInput("only the new core can add a state, or add or retire a node");
+        }
+        yield obligo.monitor.plan.Plans.propose(base, change);
+      }
       case NEW -> Plans.propose(base, change);
     };
   }
@@ -118,7 +125,12 @@ public record Cluster(
 
   /** What an operator calls a participant. */
   public String nameOf(int participant) {
-    return nameOf(participant, layout, vocabulary);
+    return nameOf(participant, layout, withAllNodes());
+  }
+
+  /** The first vocabulary, with every node that has seats. */
+  public Vocabulary withAllNodes() {
+    return vocabulary.widened(vocabulary.schema(), seats.names());
   }
 
   public static String nameOf(int participant, Layout layout, Vocabulary vocabulary) {

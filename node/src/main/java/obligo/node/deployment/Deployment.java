@@ -1,11 +1,17 @@
 package obligo.node.deployment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
+import obligo.model.Topology;
 
 /**
  * The processes of a cluster, and which of them sit where. All processes read the same one, from a
@@ -15,7 +21,8 @@ import obligo.model.Layout;
  * @param secrets the folder that holds certificates and the hashes of tokens
  * @param digestSecret 16 hexadecimal digits that choose the hash functions for keys. It must stay
  *     the same for as long as the cluster lives, and ledgers should not know it
- * @param nodes in the order of the topology
+ * @param nodes in the order of the first topology
+ * @param addedNodes in the order of their numbers. See {@link Layout}
  */
 public record Deployment(
     String rules,
@@ -24,7 +31,19 @@ public record Deployment(
     Settings settings,
     List<ProcessSpec> processes,
     List<Node> nodes,
-    List<Partition> partitions) {
+    List<Partition> partitions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Node> addedNodes) {
+  /** That of a new cluster. */
+  public Deployment(
+      String rules,
+      String secrets,
+      String digestSecret,
+      Settings settings,
+      List<ProcessSpec> processes,
+      List<Node> nodes,
+      List<Partition> partitions) {
+    this(rules, secrets, digestSecret, settings, processes, nodes, partitions, List.of());
+  }
 
   /** What a process is for. Either kind may hold replicas of journals. */
   public enum Role {
@@ -68,11 +87,47 @@ public record Deployment(
     return new Layout(nodes.stream().map(Node::partition).toList(), partitions.size());
   }
 
-  /** The processes that hold a participant's replicas, by seat. */
+  /** The processes that hold a participant's replicas, by seat. None, if it has yet to be added. */
   public List<String> seats(int participant) {
+    int added = participant - nodes.size() - partitions.size();
+    if (added >= 0) {
+      return added < addedNodes.size() ? addedNodes.get(added).seats() : List.of();
+    }
     return participant < nodes.size()
         ? nodes.get(participant).seats()
         : partitions.get(participant - nodes.size()).seats();
+  }
+
+  /** With the nodes that were added. */
+  public int participants() {
+    return nodes.size() + partitions.size() + addedNodes.size();
+  }
+
+  /** The names and numbers of all its nodes. It is made anew at each call. */
+  public Topology names() {
+    List<String> names = new ArrayList<>();
+    nodes.forEach(node -> names.add(node.name()));
+    names.addAll(
+        Collections.nCopies(addedNodes.isEmpty() ? 0 : partitions.size(), Topology.NO_NODE));
+    addedNodes.forEach(node -> names.add(node.name()));
+    return new Topology(names, Map.of());
+  }
+
+  /** Without the seats of the nodes that were added. */
+  public Deployment asFounded() {
+    return new Deployment(rules, secrets, digestSecret, settings, processes, nodes, partitions);
+  }
+
+  Deployment with(Node added, ProcessSpec process) {
+    return new Deployment(
+        rules,
+        secrets,
+        digestSecret,
+        settings,
+        Stream.concat(processes.stream(), Stream.of(process)).toList(),
+        nodes,
+        partitions,
+        Stream.concat(addedNodes.stream(), Stream.of(added)).toList());
   }
 
   public ProcessSpec process(String name) {
@@ -121,11 +176,13 @@ public record Deployment(
         settings,
         processes.stream().map(change).toList(),
         nodes,
-        partitions);
+        partitions,
+        addedNodes);
   }
 
   public Deployment withSettings(Settings other) {
-    return new Deployment(rules, secrets, digestSecret, other, processes, nodes, partitions);
+    return new Deployment(
+        rules, secrets, digestSecret, other, processes, nodes, partitions, addedNodes);
   }
 
   Deployment withPaths(UnaryOperator<String> change) {
@@ -136,7 +193,8 @@ public record Deployment(
             settings,
             processes,
             nodes,
-            partitions)
+            partitions,
+            addedNodes)
         .withProcesses(process -> process.withData(change.apply(process.data())));
   }
 }

@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import obligo.model.BadInput;
 
 /**
- * Where each process is now. Addresses follow the deployment file while a process runs; seats never
- * change, and settings only with a restart. Any thread may call it.
+ * Where each process is now. Addresses follow the deployment file while a process runs, and nodes
+ * may be added. Other seats never change, and settings only with a restart. Any thread may call it.
  */
 public final class Directory {
   private final WatchedFile file;
@@ -50,19 +50,28 @@ public final class Directory {
     Deployment read = readOrTryLater();
     Map<String, ProcessSpec> before = byName;
     Map<String, ProcessSpec> now = byName(read);
+    int known = old.addedNodes().size();
     if (!read.nodes().equals(old.nodes())
         || !read.partitions().equals(old.partitions())
-        || !now.keySet().equals(before.keySet())) {
+        || !read.addedNodes().stream().limit(known).toList().equals(old.addedNodes())
+        || !now.keySet().containsAll(before.keySet())
+        || now.size() - before.size() != read.addedNodes().size() - known) {
       throw new BadInput(
-          file.path() + ": only the machines, hosts and ports of processes can change");
+          file.path()
+              + ": only the machines, hosts and ports of processes can change, and nodes be added");
     }
-    if (read.processes().stream()
-        .anyMatch(it -> it.generation() < process(it.name()).generation())) {
+    List<ProcessSpec> kept =
+        read.processes().stream().filter(it -> before.containsKey(it.name())).toList();
+    if (kept.stream().anyMatch(it -> it.generation() < process(it.name()).generation())) {
       throw new BadInput(file.path() + " is from before a machine was replaced");
     }
-    deployment = old.withProcesses(process -> Objects.requireNonNull(now.get(process.name())));
+    Deployment grown = old;
+    for (Deployment.Node node : read.addedNodes().subList(known, read.addedNodes().size())) {
+      grown = grown.with(node, read.process(node.name()));
+    }
+    deployment = grown.withProcesses(process -> Objects.requireNonNull(now.get(process.name())));
     byName = now;
-    return read.processes().stream()
+    return kept.stream()
         .filter(process -> moved(Objects.requireNonNull(before.get(process.name())), process))
         .map(ProcessSpec::name)
         .toList();

@@ -9,55 +9,86 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.Roster;
 import obligo.model.Layout;
+import obligo.model.Topology;
 import obligo.transport.Address;
 
-/** Who sits where, both ways round. It stays the same for the life of a cluster. */
+/** Who sits where, both ways round. Seats are only ever added. Any thread may call it. */
 public final class Seats {
-  private final Deployment deployment;
+  private record Known(
+      Deployment deployment,
+      Topology names,
+      Map<String, List<Address>> held,
+      Map<String, List<Address>> withStandIns) {}
+
+  private final Layout layout;
   private final Roster roster;
-  private final Map<String, List<Address>> held = new HashMap<>();
-  private final Map<String, List<Address>> withStandIns = new HashMap<>();
+  private volatile Known known;
 
   public Seats(Deployment deployment) {
-    this.deployment = deployment;
-    int participants = deployment.layout().participants();
-    for (int participant = 0; participant < participants; participant++) {
+    layout = deployment.layout();
+    known = index(deployment, layout);
+    roster =
+        new Roster(
+            deployment.nodes().stream().map(Deployment.Node::name).toList(),
+            IntStream.range(0, layout.participants()).mapToObj(deployment::seats).toList(),
+            controlSeats(deployment));
+  }
+
+  private static Known index(Deployment deployment, Layout layout) {
+    Map<String, List<Address>> held = new HashMap<>();
+    for (int participant = 0; participant < deployment.participants(); participant++) {
       List<String> seats = deployment.seats(participant);
       for (int seat = 0; seat < seats.size(); seat++) {
         held.computeIfAbsent(seats.get(seat), _ -> new ArrayList<>())
             .add(new Address(participant, seat));
       }
     }
-    Layout layout = deployment.layout();
-    for (int node = 0; node < layout.nodes(); node++) {
+    Topology names = deployment.names();
+    Map<String, List<Address>> withStandIns = new HashMap<>();
+    for (int node : names.numbers().toArray()) {
       List<String> ofItsHub = deployment.seats(layout.hubOf(node));
       for (int seat = 0; seat < ofItsHub.size(); seat++) {
         withStandIns
-            .computeIfAbsent(ofItsHub.get(seat), process -> new ArrayList<>(heldBy(process)))
+            .computeIfAbsent(
+                ofItsHub.get(seat),
+                process -> new ArrayList<>(held.getOrDefault(process, List.of())))
             .add(new Address(node, seat));
       }
     }
     held.replaceAll((_, addresses) -> List.copyOf(addresses));
-    roster =
-        new Roster(
-            deployment.nodes().stream().map(Deployment.Node::name).toList(),
-            IntStream.range(0, participants).mapToObj(deployment::seats).toList(),
-            controlSeats(deployment));
+    return new Known(deployment, names, held, withStandIns);
   }
 
-  /** The processes that hold a participant's replicas, by seat. */
+  /** Learns of the nodes that have been added to the deployment. */
+  public synchronized void follow(Deployment deployment) {
+    if (deployment.participants() > known.deployment.participants()) {
+      known = index(deployment, layout);
+    }
+  }
+
+  /** As it was when the last node was added. */
+  public Deployment deployment() {
+    return known.deployment;
+  }
+
+  /** The nodes that have seats, whether or not the rules have them yet. */
+  public Topology names() {
+    return known.names;
+  }
+
+  /** See {@link Deployment#seats}. */
   public List<String> of(int participant) {
-    return deployment.seats(participant);
+    return known.deployment.seats(participant);
   }
 
   /** The processes that stand in for a node once its journal is lost: those of its partition. */
   public List<String> ofStandIn(int node) {
-    return deployment.partitions().get(deployment.nodes().get(node).partition()).seats();
+    return of(layout.hubOf(node));
   }
 
   /** As {@link #heldBy}, followed by the addresses under which the process may stand in. */
   public List<Address> heldOrStoodInForBy(String process) {
-    return withStandIns.getOrDefault(process, heldBy(process));
+    return known.withStandIns.getOrDefault(process, heldBy(process));
   }
 
   /** What the control log records of the cluster. */
@@ -83,6 +114,6 @@ public final class Seats {
 
   /** The seats of one process, in an order that all processes agree on. */
   public List<Address> heldBy(String process) {
-    return held.getOrDefault(process, List.of());
+    return known.held.getOrDefault(process, List.of());
   }
 }

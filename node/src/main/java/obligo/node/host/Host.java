@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -85,6 +86,7 @@ public final class Host implements AutoCloseable {
   private final SinkReports sinks;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
+  private volatile Consumer<Address> opener = _ -> {};
   private volatile @Nullable StandIns standIns;
   private volatile @Nullable Store store;
   private volatile @Nullable Backups backups;
@@ -199,29 +201,28 @@ public final class Host implements AutoCloseable {
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
     ownWitness.start();
-    for (Address seat : seats) {
-      Wire wire = packets.wire(seat);
-      wires.put(seat, wire);
-      replicas.put(
-          seat.participant(),
-          cluster.layout().isHub(seat.participant())
-              ? new PartitionReplica(
-                  cluster, seat, deployment.settings(), opened, heap, wire, control)
-              : new JournalReplica(
-                  cluster,
-                  seat,
-                  deployment.settings(),
-                  opened,
-                  heap,
-                  wire,
-                  time,
-                  lost,
-                  callsAndSelf));
-    }
-    for (Replica replica : replicas.values()) {
-      replica.witness = ownWitness;
-      var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
-    }
+    opener =
+        seat -> {
+          Wire wire = wires.computeIfAbsent(seat, packets::wire);
+          Replica replica =
+              cluster.layout().isHub(seat.participant())
+                  ? new PartitionReplica(
+                      cluster, seat, deployment.settings(), opened, heap, wire, control)
+                  : new JournalReplica(
+                      cluster,
+                      seat,
+                      deployment.settings(),
+                      opened,
+                      heap,
+                      wire,
+                      time,
+                      lost,
+                      callsAndSelf);
+          replica.witness = ownWitness;
+          var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
+          replicas.put(seat.participant(), replica);
+        };
+    openSeats();
     Tuning tuning = deployment.settings().tuning();
     standIns =
         new StandIns(
@@ -469,8 +470,16 @@ public final class Host implements AutoCloseable {
     return partitions().flatMap(it -> it.acceptLoss(present).stream()).toList().stream().findAny();
   }
 
-  /** Chores that are done about once a second. */
-  public void tend() {
+  private synchronized void openSeats() {
+    Consumer<Address> open = opener;
+    cluster.seats().follow(directory.deployment());
+    cluster.seats().heldBy(name).stream()
+        .filter(seat -> !replicas.containsKey(seat.participant()))
+        .forEach(open);
+  }
+
+  /** Acts on any change of the deployment file, and returns what it then goes by. */
+  public Deployment followDeployment() {
     try {
       for (String moved : directory.refresh()) {
         LOG.info("{} has moved to {}", moved, directory.url(moved));
@@ -480,6 +489,13 @@ public final class Host implements AutoCloseable {
     } catch (BadInput unusable) {
       LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
     }
+    openSeats();
+    return directory.deployment();
+  }
+
+  /** Chores that are done about once a second. */
+  public void tend() {
+    var _ = followDeployment();
     replacements.review();
     var _ = lease.refusal();
     clock.tend();
@@ -584,6 +600,9 @@ public final class Host implements AutoCloseable {
 
   @Override
   public void close() {
+    synchronized (this) {
+      opener = _ -> {};
+    }
     journals().forEach(journal -> journal.source().ifPresent(NodeSource::close));
     Optional.ofNullable(standIns).ifPresent(StandIns::close);
     replicas.values().forEach(replica -> replica.monitors.close());

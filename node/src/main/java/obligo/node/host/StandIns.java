@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import obligo.engine.Throttle;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
@@ -64,7 +63,7 @@ final class StandIns implements AutoCloseable {
     this.lost = lost;
     this.partitions = partitions;
     this.factory = factory;
-    failures = new AtomicIntegerArray(cluster.layout().nodes());
+    failures = new AtomicIntegerArray(cluster.layout().capacity());
   }
 
   /** Call this now and then. Until a site is lost, nothing runs. */
@@ -80,7 +79,8 @@ final class StandIns implements AutoCloseable {
 
   /** On its thread: throws unless it has stopped standing in for that generation of a node. */
   void requireOver(int node, int generations) {
-    if (node >= cluster.layout().nodes()
+    if (cluster.layout().isHub(node)
+        || cluster.seats().of(node).isEmpty()
         || lost.generationsOf(cluster.seats().of(node)) < generations
         || running.containsKey(node)) {
       throw new BadInput("this process may still stand in for node " + node);
@@ -111,7 +111,8 @@ final class StandIns implements AutoCloseable {
   private void review() {
     try {
       for (PartitionReplica partition : partitions) {
-        for (int node : cluster.layout().nodesOf(partition.address.participant())) {
+        for (int node :
+            cluster.layout().nodesOf(partition.address.participant(), cluster.seats().names())) {
           review(node, partition);
         }
       }
@@ -138,7 +139,7 @@ final class StandIns implements AutoCloseable {
 
   /** The throttle keeps one ledger's leap from becoming the lost nodes' gap. */
   private void followTheOthers(Replica asker) {
-    int[] others = IntStream.range(0, cluster.layout().nodes()).filter(it -> !isLost(it)).toArray();
+    int[] others = cluster.seats().names().numbers().filter(it -> !isLost(it)).toArray();
     for (int left = Math.min(NODES_TO_POLL, others.length); left > 0; left--) {
       turn = (turn + 1) % others.length;
       poll(asker, others[turn]);

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.Search;
 import obligo.model.Epochs;
@@ -87,7 +86,7 @@ final class Finder {
           query
               .text("node")
               .map(names -> Arrays.stream(names.split(",", -1)).mapToInt(this::numberOf))
-              .orElseGet(() -> IntStream.range(0, cluster.layout().nodes()))
+              .orElseGet(() -> cluster.seats().names().numbers())
               .distinct()
               .boxed()
               .toList();

@@ -8,7 +8,6 @@ import java.util.regex.Pattern;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
 import obligo.formats.NodeBatch;
-import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Position;
 import obligo.model.Schema;
@@ -39,14 +38,12 @@ final class Ingest {
   private final Host host;
   private final Directory directory;
   private final Metrics metrics;
-  private final Vocabulary vocabulary;
   private final Schemas schemas;
 
   Ingest(Host host, Directory directory, Schemas schemas, Metrics metrics) {
     this.host = host;
     this.directory = directory;
     this.metrics = metrics;
-    this.vocabulary = host.cluster().vocabulary();
     this.schemas = schemas;
   }
 
@@ -103,8 +100,9 @@ final class Ingest {
       throw Problem.forbidden("the role " + grant.text() + " may ask only about its own node");
     }
     int node =
-        vocabulary
-            .topology()
+        host.cluster()
+            .seats()
+            .names()
             .number(name)
             .orElseThrow(() -> Problem.notFound("there is no node " + name));
     answer(request, journal(request, node).position().join());
@@ -122,7 +120,7 @@ final class Ingest {
     request.requireBodyAtMost(MAX_BODY_BYTES, TOO_LARGE);
     // A small body is looked at first, so that a token of the wrong node gets 403 and not 307.
     if (grant instanceof Grant.Ledger(String name) && !request.bodyIsAtMost(PREFIX_BYTES)) {
-      vocabulary.topology().number(name).ifPresent(node -> requireLead(request, node));
+      host.cluster().seats().names().number(name).ifPresent(node -> requireLead(request, node));
     }
     byte[] prefix = request.bodyPrefix(PREFIX_BYTES);
     int node;
@@ -139,7 +137,7 @@ final class Ingest {
     }
     requireGrant(grant, node);
     if (host.cluster().sources().at(node).isPresent()) {
-      String name = vocabulary.nodeName(node);
+      String name = host.cluster().nameOf(node);
       throw Problem.badRequest(
           "%s keeps its own epochs, since sources.json names it; post its events to /v1/nodes/%s/events"
               .formatted(name, name));
@@ -181,7 +179,7 @@ final class Ingest {
   }
 
   private void requireGrant(Grant grant, int node) {
-    String name = vocabulary.nodeName(node);
+    String name = host.cluster().nameOf(node);
     if (!grant.mayWriteAs(name)) {
       throw Problem.forbidden("the role " + grant.text() + " may not send batches of " + name);
     }
@@ -194,9 +192,9 @@ final class Ingest {
         requireGrant(grant, batch.node());
         throw Problem.badRequest(
             "a request holds one node's batches, but this has "
-                + vocabulary.nodeName(node)
+                + host.cluster().nameOf(node)
                 + " and "
-                + vocabulary.nodeName(batch.node()));
+                + host.cluster().nameOf(batch.node()));
       }
     }
   }

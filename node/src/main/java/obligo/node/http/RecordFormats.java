@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.State;
-import obligo.model.Schema;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.sources.RecordJson;
@@ -20,7 +19,7 @@ import obligo.sources.SourceRecord;
 /** Reads sources' records. One is passed over only on the control log's recent word. */
 final class RecordFormats {
   /** The means to read a node's records, and what they were made from. */
-  private record Format(Schema schema, List<State> states, RecordJson json) {}
+  private record Format(Vocabulary known, List<State> states, RecordJson json) {}
 
   private final Host host;
   private final Schemas schemas;
@@ -61,11 +60,11 @@ final class RecordFormats {
   private RecordJson format(int node, Vocabulary known) {
     RuleSet rules = host.newestRules();
     Format format = formats.get(node);
-    if (format == null || format.schema != known.schema() || format.states != rules.states()) {
+    if (format == null || format.known != known || format.states != rules.states()) {
       Source source = host.cluster().sources().at(node).orElseThrow();
       Vocabulary first = host.cluster().vocabulary();
       var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret);
-      format = new Format(known.schema(), rules.states(), new RecordJson(maker));
+      format = new Format(known, rules.states(), new RecordJson(maker));
       formats.put(node, format);
     }
     return format.json;

@@ -273,8 +273,8 @@ final class Records {
 
   static int numberOf(Cluster cluster, String node) {
     return cluster
-        .vocabulary()
-        .topology()
+        .seats()
+        .names()
         .number(node)
         .orElseThrow(() -> Problem.notFound("there is no node " + Json.quote(node)));
   }
@@ -300,7 +300,7 @@ final class Records {
   }
 
   Vocabulary vocabulary() {
-    return cluster.vocabulary().widened(host.newestRules().schema());
+    return cluster.vocabulary().widened(host.newestRules().schema(), cluster.seats().names());
   }
 
   private static <I extends Record> I parse(Request request, Class<I> type) throws IOException {

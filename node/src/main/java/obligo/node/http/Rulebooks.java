@@ -14,6 +14,9 @@ import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
+import obligo.model.Topology;
+import obligo.node.deployment.AddedNodes;
+import obligo.node.deployment.Deployment;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
 import obligo.node.report.LateStart;
@@ -139,7 +142,10 @@ final class Rulebooks {
       throw stale(rulebook.version());
     }
     Rulebook.Version base = rulebook.version((int) wanted);
-    Amendment amendment = RuleSetJson.readAmendment(base.ruleSet(), body);
+    boolean isDryRun = body.find("dry_run").map(Json::bool).orElse(false);
+    Amendment amendment =
+        RuleSetJson.readAmendment(
+            base.ruleSet(), body, written -> number(written, base.ruleSet().topology(), isDryRun));
     rulebook.checkAbandoned(base.number(), amendment);
     Difference difference = amendment.difference();
     if (!difference.declared().isEmpty() && host.cluster().vocabulary().allowsUndeclared()) {
@@ -148,6 +154,11 @@ final class Rulebooks {
               + difference.declared().getFirst()
               + "' is new, but this cluster takes undeclared types, so a node that had not heard of"
               + " the change would save such events as payload; start another cluster for that");
+    }
+    if (!difference.states().isEmpty() && !host.cluster().sources().isEmpty()) {
+      throw Problem.badRequest(
+          "the state '%s' is new, but a source guards only the cluster's first states against late events; use 'since' over its two events"
+              .formatted(difference.states().getFirst()));
     }
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
@@ -159,7 +170,7 @@ final class Rulebooks {
       new AddedEvents(host.cluster(), () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
     }
-    if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
+    if (difference.changesNothing() || isDryRun) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
       }
@@ -193,6 +204,18 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  /** A dry run comes before new nodes have their processes, so it supposes some. */
+  private Topology number(Topology written, Topology base, boolean isDryRun) {
+    Deployment deployment = host.followDeployment();
+    Topology placed = deployment.names();
+    for (String name : written.nodes()) {
+      if (isDryRun && placed.number(name).isEmpty()) {
+        deployment = AddedNodes.place(name, deployment.process(host.name()).machine(), deployment);
+      }
+    }
+    return AddedNodes.number(written, base, deployment);
   }
 
   private static Problem stale(int version) {

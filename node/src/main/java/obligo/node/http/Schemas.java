@@ -11,6 +11,7 @@ import obligo.formats.BatchRequest;
 import obligo.formats.NotDeclared;
 import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
 import obligo.model.Schema;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
@@ -110,7 +111,7 @@ final class Schemas {
 
   /** Whether this process may have saved an event that none of its monitors has heard of. */
   boolean isAheadOfTheMonitors() {
-    return known.schema().types().size() > host.newestRules().schema().types().size();
+    return known.schema().isLaterThan(host.newestRules().schema());
   }
 
   /** The one way to undo a declaration is to accept the loss of the control log. */
@@ -123,13 +124,13 @@ final class Schemas {
   }
 
   Readers heardOf() {
-    return learn(host.newestRules().schema());
+    return learn(vocabularyOf(host.newestRules()));
   }
 
   private Optional<Readers> askTheControlLog(boolean mayPassOn, String token) {
     return host.controlLog()
         .flatMap(ControlReplica::confirmedRules)
-        .map(rules -> rules.versions().getLast().ruleSet().schema())
+        .map(rules -> vocabularyOf(rules.newest()))
         .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
         .map(this::learn);
   }
@@ -143,17 +144,21 @@ final class Schemas {
                         + " only those that this process has heard of are taken"));
   }
 
-  private Optional<Schema> askTheLeader(String token) {
+  private Optional<Vocabulary> askTheLeader(String token) {
     Readers mine = known;
     return leaders
         .getUnlessSame("/v1/schema?confirm=true&unless=" + mine.fingerprint(), token)
-        .map(text -> text.isEmpty() ? mine.schema() : SchemaJson.fromText(text).schema());
+        .map(text -> text.isEmpty() ? mine.vocabulary() : SchemaJson.fromText(text));
   }
 
-  private synchronized Readers learn(Schema schema) {
+  private static Vocabulary vocabularyOf(RuleSet rules) {
+    return new Vocabulary(rules.schema(), rules.topology());
+  }
+
+  private synchronized Readers learn(Vocabulary told) {
     followIncarnation();
-    if (schema.types().size() > known.schema().types().size()) {
-      known = new Readers(host.cluster().vocabulary().widened(schema));
+    if (known.vocabulary().lacksAnyOf(told.schema(), told.topology())) {
+      known = new Readers(known.vocabulary().widened(told.schema(), told.topology()));
     }
     return known;
   }

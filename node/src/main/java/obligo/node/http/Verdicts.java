@@ -57,7 +57,7 @@ final class Verdicts {
   void read(Request request) throws IOException, InterruptedException {
     VerdictQuery query = VerdictQuery.parse(request.parameters());
     Cursor start = query.start(cluster.layout().partitions());
-    var _ = query.filter(cluster.vocabulary(), new Versions());
+    var _ = query.filter(cluster.withAllNodes(), new Versions());
     if (!request.relayed()) {
       ruleNames.requireKnown(query.rules(), request);
     }

@@ -3,17 +3,12 @@ package obligo.node.link;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
-import obligo.model.BadInput;
 import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
 import obligo.transport.Address;
 import obligo.transport.Wire;
 
-/**
- * Carries packets between monitors. A frame's tag is its route: which of the sender's replicas it
- * comes from, and which of the receiver's it is for. That takes one byte, and leaves a process no
- * way to name a replica that is not its own. The routes of stand-ins come after all the others.
- */
+/** Carries packets between monitors. A frame's tag is one of the {@link PacketRoutes}. */
 public final class PacketProtocol {
   private static final long MAX_QUEUED_BYTES = 16L * Wire.MAX_PACKET_BYTES;
   private static final int QUEUE_ENTRY_BYTES = 128;
@@ -26,6 +21,7 @@ public final class PacketProtocol {
 
   private final Links links;
   private final Seats seats;
+  private final PacketRoutes routes;
   private final IntPredicate hasAStandIn;
   private final String self;
   private final Receiver receiver;
@@ -45,7 +41,8 @@ public final class PacketProtocol {
     this.seats = seats;
     this.self = links.credentials().process();
     this.receiver = receiver;
-    links.listen(new Inbound(seats, self, receiver));
+    routes = new PacketRoutes(seats);
+    links.listen(new Inbound(routes, self, receiver));
   }
 
   /** The wire of the monitor in one of this process's replicas. */
@@ -80,24 +77,12 @@ public final class PacketProtocol {
     return hasAStandIn.test(participant) ? seats.ofStandIn(participant) : seats.of(participant);
   }
 
-  private long routeOf(Address from, Address to, String process) {
-    List<Address> ours = seats.heldBy(self);
-    List<Address> theirs = seats.heldBy(process);
-    long first = 0;
-    if (!ours.contains(from) || !theirs.contains(to)) {
-      first = (long) ours.size() * theirs.size();
-      ours = seats.heldOrStoodInForBy(self);
-      theirs = seats.heldOrStoodInForBy(process);
-    }
-    return first + (long) ours.indexOf(from) * theirs.size() + theirs.indexOf(to);
-  }
-
   private void post(Address from, Address to, String process, byte[] packet) {
     if (process.equals(self)) {
       receiver.receive(from, to, packet);
       return;
     }
-    long route = routeOf(from, to, process);
+    long route = routes.number(self, from, process, to);
     long cost = (long) packet.length + QUEUE_ENTRY_BYTES;
     if (queuedBytes.get() < MAX_QUEUED_BYTES) {
       queuedBytes.addAndGet(cost);
@@ -109,7 +94,7 @@ public final class PacketProtocol {
     }
   }
 
-  record Inbound(Seats seats, String self, Receiver receiver) implements Protocol {
+  record Inbound(PacketRoutes routes, String self, Receiver receiver) implements Protocol {
     @Override
     public int maxBodyBytes() {
       return Wire.MAX_PACKET_BYTES;
@@ -121,20 +106,9 @@ public final class PacketProtocol {
     }
 
     void route(String peer, Frame frame) {
-      List<Address> theirs = seats.heldBy(peer);
-      List<Address> ours = seats.heldBy(self);
-      long tag = frame.tag();
-      if (tag >= (long) theirs.size() * ours.size()) {
-        tag -= (long) theirs.size() * ours.size();
-        theirs = seats.heldOrStoodInForBy(peer);
-        ours = seats.heldOrStoodInForBy(self);
-      }
-      if (tag >= (long) theirs.size() * ours.size()) {
-        throw new BadInput(peer + " sent a packet from a replica that it does not hold");
-      }
-      int route = (int) tag;
-      receiver.receive(
-          theirs.get(route / ours.size()), ours.get(route % ours.size()), frame.body());
+      routes
+          .read(peer, self, frame.tag())
+          .ifPresent(route -> receiver.receive(route.from(), route.to(), frame.body()));
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.model.Position;
+import obligo.model.Topology;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Seats;
@@ -33,6 +34,7 @@ public final class Census {
 
   private final Deployment deployment;
   private final Layout layout;
+  private final Topology names;
   private final Map<String, ProcessReport> reports = new HashMap<>();
   private final Map<Integer, Leader> leaders = new HashMap<>();
   private final Map<String, Map<String, Long>> waiting = new HashMap<>();
@@ -42,6 +44,7 @@ public final class Census {
   public Census(Deployment deployment, List<ProcessReport> answers) {
     this.deployment = deployment;
     this.layout = deployment.layout();
+    names = deployment.names();
     for (ProcessReport report : answers) {
       reports.put(report.name(), report);
       for (Replica replica : report.replicas()) {
@@ -73,7 +76,7 @@ public final class Census {
     return new ClusterStatus(
         settled(),
         deployment.processes().stream().map(this::member).toList(),
-        IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
+        names.numbers().mapToObj(this::node).toList(),
         IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
         costly(),
         stopped(),
@@ -147,7 +150,7 @@ public final class Census {
   }
 
   private boolean settled() {
-    return IntStream.range(0, layout.participants())
+    return IntStream.range(0, deployment.participants())
         .allMatch(
             participant ->
                 lead(participant)
@@ -170,7 +173,7 @@ public final class Census {
   }
 
   private ClusterStatus.Node node(int node) {
-    String name = deployment.nodes().get(node).name();
+    String name = names.name(node);
     Optional<Lead> lead = lead(node);
     return new ClusterStatus.Node(
         name,
@@ -219,7 +222,8 @@ public final class Census {
    */
   private long present() {
     List<Lead> nodes =
-        IntStream.range(0, layout.nodes())
+        names
+            .numbers()
             .boxed()
             .flatMap(node -> lead(node).stream())
             .filter(lead -> !lead.throttled())

@@ -99,7 +99,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private int versionsSent;
 
     Reader(VerdictQuery query, LogPosition from, long end) {
-      this.filter = query.filter(cluster.vocabulary(), versions);
+      this.filter = query.filter(cluster.withAllNodes(), versions);
       this.probe = probeOf(query);
       this.position = from;
       this.end = end;
@@ -214,10 +214,12 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
 
   private VerdictFrame.Version frameOf(Rulebook.Version version) {
     List<String> names = version.ruleSet().rules().stream().map(Rule::name).toList();
+    List<String> nodes = version.ruleSet().topology().nodes();
     return new VerdictFrame.Version(
         version.number(),
         cluster.offset().external(version.start()),
         names,
-        version.ruleSet().schema());
+        version.ruleSet().schema(),
+        nodes.size() > cluster.layout().nodes() ? nodes : List.of());
   }
 }

@@ -22,7 +22,8 @@ final class SharedVersions {
     if (shared == null) {
       // Most names are those of the version before.
       List<String> names = version.rules().stream().map(String::intern).toList();
-      shared = new Version(version.number(), version.start(), names, version.schema());
+      shared =
+          new Version(version.number(), version.start(), names, version.schema(), version.nodes());
       HELD.put(shared, new WeakReference<>(shared));
     }
     return shared;

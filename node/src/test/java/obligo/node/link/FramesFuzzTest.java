@@ -65,7 +65,7 @@ class FramesFuzzTest {
           assertThat(SEATS.of(to.participant()).get(to.replica())).isEqualTo("a");
         };
     try {
-      new PacketProtocol.Inbound(SEATS, "a", check).route("d", frame);
+      new PacketProtocol.Inbound(new PacketRoutes(SEATS), "a", check).route("d", frame);
     } catch (BadInput refused) {
       assertThat(refused).hasMessageContaining("does not hold");
     }

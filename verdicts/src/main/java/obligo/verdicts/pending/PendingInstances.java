@@ -441,10 +441,6 @@ public final class PendingInstances {
     return layout.isHub(owner);
   }
 
-  public int nodes() {
-    return layout.nodes();
-  }
-
   /** How many versions have had their rules of {@code on start} declared. */
   public int started() {
     return started;

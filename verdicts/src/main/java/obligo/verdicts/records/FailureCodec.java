@@ -12,10 +12,12 @@ import obligo.formats.BatchLimits;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Zigzag;
+import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Evidence;
 import obligo.model.Field;
+import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Verdict;
 import obligo.verdicts.coding.BitModel;
@@ -67,7 +69,6 @@ final class FailureCodec {
   }
 
   private final BatchBytes format;
-  private final int nodes;
   private final BitModel flags = new BitModel(Flag.values().length);
   private final BitModel counts = new BitModel(Count.values().length * Coder.NUMBER_CONTEXTS);
   private final BitModel fields = new BitModel(PLACES * Coder.NUMBER_CONTEXTS);
@@ -81,13 +82,12 @@ final class FailureCodec {
   /** In a flood of failures, one reason follows itself. */
   private Split lastSplit = Split.of("");
 
-  FailureCodec(Schema first, int nodes) {
+  FailureCodec(Schema first) {
     this.format = BatchBytes.stored(first);
-    this.nodes = nodes;
   }
 
-  /** The schema is that of the version in force in the decisions' epoch. */
-  void code(Coder coder, Decisions decisions, Schema schema) {
+  /** The rules are those of the version in force in the decisions' epoch. */
+  void code(Coder coder, Decisions decisions, RuleSet rules) {
     EpochInstances epochInstances = decisions.epochInstances;
     List<Failure> failures = decisions.failures;
     int count = count(coder, Count.FAILURES, epochInstances.instances(), failures.size());
@@ -97,7 +97,7 @@ final class FailureCodec {
       Count kind = i == 0 ? Count.FIRST_INSTANCE : Count.NEXT_INSTANCE;
       int instance =
           from + count(coder, kind, epochInstances.instances() - from - 1, given.instance() - from);
-      Failure coded = code(coder, given, epochInstances.epoch(), schema);
+      Failure coded = code(coder, given, epochInstances.epoch(), rules);
       if (coder.reading()) {
         failures.add(new Failure(instance, coded.verdict(), coded.evidence()));
       }
@@ -106,11 +106,11 @@ final class FailureCodec {
   }
 
   /** The verdict and evidence of one failure, without its place. */
-  Failure code(Coder coder, Failure given, long epoch, Schema schema) {
+  Failure code(Coder coder, Failure given, long epoch, RuleSet rules) {
     boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
     Evidence evidence =
         flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
-            ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), epoch, schema)
+            ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), epoch, rules)
             : null;
     return new Failure(given.instance(), broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence);
   }
@@ -138,16 +138,29 @@ final class FailureCodec {
     return List.of(flags, counts, fields, isEpoch, numbers, letters);
   }
 
-  private Evidence evidence(Coder coder, Evidence given, long epoch, Schema schema) {
+  private Evidence evidence(Coder coder, Evidence given, long epoch, RuleSet rules) {
     Event trigger = Objects.requireNonNullElse(given.trigger(), Event.UNDECLARED);
     return new Evidence(
-        flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0)
-            ? events.code(coder, trigger, event -> event(coder, event, schema))
+        flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0 && hasOnlyNodesOf(rules, trigger))
+            ? events.code(coder, trigger, event -> event(coder, event, rules))
             : null,
         reason(coder, given.reason(), epoch));
   }
 
-  private Event event(Coder coder, Event given, Schema schema) {
+  /** One may name a node that only a later version has, whose number cannot be coded. */
+  private static boolean hasOnlyNodesOf(RuleSet rules, Event event) {
+    for (Field field : rules.schema().type(event.type()).fields()) {
+      if (field.type() == FieldType.NODE
+          && event.words()[field.slot()] >= rules.topology().nodes().size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Event event(Coder coder, Event given, RuleSet rules) {
+    Schema schema = rules.schema();
+    int nodes = rules.topology().nodes().size();
     EventType type = schema.type(count(coder, Count.TYPE, schema.types().size() - 1, given.type()));
     long[] words = coder.reading() ? new long[type.wordCount()] : given.words().clone();
     String[] strings = new String[type.textCount()];

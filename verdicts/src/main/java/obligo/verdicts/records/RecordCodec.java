@@ -91,7 +91,7 @@ public final class RecordCodec {
     // A record that was refused may have left summaries of a state that was never reached.
     pending.forgetSummaries();
     entryCodec = new EntryCodec(pending.triggersAt(next));
-    failureCodec = new FailureCodec(pending.rulebook().firstSchema(), pending.nodes());
+    failureCodec = new FailureCodec(pending.rulebook().firstSchema());
   }
 
   public byte[] encode(Report report) {
@@ -278,7 +278,7 @@ public final class RecordCodec {
     Triggers triggers = pending.triggersAt(epoch);
     int[] priors = triggers.triggerCache().priors();
     decisionCodec.code(coder, decisions, priors, next - 1 - epoch);
-    failureCodec.code(coder, decisions, triggers.version().ruleSet().schema());
+    failureCodec.code(coder, decisions, triggers.version().ruleSet());
   }
 
   private byte @Nullable [] checkpoint(Coder coder, byte @Nullable [] given) {

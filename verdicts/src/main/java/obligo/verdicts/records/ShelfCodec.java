@@ -144,7 +144,7 @@ public final class ShelfCodec {
                 coder,
                 new Failure(0, given.verdict(), given.evidence()),
                 key.epoch(),
-                rulesAt(key.epoch()).schema());
+                rulesAt(key.epoch()));
     return new Decision(key, failure.verdict(), failure.evidence());
   }
 

@@ -1,0 +1,50 @@
+package obligo.cli.operate;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import obligo.cli.cluster.Connection;
+import obligo.cli.cluster.DataFolder;
+import obligo.client.Operator;
+import obligo.model.BadInput;
+import obligo.model.Topology;
+import obligo.node.deployment.AddedNodes;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.security.Secrets;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the nodes that a change adds their processes, before any rule waits for them. */
+record NewNodes(DataFolder folder, @Nullable String machine) {
+  private static final Duration TIME_TO_START = Duration.ofMinutes(10);
+
+  /** Returns once they serve. It can be run again, and then places only what is missing. */
+  void start(List<String> names) throws IOException {
+    Deployment written = DeploymentFile.readAsWritten(folder.deploymentFile());
+    List<String> machines =
+        written.processes().stream().map(ProcessSpec::machine).distinct().toList();
+    Topology placed = written.names();
+    for (String name : names.stream().filter(it -> placed.number(it).isEmpty()).toList()) {
+      if (machine == null && machines.size() > 1) {
+        throw new BadInput("say with --machine where the process of " + name + " is to run");
+      }
+      String chosen = machine == null ? machines.getFirst() : machine;
+      written = AddedNodes.place(name, chosen, written);
+      Secrets secrets = Secrets.of(folder.deployment());
+      secrets.certify(List.of(written.process(name)));
+      DeploymentFile.write(written, folder.deploymentFile());
+      if (machines.size() > 1) {
+        System.err.printf(
+            "Copy %s to the secrets of %s, and then %s to every machine.%n",
+            secrets.identity(name), chosen, folder.deploymentFile());
+      }
+    }
+    Connection connection = Connection.to(folder);
+    for (String name : names) {
+      System.err.println("waiting until " + name + " serves");
+      ProcessSpec process = connection.deployment().process(name);
+      var _ = new Operator(connection.only(process).withPatience(TIME_TO_START)).get("/healthz");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package obligo.node.deployment;
+
+import static java.util.Comparator.comparing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import obligo.engine.Core;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.model.Topology;
+
+/** Gives a node that joins a running cluster its number, its process and its seats. */
+public final class AddedNodes {
+  private AddedNodes() {}
+
+  /** The deployment with one more node, whose process runs on one of its machines. */
+  public static Deployment place(String name, String machine, Deployment before) {
+    if (before.settings().core() != Core.NEW) {
+      throw new BadInput("the node '" + name + "' is new, and only the new core can add a node");
+    }
+    ProcessSpec beside =
+        before.processesOn(machine).stream()
+            .findFirst()
+            .orElseThrow(() -> new BadInput("the deployment has no machine named " + machine));
+    var process =
+        new ProcessSpec(
+            name,
+            Deployment.Role.NODE,
+            machine,
+            beside.site(),
+            beside.host(),
+            portsBeside(beside, before),
+            "data/" + name,
+            false,
+            0);
+    Layout layout = before.layout();
+    int partition = layout.partitionOf(layout.participants() + before.addedNodes().size());
+    Deployment after =
+        before.with(new Deployment.Node(name, partition, seatsFor(process, before)), process);
+    Checks.check(after);
+    return after;
+  }
+
+  /** The topology that an operator has written, with the numbers that its nodes have here. */
+  public static Topology number(Topology written, Topology base, Deployment deployment) {
+    Topology placed = deployment.names();
+    int end = Math.min(base.nodes().size(), placed.nodes().size());
+    for (String name : written.nodes()) {
+      int number =
+          placed
+              .number(name)
+              .orElseThrow(
+                  () ->
+                      new BadInput(
+                          "the node '%s' is new, and the deployment file of the control log's leader has no process for it. Run './obligo rules apply' with --data, which adds one"
+                              .formatted(name)));
+      end = Math.max(end, number + 1);
+    }
+    return written.numberedAs(placed.nodes().subList(0, end));
+  }
+
+  private static ProcessSpec.Ports portsBeside(ProcessSpec beside, Deployment deployment) {
+    List<Integer> taken =
+        deployment.processes().stream()
+            .filter(it -> it.host().equals(beside.host()))
+            .flatMap(it -> numbers(it.ports()))
+            .toList();
+    PortPlan plan =
+        beside.host().equals(Machine.LOCAL.host()) ? PortPlan.free() : PortPlan.counting();
+    return Stream.generate(() -> plan.next(Machine.LOCAL))
+        .filter(ports -> numbers(ports).noneMatch(taken::contains))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Stream<Integer> numbers(ProcessSpec.Ports ports) {
+    return Stream.of(ports.http(), ports.monitoring(), ports.copy());
+  }
+
+  /** Copies go to other machines, in the sites that the journal's kind asks for, to the idlest. */
+  private static List<String> seatsFor(ProcessSpec own, Deployment deployment) {
+    Settings.JournalMode mode = deployment.settings().journal();
+    boolean spansSites = mode == Settings.JournalMode.SITES;
+    var seats = new Seats(deployment);
+    List<ProcessSpec> chosen = new ArrayList<>(List.of(own));
+    Comparator<ProcessSpec> best =
+        comparing((ProcessSpec it) -> spansSites && shares(it, chosen, ProcessSpec::site))
+            .thenComparing(it -> shares(it, chosen, ProcessSpec::machine))
+            .thenComparing(it -> !spansSites && !it.site().equals(own.site()))
+            .thenComparing(ProcessSpec::role)
+            .thenComparing(it -> seats.heldBy(it.name()).size());
+    while (chosen.size() < mode.seats()) {
+      chosen.add(
+          deployment.processes().stream()
+              .filter(it -> !chosen.contains(it))
+              .min(best)
+              .orElseThrow());
+    }
+    return chosen.stream().map(ProcessSpec::name).toList();
+  }
+
+  private static boolean shares(
+      ProcessSpec one, List<ProcessSpec> others, Function<ProcessSpec, String> place) {
+    return others.stream().map(place).anyMatch(place.apply(one)::equals);
+  }
+}
