@@ -43,13 +43,22 @@ class DifferenceTest {
       value = {
         "event down() event up() | the event 'up' is changed",
         "event up() event down(id: int) | the event 'down' is changed",
-        "event up() | the event 'down' is changed",
-        "event up() event down() state s() from up to down | the state 's' is new"
+        "event up() | the event 'down' is changed"
       })
   void whatIsDeclaredCannotChange(String text, String complaint) {
     assertThatThrownBy(() -> Difference.between(compile(EVENTS, "a"), compile(text, "a")))
         .isInstanceOf(BadInput.class)
         .hasMessageStartingWith(complaint);
+  }
+
+  @Test
+  void aStateCanBeAddedButNotChanged() {
+    var with = compile(EVENTS + " state s() from up to down", "a");
+
+    assertThat(Difference.between(compile(EVENTS, "a"), with).states()).containsExactly("s");
+    assertThatThrownBy(
+            () -> Difference.between(with, compile(EVENTS + " state s() from down to up", "a")))
+        .hasMessageStartingWith("the state 's' is changed");
   }
 
   @Test

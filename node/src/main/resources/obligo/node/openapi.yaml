@@ -710,9 +710,10 @@ components:
         late_rules: {$ref: "#/components/schemas/LateRules"}
         difference:
           type: object
-          required: [declared, added, changed, reworded, removed, groups, abandoned]
+          required: [declared, states, added, changed, reworded, removed, groups, abandoned]
           properties:
             declared: {$ref: "#/components/schemas/Names"}
+            states: {$ref: "#/components/schemas/Names"}
             added: {$ref: "#/components/schemas/Names"}
             changed: {$ref: "#/components/schemas/Names"}
             reworded: {$ref: "#/components/schemas/Names"}

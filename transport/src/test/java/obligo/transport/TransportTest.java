@@ -370,7 +370,7 @@ class TransportTest {
     Transport transport = new Network(0).ends[0].transport;
     byte[] packet = new Packet(List.of(new byte[1]), null, null).toBytes();
 
-    for (int sender : new int[] {-1, 0, ENDS}) {
+    for (int sender : new int[] {-1, 0, ENDS + Layout.MOST_ADDED}) {
       assertThatThrownBy(() -> transport.receive(new Address(sender, 0), packet))
           .isInstanceOf(BadInput.class);
     }
