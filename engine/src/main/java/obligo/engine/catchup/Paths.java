@@ -88,9 +88,12 @@ final class Paths {
     turn = nextEpoch / 2;
     if (nowMs >= reviewAtMs + (beginsATurn ? 0 : limits.reviewEveryMs())) {
       reviewAtMs = nowMs + limits.reviewEveryMs();
-      live.park(nowMs - jobs.patienceMs(), overdueBefore);
+      // To ask again costs more than to go on waiting, so a mere pause parks nothing if there is
+      // room.
+      long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
+      live.park(nowMs - jobs.patienceMs(), absentBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
-      jobs.review(overdueBefore, parked);
+      jobs.review(absentBefore, parked);
       endTurns();
     }
     if (versionSeen < plans.rulebook().version()) {
