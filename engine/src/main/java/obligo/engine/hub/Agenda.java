@@ -34,7 +34,26 @@ final class Agenda {
           batch.lastEpoch() - batch.firstEpoch() > EPOCHS,
           batch.isUrgent(),
           batch.isDeclinable(),
-          batch.isPatient() && batch.size() > 0 ? batch.questions().getFirst() : null);
+          batch.isPatient() && batch.size() > 0 ? batch.questionOf(0) : null);
+    }
+
+    /**
+     * It is paced, since an owner's batch is covered only as far as all the nodes are that it asks
+     * about, whichever of its rows is due.
+     */
+    Obligations newBatch(int node) {
+      var batch = new Obligations(new int[] {node});
+      batch.setPaced();
+      if (isUrgent) {
+        batch.setUrgent();
+      }
+      if (isDeclinable) {
+        batch.setDeclinable();
+      }
+      if (costly != null) {
+        batch.setPatient();
+      }
+      return batch;
     }
   }
 
@@ -60,18 +79,18 @@ final class Agenda {
 
   /** Has all the nodes of a row's place asked about it. */
   void forward(RoutedBatch batch, int row) {
-    forwardingOf(batch).add(batch, row, batch.rows().from(row), batch.rows().nodesOf(row));
-  }
-
-  /** Has one node asked about a row, unless it has been. It has no match before this epoch. */
-  void forwardOnce(RoutedBatch batch, int row, int node, long epoch) {
-    if (batch.noteAsked(row, node)) {
-      forwardingOf(batch).add(batch, row, epoch, node);
+    for (int node : batch.rows().nodesOf(row)) {
+      forward(batch, row, node, batch.rows().from(row), batch.rows().to(row));
     }
   }
 
-  private Forwarding forwardingOf(RoutedBatch batch) {
-    return unsent.computeIfAbsent(batch.era(), _ -> new Forwarding(this));
+  /** Has one node asked about some epochs of a row. */
+  void forward(RoutedBatch batch, int row, int node, long from, long to) {
+    Forwarding forwarding =
+        batch.reader != null
+            ? batch.reader.forwarding()
+            : unsent.computeIfAbsent(batch.era(), era -> new Forwarding(this, era));
+    forwarding.add(batch, row, node, from, to);
   }
 
   /** It is an error to {@link #answer} while anything is left for this to send. */
@@ -81,10 +100,8 @@ final class Agenda {
   }
 
   /** Has the round wait if the node can reply at once. Returns what is to run when it does. */
-  Runnable expectReply(MergedBatch batch) {
-    return batch.firstEpoch() > newestEpoch || rounds.isLate(batch.node())
-        ? () -> {}
-        : rounds.awaitReply();
+  Runnable expectReply(int node, long firstEpoch) {
+    return firstEpoch > newestEpoch || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
   }
 
   void wake(Group group) {

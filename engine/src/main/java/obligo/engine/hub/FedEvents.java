@@ -1,118 +1,164 @@
 package obligo.engine.hub;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.List;
-import obligo.engine.join.Run;
-import obligo.planner.Index;
-import obligo.protocol.Answers;
+import obligo.model.Prefetch;
 import obligo.protocol.Matches;
-import obligo.protocol.Obligations;
 
 /**
- * The keys that members have fed of one index, as runs in the order in which they came. In a run, a
- * row's position is its count. No field is fed, since few obligations read any: one that does is
- * forwarded to just the members that have its key.
+ * Joins the keys that members have fed of one index with the obligations that wait. No field is
+ * fed, since few obligations read any: one that does is forwarded to just the members that have its
+ * key, for just the epochs in which they have it.
+ *
+ * <p>Both sides are searched a bunch of keys at a time, so that their cache misses overlap.
  */
 final class FedEvents implements Rendezvous.Store {
-  /** No merge makes a run of more rows or epochs, so that little is moved or dropped at a time. */
-  private static final int MOST_ROWS = 1 << 16;
-
-  private static final int MOST_EPOCHS = 128;
-
-  private final Index index;
   private final Agenda agenda;
-  private final List<Run> runs = new ArrayList<>();
-  private long bytes;
+  private final FedKeys keys = new FedKeys();
+  private final int[] heads = new int[Prefetch.BUNCH];
+  private final long[] newest = new long[Prefetch.BUNCH];
+  private final long[] oldest = new long[Prefetch.BUNCH];
 
-  FedEvents(Index index, Agenda agenda) {
-    this.index = index;
+  FedEvents(Agenda agenda) {
     this.agenda = agenda;
   }
 
   @Override
-  public void unpack(Answers fed, Run.Builder rows) {
-    Matches matches = fed.matches();
-    for (int at = 0; at < matches.size(); at++) {
-      long high = filedHigh(matches.keyHigh(at));
-      long low = Run.filedLow(matches.keyLow(at), index);
-      int count = (int) Math.min(matches.value(at), Integer.MAX_VALUE);
-      rows.add(high, low, matches.epoch(at), matches.node(at), count, null);
+  public void take(Matches fed) {
+    for (int at = 0; at < fed.size(); at++) {
+      int count = (int) Math.min(fed.value(at), Integer.MAX_VALUE);
+      keys.add(fed.keyHigh(at), fed.keyLow(at), fed.epoch(at), fed.node(at), count);
     }
   }
 
   @Override
-  public long filedHigh(long keyHigh) {
-    return Run.filedHigh(keyHigh, index);
+  public void join(Watches watches) {
+    for (long start = keys.linked(); start < keys.end(); start += Prefetch.BUNCH) {
+      findWatches(watches, start, (int) Math.min(Prefetch.BUNCH, keys.end() - start));
+    }
+    keys.link();
+    for (int start = watches.linked(); start < watches.size(); start += Prefetch.BUNCH) {
+      findEntries(watches, start, Math.min(Prefetch.BUNCH, watches.size() - start));
+    }
   }
 
-  @Override
-  public boolean concernsAll(Run run) {
+  private void findWatches(Watches watches, long start, int count) {
+    for (int i = 0; i < count; i++) {
+      heads[i] = watches.head(keys.high(start + i));
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int watch = Math.max(0, heads[i]);
+      sum += watches.high(watch) + watches.row(watch);
+    }
+    Prefetch.keep(sum);
+    for (int i = 0; i < count; i++) {
+      long high = keys.high(start + i);
+      int low = keys.low(start + i);
+      for (int watch = watches.find(heads[i], high, low);
+          watch != Watches.NONE;
+          watch = watches.find(watches.next(watch), high, low)) {
+        meet(watches, watch, start + i);
+      }
+    }
+  }
+
+  private void findEntries(Watches watches, int start, int count) {
+    for (int i = 0; i < count; i++) {
+      newest[i] = keys.newestLike(watches.high(start + i));
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long from = watches.from(start + i);
+      oldest[i] = i > 0 && from == watches.from(start + i - 1) ? oldest[i - 1] : keys.firstOf(from);
+      sum += newest[i] >= oldest[i] ? keys.high(newest[i]) : 0;
+    }
+    Prefetch.keep(sum);
+    for (int i = 0; i < count; i++) {
+      int watch = start + i;
+      boolean isHot = watches.readsFields(watch) && isHot(watches, watch, newest[i], oldest[i]);
+      for (long entry = newest[i];
+          entry >= oldest[i] && watches.to(watch) >= 0;
+          entry = keys.earlier(entry)) {
+        if (keys.high(entry) != watches.high(watch) || keys.low(entry) != watches.low(watch)) {
+          continue;
+        }
+        if (!isHot) {
+          meet(watches, watch, entry);
+        } else if (concerns(watches, watch, entry)) {
+          askFrom(watches, watch, keys.node(entry), watches.from(watch));
+        }
+      }
+    }
+  }
+
+  private boolean isHot(Watches watches, int watch, long newestEntry, long oldestEntry) {
+    int found = 0;
+    for (long entry = newestEntry; entry >= oldestEntry; entry = keys.earlier(entry)) {
+      if (keys.high(entry) == watches.high(watch) && ++found > Watches.MOST_FETCHES) {
+        watches.noteHot(watch);
+        return true;
+      }
+    }
     return false;
   }
 
-  @Override
-  public void meet(RoutedBatch batch, int row, Run run) {
-    Obligations rows = batch.rows();
-    if (rows.from(row) > run.span().to() || rows.to(row) < run.span().from()) {
+  private boolean concerns(Watches watches, int watch, long entry) {
+    long epoch = keys.epoch(entry);
+    return epoch <= watches.to(watch)
+        && epoch >= watches.from(watch)
+        && watches.isAbout(watch, keys.node(entry));
+  }
+
+  private void meet(Watches watches, int watch, long entry) {
+    long epoch = keys.epoch(entry);
+    int node = keys.node(entry);
+    if (!concerns(watches, watch, entry)) {
+      watches.endIfOver(watch);
       return;
     }
-    long high = filedHigh(rows.keyHigh(row));
-    long low = Run.filedLow(rows.keyLow(row), index);
-    for (int at = run.find(high, low, rows.from(row));
-        at >= 0 && run.has(at, high, low) && batch.findings().wants(row, run.epoch(at));
-        at++) {
-      if (!batch.isAbout(row, run.node(at))) {
-        continue;
-      }
-      if (batch.needsEvents(row)) {
-        agenda.forwardOnce(batch, row, run.node(at), run.epoch(at));
-      } else {
-        batch.count(row, run.node(at), run.epoch(at), run.position(at));
-      }
+    RoutedBatch batch = watches.batch(watch);
+    int row = watches.row(watch);
+    agenda.charge(1);
+    if (batch.hasEnded() || (watches.readsFields(watch) && batch.isSatisfied(row))) {
+      watches.end(watch);
+    } else if (watches.readsFields(watch)) {
+      fetch(watches, watch, node, epoch);
+    } else if (watches.needsAny(watch)) {
+      batch.addOnlyMatch(row, node, epoch);
+      watches.end(watch);
+      agenda.wake(batch);
+    } else {
+      batch.addFed(row, node, epoch, keys.count(entry));
+      agenda.wake(batch);
     }
   }
 
-  @Override
-  public void keep(Run run) {
-    Run newest = run;
-    while (!runs.isEmpty() && shouldMerge(runs.getLast(), newest)) {
-      bytes -= runs.getLast().bytes();
-      newest = Run.merge(runs.removeLast(), newest);
+  /** A key that proves hot is asked about for all the epochs that have yet to be fed. */
+  private void fetch(Watches watches, int watch, int node, long epoch) {
+    RoutedBatch batch = watches.batch(watch);
+    int row = watches.row(watch);
+    if (!watches.mayFetch(watch)) {
+      askFrom(watches, watch, node, keys.newestEpoch() + 1);
     }
-    runs.add(newest);
-    bytes += newest.bytes();
+    if (epoch < batch.askedFrom(row, node)) {
+      agenda.forward(batch, row, node, epoch, epoch);
+    }
   }
 
-  private static boolean shouldMerge(Run earlier, Run later) {
-    return earlier.size() <= 2 * later.size()
-        && earlier.size() + later.size() <= MOST_ROWS
-        && later.span().to() - earlier.span().from() < MOST_EPOCHS;
-  }
-
-  /** The oldest run goes first, so that each member's first match is met first. */
-  @Override
-  public void lookUp(RoutedBatch batch, IntList rows) {
-    for (Run run : runs) {
-      for (int i = 0; i < rows.size() && run.span().to() >= batch.findings().firstEpoch(); i++) {
-        meet(batch, rows.getInt(i), run);
-      }
+  /** Has a node asked about the rest of a window, unless it has been. */
+  private void askFrom(Watches watches, int watch, int node, long from) {
+    RoutedBatch batch = watches.batch(watch);
+    if (from <= watches.to(watch) && batch.noteAsked(watches.row(watch), node, from)) {
+      agenda.forward(batch, watches.row(watch), node, from, watches.to(watch));
     }
   }
 
   @Override
   public long bytes() {
-    return bytes;
+    return keys.bytes();
   }
 
   @Override
   public long trim(long keepFrom, long mostBytes) {
-    long kept = 0;
-    while (!runs.isEmpty() && (bytes > mostBytes || runs.getFirst().span().to() < keepFrom)) {
-      Run oldest = runs.removeFirst();
-      bytes -= oldest.bytes();
-      kept = Math.max(kept, oldest.span().to() + 1);
-    }
-    return kept;
+    return keys.trim(keepFrom, mostBytes);
   }
 }

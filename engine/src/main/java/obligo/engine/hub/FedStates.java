@@ -1,6 +1,5 @@
 package obligo.engine.hub;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -10,21 +9,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import obligo.engine.join.Run;
 import obligo.model.Epochs;
-import obligo.planner.Values;
-import obligo.protocol.Answers;
 import obligo.protocol.Feed;
 import obligo.protocol.Matches;
 
 /**
- * The changes that members have fed of one state. In a run, a change's position is its value, and a
- * reset, which sets all keys of its node, has the key zero.
+ * The changes that members have fed of one state. A reset sets all keys of its node, and has the
+ * key zero.
  */
 final class FedStates implements Rendezvous.Store {
-  private record Key(long high, long low) {}
+  private record Key(long high, int low) {}
 
   private record Change(long epoch, boolean isReset, int node, int value) {}
+
+  private record Fed(Key key, Change change) {}
 
   private static final Key ALL_KEYS = new Key(0, 0);
   private static final Comparator<Change> ORDER =
@@ -37,66 +35,70 @@ final class FedStates implements Rendezvous.Store {
   private static final int TRIM_EPOCHS = 256;
 
   private final Map<Key, List<Change>> changes = new HashMap<>();
+  private final Agenda agenda;
   private final IntSet nodesHeard = new IntOpenHashSet();
+  private final List<Fed> fresh = new ArrayList<>();
   private long count;
   private long newest;
   private long first;
 
+  FedStates(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
   @Override
-  public void unpack(Answers fed, Run.Builder rows) {
-    Matches matches = fed.matches();
+  public void take(Matches matches) {
     for (int at = 0; at < matches.size(); at++) {
       // Most feeds begin by saying that all is off, which every obligation takes for granted.
       if (nodesHeard.add(matches.node(at)) && matches.value(at) == Feed.RESET + Matches.OFF) {
         continue;
       }
-      rows.add(
-          matches.keyHigh(at),
-          matches.keyLow(at),
-          matches.epoch(at),
-          matches.node(at),
-          (int) matches.value(at),
-          null);
+      int value = (int) matches.value(at);
+      var change =
+          new Change(matches.epoch(at), value >= Feed.RESET, matches.node(at), value % Feed.RESET);
+      fresh.add(new Fed(new Key(matches.keyHigh(at), matches.keyLow(at)), change));
     }
   }
 
   @Override
-  public long filedHigh(long keyHigh) {
-    return keyHigh;
-  }
-
-  @Override
-  public boolean concernsAll(Run run) {
-    return run.find(ALL_KEYS.high, ALL_KEYS.low, 0) >= 0;
-  }
-
-  @Override
-  public void meet(RoutedBatch batch, int row, Run run) {
-    for (Change change : inOrder(changesIn(run, ALL_KEYS), changesIn(run, keyOf(batch, row)))) {
-      tell(batch, row, change);
+  public void join(Watches watches) {
+    for (Fed fed : fresh) {
+      tellWatches(watches, fed.key, fed.change);
+      if (first < Epochs.FOREVER) {
+        changes.computeIfAbsent(fed.key, _ -> new ArrayList<>(2)).add(fed.change);
+        count++;
+        newest = Math.max(newest, fed.change.epoch);
+      }
+    }
+    fresh.clear();
+    for (int watch = watches.linked(); watch < watches.size(); watch++) {
+      lookUp(watches, watch);
     }
   }
 
-  @Override
-  public void keep(Run run) {
-    for (int row = 0; row < run.size() && first < Epochs.FOREVER; row++) {
-      changes
-          .computeIfAbsent(new Key(run.high(row), run.low(row)), _ -> new ArrayList<>(2))
-          .add(changeAt(run, row));
-      count++;
-      newest = Math.max(newest, run.epoch(row));
+  private void tellWatches(Watches watches, Key key, Change change) {
+    if (change.isReset) {
+      for (int watch = 0; watch < watches.linked(); watch++) {
+        tell(watches, watch, change);
+      }
+      return;
+    }
+    for (int watch = watches.find(watches.head(key.high), key.high, key.low);
+        watch != Watches.NONE;
+        watch = watches.find(watches.next(watch), key.high, key.low)) {
+      tell(watches, watch, change);
     }
   }
 
-  @Override
-  public void lookUp(RoutedBatch batch, IntList rows) {
-    for (int i = 0; i < rows.size(); i++) {
-      int row = rows.getInt(i);
-      Map<Integer, Integer> values = new HashMap<>();
-      for (Change change : inForceFrom(batch.rows().from(row), historyOf(keyOf(batch, row)))) {
-        if (alters(change, values)) {
-          tell(batch, row, change);
-        }
+  private void lookUp(Watches watches, int watch) {
+    List<Change> history = historyOf(new Key(watches.high(watch), watches.low(watch)));
+    if (history.isEmpty()) {
+      return;
+    }
+    Map<Integer, Integer> values = new HashMap<>();
+    for (Change change : inForceFrom(watches.from(watch), history)) {
+      if (alters(change, values)) {
+        tell(watches, watch, change);
       }
     }
   }
@@ -169,9 +171,12 @@ final class FedStates implements Rendezvous.Store {
     return change.value != (was == null ? Matches.OFF : was);
   }
 
-  private static void tell(RoutedBatch batch, int row, Change change) {
-    if (change.epoch <= batch.rows().to(row) && batch.isAbout(row, change.node)) {
-      batch.findings().add(row, change.node, change.epoch, change.value, Values.NONE);
+  private void tell(Watches watches, int watch, Change change) {
+    if (change.epoch <= watches.to(watch)
+        && watches.isAbout(watch, change.node)
+        && !watches.batch(watch).hasEnded()) {
+      watches.batch(watch).addFed(watches.row(watch), change.node, change.epoch, change.value);
+      agenda.wake(watches.batch(watch));
     }
   }
 
@@ -180,24 +185,5 @@ final class FedStates implements Rendezvous.Store {
     all.addAll(own);
     all.sort(ORDER);
     return all;
-  }
-
-  private static List<Change> changesIn(Run run, Key key) {
-    List<Change> found = new ArrayList<>();
-    for (int row = run.find(key.high, key.low, 0);
-        row >= 0 && run.has(row, key.high, key.low);
-        row++) {
-      found.add(changeAt(run, row));
-    }
-    return found;
-  }
-
-  private static Change changeAt(Run run, int row) {
-    int value = run.position(row);
-    return new Change(run.epoch(row), value >= Feed.RESET, run.node(row), value % Feed.RESET);
-  }
-
-  private static Key keyOf(RoutedBatch batch, int row) {
-    return new Key(batch.rows().keyHigh(row), (int) batch.rows().keyLow(row));
   }
 }

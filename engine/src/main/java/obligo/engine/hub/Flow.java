@@ -79,19 +79,33 @@ final class Flow {
     this.opener = opener;
   }
 
+  /** Gives a row to the rendezvous, if that serves its place and its window already. */
+  boolean offer(RoutedBatch batch, int row, Members place, boolean readsFields) {
+    boolean isTaken = current != null && current.offer(batch, row, place, readsFields);
+    saved += isTaken ? place.nodes.length : 0;
+    return isTaken;
+  }
+
+  void join() {
+    if (current != null) {
+      current.join();
+    }
+    retired.forEach(Rendezvous::join);
+  }
+
   /** Gives these rows of a batch, which have one place, to a rendezvous, or has them forwarded. */
-  void route(RoutedBatch batch, IntList ofFlow) {
+  void route(RoutedBatch batch, IntList ofFlow, Members place, boolean readsFields) {
     // Nodes may have had nothing to say for a while, and a window may begin far in the future.
     long newest = agenda.newestEpoch();
     long asked = Math.max(present, firstEpoch(batch.rows(), ofFlow));
     present = newest < 0 ? asked : Math.clamp(asked, newest, newest + 2 * TRIAL_EPOCHS);
-    IntList rest = offer(batch, ofFlow, present - LATE_EPOCHS);
+    IntList rest = offer(batch, ofFlow, place, readsFields, present - LATE_EPOCHS);
     if (!rest.isEmpty() && isWorthFeeding(batch.rows(), rest)) {
       retire();
       current = opener.get();
       trial = new Trial(present, 0, 0);
       saved = 0;
-      rest = offer(batch, rest, 0);
+      rest = offer(batch, rest, place, readsFields, 0);
     }
     rest.forEach(row -> agenda.forward(batch, row));
   }
@@ -103,19 +117,18 @@ final class Flow {
   /** Joins what has been fed, keeps at most so many bytes of it, and ends what does not pay. */
   void tend(long mostBytes) {
     long newest = agenda.newestEpoch();
+    join();
     if (sample != null && sample.isReady(newest)) {
       feedRate = sample.finish();
       sample = null;
     }
     if (current != null) {
-      current.join();
       current.trim(newest - LATE_EPOCHS - longestPast, mostBytes);
       if (newest - trial.start >= TRIAL_EPOCHS) {
         judge(current, newest);
       }
     }
     for (Rendezvous rendezvous : retired) {
-      rendezvous.join();
       rendezvous.trim(newest, 0);
       if (rendezvous.isIdle()) {
         rendezvous.close();
@@ -129,7 +142,8 @@ final class Flow {
    *
    * @param earliest no new member is made to feed an earlier epoch
    */
-  private IntList offer(RoutedBatch batch, IntList offered, long earliest) {
+  private IntList offer(
+      RoutedBatch batch, IntList offered, Members place, boolean readsFields, long earliest) {
     if (current == null) {
       return offered;
     }
@@ -138,18 +152,9 @@ final class Flow {
     // New feeds begin earlier than need be, since obligations that read further back will follow.
     long margin = SPARE_EPOCHS + Math.min(Math.max(longestPast, present - from), LATE_EPOCHS);
     long start = Math.max(earliest, Math.min(from, present) - margin);
-    int[] members = rows.nodesOf(offered.getInt(0));
-    Group group = current.groupOf(members, Math.max(0, start));
-    IntList served = new IntArrayList(offered.size());
-    IntList rest = new IntArrayList();
-    for (int i = 0; i < offered.size(); i++) {
-      int row = offered.getInt(i);
-      (current.serves(group, rows.from(row)) ? served : rest).add(row);
-    }
-    if (!served.isEmpty()) {
-      current.add(batch, group, served);
-      saved += (long) served.size() * members.length;
-    }
+    current.include(place, Math.max(0, start));
+    IntList rest = new IntArrayList(offered);
+    rest.removeIf(row -> offer(batch, row, place, readsFields));
     return rest;
   }
 

@@ -2,153 +2,133 @@ package obligo.engine.hub;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.model.Epochs;
-import obligo.protocol.Answers;
-import obligo.protocol.Matches;
+import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What several owners ask in one round, gathered into one batch for each node. So a node hears from
  * a hub once in a round, however many owners have something to ask it.
+ *
+ * <pre>
+ * order | row 32 | node 32 | from 64 | to 64 | the reader's next order 64 |
+ * </pre>
  */
 final class Forwarding {
-  /** One owner's batch, with the nodes and the epochs that its forwarded rows need. */
-  private static final class Reader {
-    final int number;
-    final RoutedBatch batch;
-    final BitSet nodes = new BitSet();
-    long first = Epochs.FOREVER;
-    long last = -1;
+  private static final int WIDTH = 4;
+  private static final int NONE = -1;
 
-    Reader(int number, RoutedBatch batch) {
+  /** One owner's batch, with the nodes and the epochs that its forwarded rows need. */
+  final class Reader implements Legs.Leg {
+    private final int number;
+    private final BitSet nodes = new BitSet(ordersByNode.length);
+    private long first = Epochs.FOREVER;
+    private long last = -1;
+    private final int firstOrder = end;
+    private int lastOrder = end;
+
+    private Reader(int number) {
       this.number = number;
-      this.batch = batch;
+    }
+
+    Forwarding forwarding() {
+      return Forwarding.this;
+    }
+
+    @Override
+    public boolean asks(int node) {
+      return nodes.get(node);
+    }
+
+    @Override
+    public void release() {
+      batches[number] = null;
+      if (--open == 0) {
+        inquiries.forEach(Peers.Inquiry::cancel);
+      }
     }
   }
 
   private final Agenda agenda;
-  private final Int2ObjectMap<MergedBatch> byNode = new Int2ObjectLinkedOpenHashMap<>();
-  private final IdentityHashMap<RoutedBatch, Reader> readerOf = new IdentityHashMap<>();
+  private final Agenda.Era era;
+  private final List<RoutedBatch> unsent = new ArrayList<>();
+  private final List<Peers.Inquiry> inquiries = new ArrayList<>();
+  private @Nullable RoutedBatch[] batches = {};
+  private long[] orders = {};
+  private int[] ordersByNode = {};
+  private int end;
+  private int open;
 
-  /** A reader that needs no more leaves an empty place. */
-  private final List<@Nullable Reader> readers = new ArrayList<>();
-
-  Forwarding(Agenda agenda) {
+  Forwarding(Agenda agenda, Agenda.Era era) {
     this.agenda = agenda;
+    this.era = era;
   }
 
-  /**
-   * Has these nodes asked about a row. It is an error to ask one of them about it twice.
-   *
-   * @param first they are known to have nothing for it before this epoch
-   */
-  void add(RoutedBatch batch, int row, long first, int... nodes) {
-    Reader reader = readerOf.computeIfAbsent(batch, this::newReader);
-    reader.first = Math.min(reader.first, first);
-    reader.last = Math.max(reader.last, batch.rows().to(row));
-    for (int node : nodes) {
-      reader.nodes.set(node);
-      byNode.computeIfAbsent(node, MergedBatch::new).add(batch.rows(), row, reader.number);
+  /** It is an error to ask a node twice about one row and epoch. */
+  void add(RoutedBatch batch, int row, int node, long from, long to) {
+    if (batch.reader == null) {
+      batch.reader = new Reader(open++);
+      unsent.add(batch);
     }
-    agenda.charge(nodes.length);
-  }
-
-  private Reader newReader(RoutedBatch batch) {
-    readers.add(new Reader(readers.size(), batch));
-    return requireNonNull(readers.getLast());
+    Reader reader = batch.reader;
+    orders = LongArrays.grow(orders, end + WIDTH);
+    orders[end] = (long) row << Integer.SIZE | node;
+    orders[end + 1] = from;
+    orders[end + 2] = to;
+    orders[reader.lastOrder + 3] = end;
+    orders[end + 3] = NONE;
+    reader.lastOrder = end;
+    end += WIDTH;
+    ordersByNode = IntArrays.grow(ordersByNode, node + 1);
+    ordersByNode[node]++;
   }
 
   /** Asks the nodes. Nothing may be added afterwards. */
   void send(Peers peers) {
-    int[] members = byNode.keySet().intStream().sorted().toArray();
-    long[] firstEpochs = new long[members.length];
-    for (int member = 0; member < members.length; member++) {
-      firstEpochs[member] = byNode.get(members[member]).firstEpoch();
+    agenda.charge(end / WIDTH);
+    batches = unsent.toArray(RoutedBatch[]::new);
+    int[] members =
+        IntStream.range(0, ordersByNode.length).filter(node -> ordersByNode[node] > 0).toArray();
+    MergedBatch[] byNode = new MergedBatch[ordersByNode.length];
+    for (int node : members) {
+      byNode[node] = new MergedBatch(agenda, era.newBatch(node), batches, ordersByNode[node]);
     }
+    unsent.forEach(batch -> merge(batch, byNode));
+    orders = new long[0];
+    long[] firstEpochs =
+        IntStream.of(members).mapToLong(node -> byNode[node].finish().firstEpoch()).toArray();
     var group = new Group(agenda, members, firstEpochs);
-    List<Peers.Inquiry> inquiries = new ArrayList<>();
     for (int member = 0; member < members.length; member++) {
-      MergedBatch batch = byNode.get(members[member]);
-      var listener = new Member(group, member, batch, agenda.expectReply(batch));
-      inquiries.add(peers.ask(members[member], batch.finish(), listener));
+      int node = members[member];
+      byNode[node].enrol(group, member, agenda.expectReply(node, firstEpochs[member]));
+      inquiries.add(peers.ask(node, byNode[node].finish(), byNode[node]));
     }
-    for (int i = 0; i < readers.size(); i++) {
-      int number = i;
-      Reader reader = requireNonNull(readers.get(number));
-      reader
-          .batch
-          .legs()
-          .add(
-              group,
-              reader.first,
-              reader.last,
-              reader.nodes::get,
-              () -> {
-                readers.set(number, null);
-                if (!group.hasReaders()) {
-                  inquiries.forEach(Peers.Inquiry::cancel);
-                }
-              });
+    for (RoutedBatch batch : unsent) {
+      Reader reader = requireNonNull(batch.reader);
+      batch.legs().add(group, reader.first, reader.last, reader);
+      batch.reader = null;
     }
-    readerOf.clear();
+    unsent.clear();
   }
 
-  /** Passes one node's answers on to the owners who asked. */
-  private final class Member implements NodeListener {
-    private final Group group;
-    private final int member;
-    private final MergedBatch batch;
-    private @Nullable Runnable onFirstAnswer;
-
-    Member(Group group, int member, MergedBatch batch, Runnable onFirstAnswer) {
-      this.group = group;
-      this.member = member;
-      this.batch = batch;
-      this.onFirstAnswer = onFirstAnswer;
-    }
-
-    @Override
-    public void answered(Answers answers) {
-      if (onFirstAnswer != null) {
-        onFirstAnswer.run();
-        onFirstAnswer = null;
-      }
-      distribute(answers.matches());
-      answers.gaps().forEach(group::add);
-      long through = answers.coverage().through();
-      boolean isSatisfied = batch.isSatisfiedBy(answers);
-      agenda.noteEpoch(isSatisfied ? -1 : Math.min(Group.reachOf(answers), batch.lastEpoch()));
-      group.advance(member, through, isSatisfied ? -1 : Math.min(through, batch.lastEpoch()));
-    }
-
-    private void distribute(Matches matches) {
-      agenda.charge(1L + matches.size());
-      for (int match = 0; match < matches.size(); match++) {
-        for (int use = batch.firstUse(matches.obligation(match));
-            use != MergedBatch.NONE;
-            use = batch.nextUse(use)) {
-          Reader reader = readers.get(batch.readerOf(use));
-          if (reader != null) {
-            reader
-                .batch
-                .findings()
-                .add(
-                    batch.rowOf(use),
-                    matches.node(match),
-                    matches.epoch(match),
-                    matches.value(match),
-                    matches.report(match));
-            agenda.wake(reader.batch);
-          }
-        }
-      }
+  /** One batch's rows are read together, since most have left the cache by now. */
+  private void merge(RoutedBatch batch, MergedBatch[] byNode) {
+    Reader reader = requireNonNull(batch.reader);
+    Obligations rows = batch.rows();
+    for (int at = reader.firstOrder; at != NONE; at = (int) orders[at + 3]) {
+      int node = (int) orders[at];
+      int row = (int) (orders[at] >>> Integer.SIZE);
+      reader.nodes.set(node);
+      reader.first = Math.min(reader.first, orders[at + 1]);
+      reader.last = Math.max(reader.last, orders[at + 2]);
+      byNode[node].add(reader.number, rows, row, orders[at + 1], orders[at + 2]);
     }
   }
 }

@@ -39,7 +39,9 @@ final class GapSet {
   }
 
   void forEach(Consumer<Gap> visitor) {
-    gaps.forEach(visitor);
+    if (!gaps.isEmpty()) {
+      gaps.forEach(visitor);
+    }
   }
 
   void forgetBefore(long epoch) {

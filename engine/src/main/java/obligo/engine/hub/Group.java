@@ -3,7 +3,6 @@ package obligo.engine.hub;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import obligo.model.Epochs;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -14,6 +13,9 @@ import obligo.protocol.Gap;
  * the {@link Legs} of owners' batches.
  */
 final class Group {
+  /** Where its newest reader has it among its legs. */
+  int lastLeg;
+
   private final Agenda agenda;
   private final MergedCoverage coverage;
   private final List<Gap> gaps = new ArrayList<>(0);
@@ -81,10 +83,10 @@ final class Group {
   }
 
   /** The epoch through which some of the members have all answered, or an earlier one. */
-  long leastOf(IntPredicate isAsked) {
+  long leastOf(Legs.Leg leg) {
     long least = through();
     for (Coverage.Late late : late()) {
-      least = isAsked.test(late.node()) ? Math.min(least, late.through()) : least;
+      least = leg.asks(late.node()) ? Math.min(least, late.through()) : least;
     }
     return least;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import obligo.model.Epochs;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
@@ -18,26 +17,29 @@ import obligo.protocol.Gap;
  * <p>Every leg is looked at in every round, so what that reads lies in two arrays.
  */
 final class Legs {
-  /**
-   * @param isAsked which of the group's members the leg's rows are about
-   * @param release runs once the leg needs no more
-   */
-  private record Leg(IntPredicate isAsked, Runnable release) {}
+  interface Leg {
+    /** Whether the leg's rows are about this member of its group. */
+    boolean asks(int node);
+
+    /** The leg needs no more. */
+    void release();
+  }
 
   private static final int FIRST = 0;
   private static final int LAST = 1;
   private static final int WIDTH = 2;
+  private static final int SMALLEST = 8;
 
-  private Group[] groups = new Group[2];
-  private Leg[] legs = new Leg[2];
-  private long[] words = new long[2 * WIDTH];
+  private Group[] groups = new Group[SMALLEST];
+  private Leg[] legs = new Leg[SMALLEST];
+  private long[] words = new long[SMALLEST * WIDTH];
   private int size;
 
   /** The last epoch whose silence some leg has heard of, at some node. */
   private long lead = -1;
 
   /** Adds a leg that needs the epochs from {@code first} through {@code last}. */
-  void add(Group group, long first, long last, IntPredicate isAsked, Runnable release) {
+  void add(Group group, long first, long last, Leg leg) {
     if (size == groups.length) {
       groups = Arrays.copyOf(groups, 2 * size);
       legs = Arrays.copyOf(legs, 2 * size);
@@ -46,8 +48,20 @@ final class Legs {
     words[size * WIDTH + FIRST] = first;
     words[size * WIDTH + LAST] = last;
     groups[size] = group;
-    legs[size++] = new Leg(isAsked, release);
+    group.lastLeg = size;
+    legs[size++] = leg;
     group.addReader();
+  }
+
+  /** Makes a leg include more epochs. False unless it has the last that the group was given. */
+  boolean widen(Group group, long first, long last) {
+    int leg = group.lastLeg;
+    if (leg >= size || !groups[leg].equals(group)) {
+      return false;
+    }
+    words[leg * WIDTH + FIRST] = Math.min(first, words[leg * WIDTH + FIRST]);
+    words[leg * WIDTH + LAST] = Math.max(last, words[leg * WIDTH + LAST]);
+    return true;
   }
 
   void releaseAll() {
@@ -62,12 +76,12 @@ final class Legs {
       Group group = groups[leg];
       long last = words[leg * WIDTH + LAST];
       for (int i = 0; i < group.gaps().size(); i++) {
-        if (legs[leg].isAsked.test(group.gaps().get(i).node())) {
+        if (legs[leg].asks(group.gaps().get(i).node())) {
           gaps.accept(group.gaps().get(i));
         }
       }
       lead = Math.max(lead, Math.min(group.lead(), last));
-      if (group.through() >= last && group.leastOf(legs[leg].isAsked) >= last) {
+      if (group.through() >= last && group.leastOf(legs[leg]) >= last) {
         release(leg);
       }
     }
@@ -98,7 +112,7 @@ final class Legs {
     for (int node : nodes) {
       long least = Epochs.FOREVER;
       for (int leg = 0; leg < size; leg++) {
-        if (legs[leg].isAsked.test(node)) {
+        if (legs[leg].asks(node)) {
           least = Math.min(least, covered(leg, groups[leg].throughOf(node)));
         }
       }
@@ -115,7 +129,7 @@ final class Legs {
     told.late().forEach(was -> behind.put(was.node(), least));
     for (int leg = 0; leg < size; leg++) {
       for (Coverage.Late late : groups[leg].late()) {
-        if (legs[leg].isAsked.test(late.node())) {
+        if (legs[leg].asks(late.node())) {
           behind.merge(late.node(), Math.min(least, covered(leg, late.through())), Math::min);
         }
       }
@@ -141,12 +155,12 @@ final class Legs {
   }
 
   private void release(int leg) {
-    Runnable release = legs[leg].release;
+    Leg ended = legs[leg];
     groups[leg].removeReader();
     size--;
     groups[leg] = groups[size];
     legs[leg] = legs[size];
     System.arraycopy(words, size * WIDTH, words, leg * WIDTH, WIDTH);
-    release.run();
+    ended.release();
   }
 }

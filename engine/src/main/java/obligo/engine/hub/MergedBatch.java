@@ -1,152 +1,150 @@
 package obligo.engine.hub;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import obligo.model.Epochs;
-import obligo.planner.Need;
+import obligo.planner.Values;
 import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link Forwarding} asks one node. Equal obligations become one row, which has a chain of
- * <b>uses</b>: each names a reader, and a row of that reader's own batch.
+ * What a {@link Forwarding} asks one node, and the way back for its answers. Equal obligations
+ * become one row, which has a chain of <b>uses</b>: each names a reader, and a row of that reader's
+ * own batch. A row's first use has the row's number, and the others fill the array from its end.
  */
-final class MergedBatch {
-  static final int NONE = -1;
+final class MergedBatch implements NodeListener {
+  private static final int NONE = -1;
+  private static final int WIDTH = 3;
+  private static final int ROW = 1;
+  private static final int NEXT = 2;
+  private static final int[] NO_TABLE = {};
 
-  private static final int USE_WIDTH = 3;
-
-  private final int node;
+  private final Agenda agenda;
   private final Obligations merged;
-  private final IntArrayList firstUse = new IntArrayList();
-  private final IntArrayList uses = new IntArrayList();
+  private final @Nullable RoutedBatch[] readers;
+  private final int[] uses;
+  private int lastFreeUse;
 
   /** An open hash table of the rows, each plus one. */
-  private int[] table = new int[8];
+  private int[] table;
 
-  private long firstEpoch = Epochs.FOREVER;
-  private long lastEpoch = -1;
+  private @Nullable Group group;
+  private int member;
+  private @Nullable Runnable onFirstAnswer;
+  private long lastEpoch;
 
-  /** The rows that needed any one match, and have it. */
-  private final BitSet satisfied = new BitSet(0);
+  /** How many rows need no more, since they have their one match or are declined. */
+  private int satisfied;
 
-  MergedBatch(int node) {
-    this.node = node;
-    merged = new Obligations(new int[] {node});
+  /** It takes so many uses. A reader that needs no more leaves an empty place. */
+  MergedBatch(Agenda agenda, Obligations empty, @Nullable RoutedBatch[] readers, int count) {
+    this.agenda = agenda;
+    this.readers = readers;
+    merged = empty;
+    merged.reserve(count);
+    uses = new int[count * WIDTH];
+    lastFreeUse = count - 1;
+    table = new int[4 * Integer.highestOneBit(count)];
   }
 
-  int node() {
-    return node;
-  }
-
-  long firstEpoch() {
-    return firstEpoch;
-  }
-
-  long lastEpoch() {
-    return lastEpoch;
-  }
-
-  void add(Obligations rows, int row, int reader) {
-    if (rows.isPatient()) {
-      merged.setPatient();
-    }
-    if (rows.isDeclinable()) {
-      merged.setDeclinable();
-    }
-    if (rows.isUrgent()) {
-      merged.setUrgent();
-    }
-    int question = merged.number(rows.questions().get(rows.question(row)));
-    int at = find(question, rows, row);
+  void add(int reader, Obligations rows, int row, long from, long to) {
+    int at = find(rows, row, from, to);
     int shared = table[at] - 1;
+    int use;
     if (shared < 0) {
-      shared = copy(question, rows, row);
-      table[at] = shared + 1;
-      if (2 * merged.size() > table.length) {
-        grow();
-      }
+      use =
+          merged.add(
+              rows.questionOf(row),
+              rows.keyHigh(row),
+              rows.keyLow(row),
+              rows.arguments(row),
+              from,
+              to);
+      merged.setDueAtEnd(use, rows.isDueAtEnd(row));
+      table[at] = use + 1;
+      uses[use * WIDTH + NEXT] = NONE;
+    } else {
+      use = lastFreeUse--;
+      uses[use * WIDTH + NEXT] = uses[shared * WIDTH + NEXT];
+      uses[shared * WIDTH + NEXT] = use;
     }
-    int earlier = firstUse.set(shared, uses.size());
-    uses.add(reader);
-    uses.add(row);
-    uses.add(earlier);
+    uses[use * WIDTH] = reader;
+    uses[use * WIDTH + ROW] = row;
   }
 
-  /**
-   * The batch to ask. It is paced, since an owner's batch is covered only as far as all the nodes
-   * are that it asks about, whichever of its rows is due.
-   */
+  /** Nothing may be added afterwards. */
   Obligations finish() {
-    table = new int[0];
-    merged.setPaced();
+    table = NO_TABLE;
+    lastEpoch = merged.lastEpoch();
     return merged;
   }
 
-  /** Whether the batch has ended by its matches, which says nothing of how far the node is. */
-  boolean isSatisfiedBy(Answers answers) {
-    for (int match = 0; match < answers.matches().size(); match++) {
-      int row = answers.matches().obligation(match);
-      satisfied.set(row, merged.need(row) == Need.ANY || answers.matches().isDeclined(match));
+  /** Its answers are to be those of this member of a group. */
+  void enrol(Group of, int place, Runnable whenAnswered) {
+    group = of;
+    member = place;
+    onFirstAnswer = whenAnswered;
+  }
+
+  @Override
+  public void heardSilence(Coverage coverage) {
+    advance(coverage.through(), Math.min(coverage.through(), Epochs.MAX));
+  }
+
+  @Override
+  public void answered(Answers answers) {
+    distribute(answers.matches());
+    answers.gaps().forEach(requireNonNull(group)::add);
+    advance(answers.coverage().through(), Group.reachOf(answers));
+  }
+
+  private void advance(long through, long reach) {
+    if (onFirstAnswer != null) {
+      onFirstAnswer.run();
+      onFirstAnswer = null;
     }
-    return answers.isLast() && satisfied.cardinality() == merged.size();
+    // A batch that has ended by its matches says nothing of how far the node is.
+    boolean isTelling = through < Epochs.FOREVER || satisfied < merged.size();
+    agenda.noteEpoch(isTelling ? Math.min(reach, lastEpoch) : -1);
+    requireNonNull(group).advance(member, through, isTelling ? Math.min(through, lastEpoch) : -1);
   }
 
-  int firstUse(int row) {
-    return firstUse.getInt(row);
+  private void distribute(Matches matches) {
+    agenda.charge(1L + matches.size());
+
+    for (int match = 0; match < matches.size(); match++) {
+      boolean isLast = matches.isDeclined(match) || merged.needsAny(matches.obligation(match));
+      satisfied += isLast ? 1 : 0;
+      for (int use = matches.obligation(match); use != NONE; use = uses[use * WIDTH + NEXT]) {
+        RoutedBatch reader = readers[uses[use * WIDTH]];
+        if (reader != null) {
+          reader.add(uses[use * WIDTH + ROW], matches, match, isLast);
+          agenda.wake(reader);
+        }
+      }
+    }
   }
 
-  int readerOf(int use) {
-    return uses.getInt(use);
-  }
-
-  int rowOf(int use) {
-    return uses.getInt(use + 1);
-  }
-
-  int nextUse(int use) {
-    return uses.getInt(use + USE_WIDTH - 1);
-  }
-
-  private int copy(int question, Obligations rows, int row) {
-    int added =
-        merged.add(
-            question,
-            rows.keyHigh(row),
-            rows.keyLow(row),
-            rows.arguments(row),
-            rows.from(row),
-            rows.to(row));
-    firstUse.add(NONE);
-    firstEpoch = Math.min(firstEpoch, rows.from(row));
-    lastEpoch = Math.max(lastEpoch, rows.to(row));
-    return added;
-  }
-
-  private int find(int question, Obligations rows, int row) {
+  private int find(Obligations rows, int row, long from, long to) {
     int mask = table.length - 1;
-    long hash = rows.keyHigh(row) + 31 * (rows.from(row) + 31 * (rows.to(row) + 31L * question));
-    for (int at = (int) HashCommon.mix(hash + rows.arguments(row).hashCode()) & mask;
-        ;
-        at = (at + 1) & mask) {
+    long hash = rows.keyHigh(row) + 31 * (from + 31 * (to + 31L * rows.questionOf(row).hashCode()));
+    Values arguments = rows.arguments(row);
+    hash += arguments.isEmpty() ? 0 : arguments.hashCode();
+    for (int at = (int) HashCommon.mix(hash) & mask; ; at = (at + 1) & mask) {
       int known = table[at] - 1;
       if (known < 0
           || (merged.keyHigh(known) == rows.keyHigh(row)
               && merged.keyLow(known) == rows.keyLow(row)
-              && merged.question(known) == question
-              && merged.from(known) == rows.from(row)
-              && merged.to(known) == rows.to(row)
-              && merged.arguments(known).equals(rows.arguments(row)))) {
+              && merged.from(known) == from
+              && merged.to(known) == to
+              && merged.questionOf(known).equals(rows.questionOf(row))
+              && merged.arguments(known).equals(arguments))) {
         return at;
       }
-    }
-  }
-
-  private void grow() {
-    table = new int[4 * table.length];
-    for (int row = 0; row < merged.size(); row++) {
-      table[find(merged.question(row), merged, row)] = row + 1;
     }
   }
 }

@@ -1,21 +1,18 @@
 package obligo.engine.hub;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.engine.join.Run;
-import obligo.engine.join.Watches;
 import obligo.model.Epochs;
 import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
 import obligo.protocol.Feed;
 import obligo.protocol.Gap;
+import obligo.protocol.Matches;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +25,14 @@ import org.jspecify.annotations.Nullable;
  * kept, and a new row goes to the obligations that wait. Members need not keep step for that. A
  * late one only keeps obligations waiting, and is named in their coverage.
  */
-final class Rendezvous {
+final class Rendezvous implements Legs.Leg {
   /** The rows that have been fed, of an index or of a state. */
   interface Store {
-    /** Turns a member's answer into rows. */
-    void unpack(Answers fed, Run.Builder rows);
+    /** Takes a member's rows, which are new until the next join. */
+    void take(Matches fed);
 
-    /** The first word of the rows that an obligation with this key could match. */
-    long filedHigh(long keyHigh);
-
-    /** Whether a new run has rows that concern every obligation, whatever its key. */
-    boolean concernsAll(Run run);
-
-    /** Finds what a new run has for an obligation. */
-    void meet(RoutedBatch batch, int row, Run run);
-
-    void keep(Run run);
-
-    /** Finds what has been kept for some obligations. */
-    void lookUp(RoutedBatch batch, IntList rows);
+    /** Has the new rows meet the linked watches, and the new watches meet all rows. */
+    void join(Watches watches);
 
     /** The heap that the kept rows take, by estimate. */
     long bytes();
@@ -59,15 +45,20 @@ final class Rendezvous {
     long trim(long keepFrom, long mostBytes);
   }
 
+  private record FedGroup(Group group, int number) {}
+
   private final Store store;
   private final Agenda agenda;
   private final Peers peers;
   private final Feed feed;
   private final Map<Integer, Feeder> feeders = new LinkedHashMap<>();
-  private final Map<IntList, Group> groups = new HashMap<>();
+
+  /** By the number of their members. */
+  private @Nullable FedGroup[] groups = {};
+
   private final Watches watches = new Watches();
   private final GapSet gaps = new GapSet();
-  private final Run.Builder fresh = new Run.Builder();
+  private @Nullable RoutedBatch lastReader;
   private long first;
   private long epochsFed;
   private long rowsFed;
@@ -82,29 +73,25 @@ final class Rendezvous {
     this.store = store;
   }
 
-  /** A group as it is fed. Members that feed nothing yet are asked to, from this epoch on. */
-  Group groupOf(int[] members, long from) {
-    return groups.computeIfAbsent(
-        IntList.of(members),
-        _ -> {
-          List<Feeder> ofGroup = new ArrayList<>();
-          for (int node : members) {
-            ofGroup.add(feeders.computeIfAbsent(node, _ -> new Feeder(node, from)));
-          }
-          long[] firstEpochs = new long[members.length];
-          Arrays.fill(
-              firstEpochs, ofGroup.stream().mapToLong(each -> each.from).max().orElse(from));
-          var group = new Group(agenda, members, firstEpochs);
-          for (int member = 0; member < members.length; member++) {
-            ofGroup.get(member).enrol(group, member);
-          }
-          return group;
-        });
-  }
-
-  /** Whether it has all that a group's members have had from an epoch on. */
-  boolean serves(Group group, long from) {
-    return from >= Math.max(first, group.first());
+  /** Has the members that feed nothing yet do so, from this epoch on. */
+  void include(Members members, long from) {
+    if (members.number >= groups.length) {
+      groups = Arrays.copyOf(groups, 2 * members.number + 1);
+    }
+    if (groups[members.number] != null) {
+      return;
+    }
+    List<Feeder> ofGroup = new ArrayList<>();
+    for (int node : members.nodes) {
+      ofGroup.add(feeders.computeIfAbsent(node, _ -> new Feeder(node, from)));
+    }
+    long[] firstEpochs = new long[ofGroup.size()];
+    Arrays.fill(firstEpochs, ofGroup.stream().mapToLong(each -> each.from).max().orElse(from));
+    var group = new Group(agenda, members.nodes, firstEpochs);
+    for (int member = 0; member < ofGroup.size(); member++) {
+      ofGroup.get(member).enrol(group, member);
+    }
+    groups[members.number] = new FedGroup(group, watches.addGroup(group, members));
   }
 
   /** Whether it has had to forget epochs for want of room. */
@@ -138,42 +125,40 @@ final class Rendezvous {
     feeders.values().forEach(feeder -> feeder.inquiry.cancel());
   }
 
-  void add(RoutedBatch batch, Group group, IntList rows) {
-    store.lookUp(batch, rows);
-    gaps.forEach(batch::add);
-    var reader = new Reader(batch, group);
-    readers++;
-    long from = Epochs.FOREVER;
-    long to = -1;
-    for (int i = 0; i < rows.size(); i++) {
-      int row = rows.getInt(i);
-      from = Math.min(from, batch.rows().from(row));
-      to = Math.max(to, batch.rows().to(row));
-      if (reader.wants(row)) {
-        watches.add(store.filedHigh(batch.rows().keyHigh(row)), reader, row);
-      }
+  /** Takes a row, if it has all that the row's place has had in its window. */
+  boolean offer(RoutedBatch batch, int row, Members members, boolean readsFields) {
+    FedGroup fed = members.number < groups.length ? groups[members.number] : null;
+    long from = batch.rows().from(row);
+    if (fed == null || from < Math.max(first, fed.group.first())) {
+      return false;
     }
-    batch
-        .legs()
-        .add(
-            group,
-            from,
-            to,
-            _ -> true,
-            () -> {
-              reader.batch = null;
-              readers--;
-            });
-    agenda.charge(rows.size());
+    if (!batch.equals(lastReader)) {
+      lastReader = batch;
+      gaps.forEach(batch::add);
+    }
+    if (!batch.legs().widen(fed.group, from, batch.rows().to(row))) {
+      batch.legs().add(fed.group, from, batch.rows().to(row), this);
+      readers++;
+    }
+    watches.add(batch, row, fed.number, readsFields);
+    agenda.charge(1);
+    return true;
   }
 
-  /** Joins the rows that have come. This must be done before their coverage is published. */
+  @Override
+  public boolean asks(int node) {
+    return true;
+  }
+
+  @Override
+  public void release() {
+    readers--;
+  }
+
+  /** Joins what has come. This must be done before any coverage is published, or it is trimmed. */
   void join() {
-    if (fresh.size() > 0) {
-      Run run = fresh.build();
-      agenda.charge(store.concernsAll(run) ? watches.meetAll(run) : watches.probe(run));
-      store.keep(run);
-    }
+    store.join(watches);
+    watches.link();
   }
 
   void trim(long keepFrom, long mostBytes) {
@@ -212,47 +197,29 @@ final class Rendezvous {
 
     @Override
     public void answered(Answers fed) {
-      store.unpack(fed, fresh);
+      store.take(fed.matches());
       for (Gap gap : fed.gaps()) {
         gaps.add(gap, _ -> {});
         ownGroups.forEach(group -> group.add(gap));
       }
-      rowsFed += Math.max(1, fed.matches().size());
-      epochsFed += Group.reachOf(fed) - reach;
-      through = fed.coverage().through();
-      reach = Group.reachOf(fed);
+      advance(fed.coverage().through(), Group.reachOf(fed), fed.matches().size());
+    }
+
+    @Override
+    public void heardSilence(Coverage coverage) {
+      advance(coverage.through(), Math.min(coverage.through(), Epochs.MAX), 0);
+    }
+
+    private void advance(long covered, long reached, int rows) {
+      rowsFed += Math.max(1, rows);
+      epochsFed += reached - reach;
+      through = covered;
+      reach = reached;
       agenda.noteEpoch(reach);
       for (int i = 0; i < ownGroups.size(); i++) {
         ownGroups.get(i).advance(places.getInt(i), through, reach);
       }
-      agenda.charge(1L + fed.matches().size());
-    }
-  }
-
-  private final class Reader implements Watches.Watcher {
-    private final Group group;
-    private @Nullable RoutedBatch batch;
-
-    Reader(RoutedBatch batch, Group group) {
-      this.batch = batch;
-      this.group = group;
-    }
-
-    @Override
-    public boolean wants(int row) {
-      return batch != null && batch.findings().wants(row, group.least() + 1);
-    }
-
-    @Override
-    public long touch(int row) {
-      return batch == null ? 0 : batch.findings().touch(row);
-    }
-
-    @Override
-    public void meet(int row, Run run) {
-      RoutedBatch waiting = requireNonNull(batch);
-      store.meet(waiting, row, run);
-      agenda.wake(waiting);
+      agenda.charge(rows);
     }
   }
 }

@@ -1,20 +1,12 @@
 package obligo.engine.hub;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.List;
 import obligo.engine.join.DueEpochs;
-import obligo.engine.join.Findings;
-import obligo.engine.join.Run;
 import obligo.model.Epochs;
-import obligo.planner.Need;
-import obligo.planner.Query;
-import obligo.planner.Values;
 import obligo.protocol.Answerer.Reply;
+import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
@@ -23,36 +15,38 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's batch at a hub. */
 final class RoutedBatch {
+  /** Its part of the forwarding that has yet to be sent. */
+  Forwarding.@Nullable Reader reader;
+
   private final Obligations rows;
-  private final @Nullable Query[] queries;
   private final Reply reply;
-  private final Findings findings;
+
   private final DueEpochs dueEpochs;
   private final Legs legs = new Legs();
-  private final GapSet gaps = new GapSet();
+
   private final Agenda.Era era;
 
-  /** Each row and node that has been asked because of what the node fed. */
-  private final LongSet asked = new LongOpenHashSet(0);
+  /** The rows that need no more matches, of those that nodes are asked about. */
+  private final long[] satisfied;
+
+  private int unsatisfied;
+  private @Nullable Findings findings;
+  private @Nullable BatchGaps gaps;
+
+  /** By row and node, from which epoch on a hot key has been asked about. */
+  private @Nullable Long2LongOpenHashMap asked;
 
   private Coverage told = Coverage.NOTHING;
   private long due;
 
-  private final BitSet closedNodes = new BitSet(0);
-  private boolean hasNewClose;
-
-  /** Whether all the nodes of some row have closed. */
-  private boolean hasClosedPlace;
-
   private boolean isAwake;
   private boolean ended;
 
-  /** It is given the queries of those of its questions that a rendezvous could answer. */
-  RoutedBatch(Obligations rows, @Nullable Query[] queries, Reply reply) {
-    this.queries = queries;
+  RoutedBatch(Obligations rows, Reply reply) {
     this.rows = rows;
     this.reply = reply;
-    findings = new Findings(rows);
+    satisfied = new long[Math.ceilDiv(rows.size(), Long.SIZE)];
+    unsatisfied = rows.size();
     era = Agenda.Era.of(rows);
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
@@ -66,35 +60,54 @@ final class RoutedBatch {
     return era;
   }
 
-  boolean isAbout(int row, int node) {
-    return Arrays.binarySearch(rows.nodesOf(row), node) >= 0;
+  /** False if that node has been asked about the rest of that row's window before. */
+  boolean noteAsked(int row, int node, long from) {
+    if (askedFrom(row, node) < Epochs.FOREVER) {
+      return false;
+    }
+    asked = asked == null ? new Long2LongOpenHashMap() : asked;
+    asked.put((long) row << Integer.SIZE | node, from);
+    return true;
   }
 
-  /** Whether a row that a rendezvous serves reads more of an event than its key. */
-  boolean needsEvents(int row) {
-    return Run.needsEvents((Query.Events) requireNonNull(queries[rows.question(row)]));
+  long askedFrom(int row, int node) {
+    return asked == null
+        ? Epochs.FOREVER
+        : asked.getOrDefault((long) row << Integer.SIZE | node, Epochs.FOREVER);
   }
 
-  /** False if that node has been asked about that row before. */
-  boolean noteAsked(int row, int node) {
-    return asked.add((long) row << Integer.SIZE | node);
+  boolean isSatisfied(int row) {
+    return (satisfied[row / Long.SIZE] >>> row & 1) != 0;
   }
 
-  /** Adds a count, to the last match if that is of the same epoch and nodes do not matter. */
-  void count(int row, int node, long epoch, long count) {
-    Matches matches = findings.matches();
-    int last = matches.size() - 1;
-    if (last >= 0
-        && matches.obligation(last) == row
-        && matches.epoch(last) == epoch
-        && rows.need(row) != Need.NODES) {
-      matches.addToCount(last, count);
-    } else {
-      findings.add(row, node, epoch, count, Values.NONE);
+  /** Adds a row of {@link Matches} that a feed has proved. */
+  void addFed(int row, int node, long epoch, long value) {
+    findings().add(row, node, epoch, value);
+  }
+
+  /** The same for a row that needs any one match. It is an error to give it another. */
+  void addOnlyMatch(int row, int node, long epoch) {
+    findings().add(row, node, epoch, 1);
+    unsatisfied--;
+  }
+
+  /** Adds one of a node's matches, unless its row needs no more. */
+  void add(int row, Matches told, int at, boolean isLast) {
+    if (isSatisfied(row)) {
+      return;
+    }
+    findings().add(row, told.node(at), told.epoch(at), told.value(at));
+    if (!told.report(at).isEmpty()) {
+      findings().reportOnLast(told.report(at));
+    }
+    if (isLast) {
+      satisfied[row / Long.SIZE] |= 1L << row;
+      unsatisfied--;
     }
   }
 
-  Findings findings() {
+  private Findings findings() {
+    findings = findings == null ? new Findings() : findings;
     return findings;
   }
 
@@ -115,7 +128,7 @@ final class RoutedBatch {
 
   /** Whether silence may call for an answer, when no node is beyond this epoch but closed ones. */
   boolean mayBeDue(long horizon) {
-    return due <= horizon || !closedNodes.isEmpty();
+    return due <= horizon || (gaps != null && gaps.hasClosedNode());
   }
 
   /** Takes a gap, of which another leg may have told all or some. */
@@ -123,19 +136,8 @@ final class RoutedBatch {
     if (Arrays.binarySearch(rows.nodes(), gap.node()) < 0) {
       return;
     }
-    if (gap.to() >= Epochs.FOREVER && !closedNodes.get(gap.node())) {
-      closedNodes.set(gap.node());
-      hasNewClose = true;
-    }
-    gaps.add(gap, fresh -> findings.add(fresh, 0));
-  }
-
-  private boolean hasClosedPlace() {
-    for (int row = 0; hasNewClose && !hasClosedPlace && row < rows.size(); row++) {
-      hasClosedPlace = IntStream.of(rows.nodesOf(row)).allMatch(closedNodes::get);
-    }
-    hasNewClose = false;
-    return hasClosedPlace;
+    gaps = gaps == null ? new BatchGaps(rows) : gaps;
+    gaps.add(gap);
   }
 
   /**
@@ -153,25 +155,39 @@ final class RoutedBatch {
     if (!reply.hasCredit()) {
       return false;
     }
-    if (findings.isCompleteAt(-1)) {
+    if (unsatisfied == 0) {
       legs.releaseAll();
     }
     Coverage coverage =
-        hasClosedPlace() ? legs.coverageByNode(told, rows.nodes()) : legs.coverage(told);
+        gaps != null && gaps.hasClosedPlace()
+            ? legs.coverageByNode(told, rows.nodes())
+            : legs.coverage(told);
     ended = coverage.least() == Epochs.FOREVER;
     if (ended) {
       legs.releaseAll();
     }
-    if (ended || findings.size() > 0 || isDue(coverage)) {
-      told = coverage;
-      due = dueEpochs.after(told.least());
-      reply.send(findings.take(coverage));
+    List<Gap> untold = gaps == null ? List.of() : gaps.take();
+    boolean hasNews = findings != null || !untold.isEmpty();
+    if (!hasNews && !ended && !isDue(coverage)) {
+      return true;
+    }
+    told = coverage;
+    due = dueEpochs.after(told.least());
+    if (hasNews) {
+      Matches matches = findings == null ? new Matches() : findings.toMatches(rows);
+      findings = null;
+      reply.send(new Answers(matches, untold, coverage));
+    } else {
+      reply.sendSilence(coverage);
     }
     return true;
   }
 
   /** Whether some node has passed a due epoch since the last answer. Both lists are in order. */
   private boolean isDue(Coverage coverage) {
+    if (told.late().isEmpty()) {
+      return coverage.through() > told.through() && coverage.through() >= due;
+    }
     int next = 0;
     for (Coverage.Late was : told.late()) {
       while (next < coverage.late().size() && coverage.late().get(next).node() < was.node()) {

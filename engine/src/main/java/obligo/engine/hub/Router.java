@@ -2,18 +2,19 @@ package obligo.engine.hub;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import obligo.planner.Plan;
 import obligo.planner.Query;
-import obligo.planner.QueryName;
 import obligo.protocol.Answerer;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,11 @@ public final class Router implements Answerer {
 
   private record Arrival(Obligations batch, Reply reply) {}
 
-  /** The rows of a batch that are routed together. Places are told apart by their arrays. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Route(Flow flow, int[] place) {}
+  /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
+  private record Route(Flow flow, Members place, boolean readsFields) {}
+
+  /** How a question about a group is answered. */
+  private record Way(Flow flow, boolean readsFields) {}
 
   private final Peers peers;
   private final int partition;
@@ -41,6 +44,8 @@ public final class Router implements Answerer {
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Map<FeedCatalogue.Entry, Flow> flowsByFeed = new LinkedHashMap<>();
 
+  private final Map<Question, Way> ways = new Object2ObjectOpenHashMap<>();
+  private final Members.Directory places = new Members.Directory();
   private long arrivedRows;
 
   /** The first step that found the oldest of the arrivals. */
@@ -148,39 +153,48 @@ public final class Router implements Answerer {
         route(arrival.batch, arrival.reply);
       }
     }
+    flowsByFeed.values().forEach(Flow::join);
     if (leftInRound == 0) {
       agenda.askNodes(peers);
     }
   }
 
   private void route(Obligations rows, Reply reply) {
-    @Nullable Query[] queries = new Query[rows.questions().size()];
-    @Nullable Flow[] flows = new Flow[queries.length];
-    for (int question = 0; question < queries.length; question++) {
-      QueryName name = rows.questions().get(question).query();
-      FeedCatalogue.Entry entry = feeds.entryOf(name);
-      if (entry != null) {
-        queries[question] = feeds.query(name);
-        flows[question] = flowsByFeed.computeIfAbsent(entry, this::newFlow);
-      }
-    }
-    var batch = new RoutedBatch(rows, queries, reply);
+    var batch = new RoutedBatch(rows, reply);
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
-    Map<Route, IntList> rowsByRoute = new LinkedHashMap<>();
+    Map<Route, IntList> unserved = new LinkedHashMap<>();
     for (int row = 0; row < rows.size(); row++) {
-      Flow flow = flows[rows.question(row)];
-      if (flow != null
-          && rows.nodesOf(row).length > 1
-          && KeyDigest.partition(rows.keyHigh(row), partitions) == partition) {
-        rowsByRoute
-            .computeIfAbsent(new Route(flow, rows.nodesOf(row)), _ -> new IntArrayList())
-            .add(row);
-      } else {
+      int[] nodes = rows.nodesOf(row);
+      boolean mayBeFed =
+          nodes.length > 1 && KeyDigest.partition(rows.keyHigh(row), partitions) == partition;
+      Way way = mayBeFed ? wayOf(rows.questionOf(row)) : null;
+      if (way == null) {
         agenda.forward(batch, row);
+        continue;
+      }
+      Members place = places.of(nodes);
+      if (!way.flow.offer(batch, row, place, way.readsFields)) {
+        unserved
+            .computeIfAbsent(new Route(way.flow, place, way.readsFields), _ -> new IntArrayList())
+            .add(row);
       }
     }
-    rowsByRoute.forEach((route, ofRoute) -> route.flow.route(batch, ofRoute));
+    unserved.forEach(
+        (route, ofRoute) -> route.flow.route(batch, ofRoute, route.place, route.readsFields));
+  }
+
+  private @Nullable Way wayOf(Question question) {
+    Way way = ways.get(question);
+    FeedCatalogue.Entry entry = way == null ? feeds.entryOf(question.query()) : null;
+    if (entry != null) {
+      boolean readsFields =
+          feeds.query(question.query()) instanceof Query.Events events
+              && (events.reportsEvents() || !events.filter().isEmpty());
+      way = new Way(flowsByFeed.computeIfAbsent(entry, this::newFlow), readsFields);
+      ways.put(question, way);
+    }
+    return way;
   }
 
   private Flow newFlow(FeedCatalogue.Entry entry) {
@@ -192,8 +206,8 @@ public final class Router implements Answerer {
   }
 
   private Rendezvous.Store storeFor(Feed feed) {
-    return feed.queries().getFirst() instanceof Query.Events events
-        ? new FedEvents(events.index(), agenda)
-        : new FedStates();
+    return feed.queries().getFirst() instanceof Query.Events
+        ? new FedEvents(agenda)
+        : new FedStates(agenda);
   }
 }
