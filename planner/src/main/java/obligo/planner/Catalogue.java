@@ -62,7 +62,7 @@ final class Catalogue {
   }
 
   private Request ofEvents(EventAtom atom, EventType trigger, @Nullable Report reported) {
-    AtomTests tests = new AtomTests(atom, key -> keySets.shorten(atom.type(), key));
+    AtomTests tests = new AtomTests(atom, key -> keySets.shorten(atom, key));
     Index index = index(atom.type(), tests.keyFields());
     var parameters =
         Parameters.of(trigger, new EventAtom(atom.type(), tests.filter(), new Place.Here()));
