@@ -80,7 +80,14 @@ public final class HubMonitor implements Hub {
     sessions =
         new Sessions(
             layout, self, wire, host, new Fingerprints(context.fingerprintBits()), context.meter());
-    router = new Router(sessions, layout.partitionOf(self), layout.partitions());
+
+    // It keeps as much of its members' keys as a settler would of its own.
+    router =
+        new Router(
+            sessions,
+            layout.partitionOf(self),
+            layout.partitions(),
+            () -> context.limits().ofSettler().get().indexBytes());
     membership = new Membership(layout, self, sessions);
     plans =
         new Plans(

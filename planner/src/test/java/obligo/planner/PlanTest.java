@@ -2,6 +2,11 @@ package obligo.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import obligo.language.Rules;
+import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +43,24 @@ class PlanTest {
         .singleElement()
         .extracting(Lookup::first, Lookup::last, Lookup::need)
         .containsExactly(first, last, need);
+  }
+
+  @Test
+  void aLargeGroupHasNoIndexByAQuantity() {
+    String rules =
+        """
+    event bid(id: int, price: int, lot: int)
+    rule r on b: bid at all expect not bid(id == b.id, price > b.price) at all
+      and bid(id == b.id) at all and bid(id == b.id, %1$s == b.%1$s) at all
+    """;
+    assertThat(indexesAmong(9, rules.formatted("price"))).hasSize(1);
+    assertThat(indexesAmong(9, rules.formatted("lot"))).hasSize(2);
+    assertThat(indexesAmong(8, rules.formatted("price"))).as("as stores have them").hasSize(2);
+  }
+
+  private static List<Index> indexesAmong(int nodes, String rules) {
+    var names = IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList();
+    return Plan.of(Rules.compile(rules, new Topology(names, Map.of()))).indexes();
   }
 
   @Test

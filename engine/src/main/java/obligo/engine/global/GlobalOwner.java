@@ -24,6 +24,7 @@ import obligo.planner.RulePlan;
 import obligo.protocol.Peers;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
 
 /** Owns a hub's share of the rules of {@code on epoch} and {@code on start}. */
 public final class GlobalOwner {
@@ -32,6 +33,8 @@ public final class GlobalOwner {
   private static final int WORK_A_STEP = 50_000;
 
   private record Name(int version, int number) {}
+
+  private record Declaration(long ended, boolean anyClosed, int version) {}
 
   private final Layout layout;
   private final int self;
@@ -43,6 +46,8 @@ public final class GlobalOwner {
   /** A rule that has had its turn goes to the back, so a costly one holds up no other for long. */
   private final SequencedMap<Name, GlobalRule> rules = new LinkedHashMap<>();
 
+  private @Nullable Declaration lastAsked;
+  private boolean hasNews;
   private int versionsSeen;
   private long workDone;
 
@@ -73,6 +78,11 @@ public final class GlobalOwner {
    * @param hasRoom whether the log has room for another epoch
    */
   public boolean declare(long ended, boolean anyClosed, BooleanSupplier hasRoom) {
+    var asked = new Declaration(ended, anyClosed, plans.rulebook().version());
+    if (asked.equals(lastAsked) && pending.next() > ended) {
+      return false;
+    }
+    lastAsked = asked;
     followVersions();
     pending.skipTo(Math.min(firstEpochWithInstances(), ended + 1));
     long last = Math.min(ended, pending.next() + EPOCHS_A_STEP);
@@ -118,6 +128,7 @@ public final class GlobalOwner {
   }
 
   private void add(GlobalRule rule) {
+    rule.whenWoken(() -> hasNews = true);
     rule.follow(plans);
     rules.put(new Name(rule.version, rule.number), rule);
   }
@@ -139,7 +150,7 @@ public final class GlobalOwner {
   }
 
   public boolean hasNews() {
-    return rules.values().stream().anyMatch(GlobalRule::hasNews);
+    return hasNews;
   }
 
   /** Judges some of the rules that have news. */
@@ -156,6 +167,7 @@ public final class GlobalOwner {
         rules.remove(entry.getKey());
       }
     }
+    hasNews = rules.values().stream().anyMatch(GlobalRule::hasNews);
     asker.flush();
   }
 

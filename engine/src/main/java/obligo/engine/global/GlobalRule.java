@@ -43,6 +43,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   private long lastChance = FOREVER;
   private boolean isAbandoned;
   private boolean hasNews = true;
+  private Runnable whenWoken = () -> {};
 
   GlobalRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
     this.version = version;
@@ -82,6 +83,11 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
 
   final void wake() {
     hasNews = true;
+    whenWoken.run();
+  }
+
+  final void whenWoken(Runnable action) {
+    whenWoken = action;
   }
 
   final boolean hasNews() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import obligo.model.Epochs;
+import obligo.model.Prefetch;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import obligo.protocol.Question;
@@ -57,6 +58,7 @@ final class Agenda {
     }
   }
 
+  private static final int BUNCH = 32;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
 
@@ -168,7 +170,7 @@ final class Agenda {
         wakeDueBatches(withGaps.isEmpty() ? newestEpoch : Epochs.FOREVER);
       }
       answerBatches();
-      withGaps.forEach(group -> group.gaps().clear());
+      withGaps.forEach(Group::forgetGaps);
       withGaps.clear();
     } while (dueMs == Long.MIN_VALUE);
     dueMs = awake.isEmpty() ? dueMs : Math.min(dueMs, nowMs + CREDIT_MS);
@@ -198,14 +200,26 @@ final class Agenda {
     }
   }
 
+  private static void prefetch(List<RoutedBatch> batches) {
+    long sum = 0;
+    for (RoutedBatch batch : batches) {
+      sum += batch.prefetch();
+    }
+    Prefetch.keep(sum);
+  }
+
   private void answerBatches() {
     List<RoutedBatch> woken = List.copyOf(awake);
     awake.clear();
-    for (RoutedBatch batch : woken) {
+    for (int i = 0; i < woken.size(); i++) {
+      if (i % BUNCH == 0) {
+        prefetch(woken.subList(i, Math.min(woken.size(), i + BUNCH)));
+      }
+      RoutedBatch batch = woken.get(i);
       if (!batch.answer()) {
         list(batch);
       }
-      if (batch.era().isUrgent() && !batch.hasEnded()) {
+      if (batch.isUrgent() && !batch.hasEnded()) {
         rounds.hurry();
       }
     }

@@ -20,6 +20,13 @@ final class Group {
   private final MergedCoverage coverage;
   private final List<Gap> gaps = new ArrayList<>(0);
   private final long first;
+
+  // These repeat what every reader looks at in every round, so that it lies in one object.
+  private long through;
+  private long lead;
+  private boolean isInStep = true;
+  private boolean hasGaps;
+
   private int readers;
   private boolean isAwake;
 
@@ -28,6 +35,8 @@ final class Group {
     this.agenda = agenda;
     first = Arrays.stream(firstEpochs).min().orElse(0);
     coverage = new MergedCoverage(members, firstEpochs, agenda);
+    through = first - 1;
+    lead = through;
   }
 
   /** The last epoch that a node's answer tells of. A close tells of its first one. */
@@ -46,11 +55,16 @@ final class Group {
 
   /** How far all its members have answered that are not {@link #late}. */
   long through() {
-    return coverage.published().through();
+    return through;
   }
 
   long least() {
-    return coverage.published().least();
+    return isInStep ? through : coverage.published().least();
+  }
+
+  /** Whether no member is late. */
+  boolean isInStep() {
+    return isInStep;
   }
 
   List<Coverage.Late> late() {
@@ -65,6 +79,15 @@ final class Group {
   /** Those that have been told since the last round. Every reader takes them in the next. */
   List<Gap> gaps() {
     return gaps;
+  }
+
+  boolean hasGaps() {
+    return hasGaps;
+  }
+
+  void forgetGaps() {
+    gaps.clear();
+    hasGaps = false;
   }
 
   void addReader() {
@@ -85,7 +108,8 @@ final class Group {
   /** The epoch through which some of the members have all answered, or an earlier one. */
   long leastOf(Legs.Leg leg) {
     long least = through();
-    for (Coverage.Late late : late()) {
+    for (int i = 0; !isInStep && i < late().size(); i++) {
+      Coverage.Late late = late().get(i);
       least = leg.asks(late.node()) ? Math.min(least, late.through()) : least;
     }
     return least;
@@ -93,24 +117,29 @@ final class Group {
 
   void add(Gap gap) {
     gaps.add(gap);
+    hasGaps = true;
     agenda.noteGap(this);
   }
 
   /** See {@link MergedCoverage#advance}. */
   void advance(int member, long through, long telling) {
     coverage.advance(member, through, telling);
+    lead = coverage.lead();
     wake();
   }
 
   /** The last epoch that some member has told of. */
   long lead() {
-    return coverage.lead();
+    return lead;
   }
 
   /** Has the members that do not soon pass an epoch listed as late. */
   void urge(long epoch) {
-    if (coverage.urge(epoch)) {
-      wake();
+    if (epoch > lead) {
+      lead = epoch;
+      if (coverage.urge(epoch)) {
+        wake();
+      }
     }
   }
 
@@ -130,6 +159,8 @@ final class Group {
   long publish(long nowMs) {
     isAwake = false;
     coverage.publish(nowMs, agenda.newestEpoch());
+    through = coverage.published().through();
+    isInStep = late().isEmpty();
     return coverage.deadlineMs();
   }
 }

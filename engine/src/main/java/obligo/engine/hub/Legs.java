@@ -64,6 +64,11 @@ final class Legs {
     return true;
   }
 
+  /** See {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return groups.length + words[0] + words[words.length / 2];
+  }
+
   void releaseAll() {
     while (size > 0) {
       release(size - 1);
@@ -75,7 +80,7 @@ final class Legs {
     for (int leg = size - 1; leg >= 0; leg--) {
       Group group = groups[leg];
       long last = words[leg * WIDTH + LAST];
-      for (int i = 0; i < group.gaps().size(); i++) {
+      for (int i = 0; group.hasGaps() && i < group.gaps().size(); i++) {
         if (legs[leg].asks(group.gaps().get(i).node())) {
           gaps.accept(group.gaps().get(i));
         }
@@ -97,7 +102,7 @@ final class Legs {
     boolean isInStep = told.late().isEmpty();
     for (int leg = 0; leg < size; leg++) {
       least = Math.min(least, covered(leg, groups[leg].through()));
-      isInStep &= groups[leg].late().isEmpty();
+      isInStep &= groups[leg].isInStep();
     }
     long through = Math.max(least, told.through());
     return new Coverage(through, isInStep ? List.of() : late(told, least, through));
@@ -128,7 +133,8 @@ final class Legs {
     SortedMap<Integer, Long> behind = new TreeMap<>();
     told.late().forEach(was -> behind.put(was.node(), least));
     for (int leg = 0; leg < size; leg++) {
-      for (Coverage.Late late : groups[leg].late()) {
+      for (int i = 0; !groups[leg].isInStep() && i < groups[leg].late().size(); i++) {
+        Coverage.Late late = groups[leg].late().get(i);
         if (legs[leg].asks(late.node())) {
           behind.merge(late.node(), Math.min(least, covered(leg, late.through())), Math::min);
         }

@@ -24,7 +24,7 @@ final class RoutedBatch {
   private final DueEpochs dueEpochs;
   private final Legs legs = new Legs();
 
-  private final Agenda.Era era;
+  private final boolean isUrgent;
 
   /** The rows that need no more matches, of those that nodes are asked about. */
   private final long[] satisfied;
@@ -47,7 +47,7 @@ final class RoutedBatch {
     this.reply = reply;
     satisfied = new long[Math.ceilDiv(rows.size(), Long.SIZE)];
     unsatisfied = rows.size();
-    era = Agenda.Era.of(rows);
+    isUrgent = rows.isUrgent();
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
   }
@@ -56,8 +56,20 @@ final class RoutedBatch {
     return rows;
   }
 
+  /** Reads what {@link #answer} will: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return legs.prefetch()
+        + told.through()
+        + dueEpochs.after(Epochs.FOREVER)
+        + (reply.isCancelled() ? 1 : 0);
+  }
+
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
   Agenda.Era era() {
-    return era;
+    return Agenda.Era.of(rows);
   }
 
   /** False if that node has been asked about the rest of that row's window before. */

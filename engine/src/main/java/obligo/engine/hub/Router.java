@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.protocol.Answerer;
@@ -38,7 +39,7 @@ public final class Router implements Answerer {
   private final Peers peers;
   private final int partition;
   private final int partitions;
-  private final long fedBytes;
+  private final LongSupplier room;
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
@@ -56,15 +57,15 @@ public final class Router implements Answerer {
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
-    this(peers, partition, partitions, DEFAULT_FED_BYTES);
+    this(peers, partition, partitions, () -> DEFAULT_FED_BYTES);
   }
 
   /** The same, with a bound on the heap that it takes to keep what members have fed. */
-  public Router(Peers peers, int partition, int partitions, long fedBytes) {
+  public Router(Peers peers, int partition, int partitions, LongSupplier room) {
     this.peers = peers;
     this.partition = partition;
     this.partitions = partitions;
-    this.fedBytes = fedBytes;
+    this.room = room;
     feeds = new FeedCatalogue(partition, partitions);
   }
 
@@ -137,6 +138,7 @@ public final class Router implements Answerer {
 
   /** If they are too large together, the largest gives way. */
   private void tendFlows() {
+    long fedBytes = room.getAsLong();
     long excess = flowsByFeed.values().stream().mapToLong(Flow::bytes).sum() - fedBytes;
     long largest = flowsByFeed.values().stream().mapToLong(Flow::bytes).max().orElse(0);
     long mostBytes = excess > 0 ? Math.max(largest / 2, largest - excess) : fedBytes;

@@ -137,9 +137,9 @@ final class Watches {
     words[watch * WIDTH + TO] = -1;
   }
 
-  /** Ends it if all its nodes have fed its window. */
+  /** Ends it if it has met all that its nodes have in its window. */
   void endIfOver(int watch) {
-    if (to(watch) >= 0 && to(watch) <= groups.get(group(watch)).least()) {
+    if (watch < linked && to(watch) <= groups.get(group(watch)).least()) {
       end(watch);
     }
   }

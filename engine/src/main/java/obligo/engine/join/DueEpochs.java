@@ -11,21 +11,30 @@ import obligo.protocol.Obligations;
  * due at its end, and every one of any other window.
  */
 public final class DueEpochs {
-  /** The ends of ranges that do not overlap, in ascending order. */
+  private static final long[] NONE = {};
+
+  /** If they all lie within 64 epochs, as most do, each is a bit. The highest is the last epoch. */
+  private final long bits;
+
+  private final long last;
+
+  /** Otherwise these are the ends of ranges that do not overlap, in ascending order. */
   private final long[] firsts;
 
   private final long[] lasts;
 
   public DueEpochs(Obligations batch) {
-    if (batch.isPaced()) {
-      firsts = new long[] {batch.firstEpoch()};
-      lasts = new long[] {batch.lastEpoch()};
+    last = batch.lastEpoch();
+    bits = bitsOf(batch);
+    if (bits != 0 || batch.isPaced()) {
+      firsts = bits != 0 ? NONE : new long[] {batch.firstEpoch()};
+      lasts = bits != 0 ? NONE : new long[] {last};
       return;
     }
     var ranges = new Long2LongAVLTreeMap();
     ranges.defaultReturnValue(-1);
     for (int row = 0; row < batch.size(); row++) {
-      long first = batch.isDueAtEnd(row) ? batch.to(row) : batch.from(row);
+      long first = firstOf(batch, row);
       if (ranges.get(first) < batch.to(row)) {
         ranges.put(first, batch.to(row));
       }
@@ -46,12 +55,35 @@ public final class DueEpochs {
 
   /** The first one after an epoch, or {@link Epochs#FOREVER}. */
   public long after(long epoch) {
-    int range = countThrough(lasts, epoch);
-    return range == lasts.length ? Epochs.FOREVER : Math.max(firsts[range], epoch + 1);
+    if (epoch >= last) {
+      return Epochs.FOREVER;
+    } else if (bits != 0) {
+      long later = last - epoch >= Long.SIZE ? bits : bits & -1L << (epoch - last);
+      return last - (Long.SIZE - 1) + Long.numberOfTrailingZeros(later);
+    }
+    int found = Arrays.binarySearch(lasts, epoch);
+    int range = found >= 0 ? found + 1 : -found - 1;
+    return Math.max(firsts[range], epoch + 1);
   }
 
-  private static int countThrough(long[] ascending, long epoch) {
-    int found = Arrays.binarySearch(ascending, epoch);
-    return found >= 0 ? found + 1 : -found - 1;
+  /** 0 if they do not fit. */
+  private static long bitsOf(Obligations batch) {
+    long lowest = batch.lastEpoch() - (Long.SIZE - 1);
+    if (batch.isPaced()) {
+      return batch.firstEpoch() < lowest ? 0 : -1L << (batch.firstEpoch() - lowest);
+    }
+    long bits = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      long first = firstOf(batch, row);
+      if (first < lowest) {
+        return 0;
+      }
+      bits |= -1L << (first - lowest) & -1L >>> (batch.lastEpoch() - batch.to(row));
+    }
+    return bits;
+  }
+
+  private static long firstOf(Obligations batch, int row) {
+    return batch.isDueAtEnd(row) ? batch.to(row) : batch.from(row);
   }
 }

@@ -103,7 +103,9 @@ class CoverageInvariantTest {
       journals = Stream.generate(this::trace).limit(4).toList();
       cluster = new TestCluster(PLAN, journals, hasPast ? 9 : 0, room());
       int partitions = random.nextBoolean() ? 1 : 1 + random.nextInt(3);
-      router = new Router(cluster, random.nextInt(partitions), partitions, room());
+      int partition = random.nextInt(partitions);
+      long fedBytes = room();
+      router = new Router(cluster, partition, partitions, () -> fedBytes);
       router.addPlan(PLAN);
     }
 
