@@ -3,6 +3,7 @@ package obligo.engine.hub;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 import obligo.model.Epochs;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
@@ -37,8 +38,8 @@ final class MergedBatch implements NodeListener {
   private @Nullable Runnable onFirstAnswer;
   private long lastEpoch;
 
-  /** How many rows need no more, since they have their one match or are declined. */
-  private int satisfied;
+  /** The rows that need no more, since they have their one match or are declined. */
+  private final BitSet satisfied;
 
   /** It takes so many uses. A reader that needs no more leaves an empty place. */
   MergedBatch(Agenda agenda, Obligations empty, @Nullable RoutedBatch[] readers, int count) {
@@ -48,6 +49,7 @@ final class MergedBatch implements NodeListener {
     merged.reserve(count);
     uses = new int[count * WIDTH];
     lastFreeUse = count - 1;
+    satisfied = new BitSet(count);
     table = new int[4 * Integer.highestOneBit(count)];
   }
 
@@ -108,7 +110,7 @@ final class MergedBatch implements NodeListener {
       onFirstAnswer = null;
     }
     // A batch that has ended by its matches says nothing of how far the node is.
-    boolean isTelling = through < Epochs.FOREVER || satisfied < merged.size();
+    boolean isTelling = through < Epochs.FOREVER || satisfied.cardinality() < merged.size();
     agenda.noteEpoch(isTelling ? Math.min(reach, lastEpoch) : -1);
     requireNonNull(group).advance(member, through, isTelling ? Math.min(through, lastEpoch) : -1);
   }
@@ -118,7 +120,9 @@ final class MergedBatch implements NodeListener {
 
     for (int match = 0; match < matches.size(); match++) {
       boolean isLast = matches.isDeclined(match) || merged.needsAny(matches.obligation(match));
-      satisfied += isLast ? 1 : 0;
+      if (isLast) {
+        satisfied.set(matches.obligation(match));
+      }
       for (int use = matches.obligation(match); use != NONE; use = uses[use * WIDTH + NEXT]) {
         RoutedBatch reader = readers[uses[use * WIDTH]];
         if (reader != null) {

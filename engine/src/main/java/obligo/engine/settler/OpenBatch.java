@@ -2,12 +2,12 @@ package obligo.engine.settler;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.engine.join.DueEpochs;
 import obligo.model.Epochs;
 import obligo.protocol.Answerer.Reply;
 import obligo.protocol.Answerer.Watermark;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.DueEpochs;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;

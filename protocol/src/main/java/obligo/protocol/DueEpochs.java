@@ -1,10 +1,9 @@
-package obligo.engine.join;
+package obligo.protocol;
 
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import obligo.model.Epochs;
-import obligo.protocol.Obligations;
 
 /**
  * The epochs in which silence may decide something for a batch: the last one of a window that is
