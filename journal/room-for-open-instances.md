@@ -20,6 +20,8 @@ We weighed stopping the declaration of epochs, which is simpler but stops every 
 
 With no reserve, a rule whose instances were three times the estimate filled nearly all the room without overflowing it. A small rule beside it was then 20 epochs late. Heavy rules must now leave a quarter, and are evicted if they leave under an eighth.
 
+Several rules of one event that read one obligation with more matches than the room were evicted, opened again together, and evicted for ever. A slab or job with one instance of each rule now counts as an eighth of the room at most.
+
 ## Not done
 
 - States cannot wait in the journal, and have no bound (H81).

@@ -44,6 +44,9 @@ public final class NodeMonitor implements Monitor {
   /** It looks so often whether a throttle or a pause has been lifted. */
   private static final int REVIEW_EVERY_MS = 250;
 
+  /** The owner has one part in so many of its budget while the settler has work left. */
+  private static final int OWNERS_PART = 8;
+
   private final MonitorContext context;
   private final int hub;
   private final SavedEpochs journal;
@@ -174,7 +177,9 @@ public final class NodeMonitor implements Monitor {
         transport.lacksCredit(nowMs) || lasting.holdsUpABacklog()
             ? started
             : context.throttle().allow(started, journal.next());
-    isLeft |= leased.step(end, nowMs);
+    // A node that falls behind should make only its own instances late.
+    int budget = context.limits().workAStep();
+    isLeft |= leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);
     release.step(() -> lowWatermark(leased, lasting), nowMs);
     tellTheHub();
     if (!isLeft) {
@@ -259,6 +264,11 @@ public final class NodeMonitor implements Monitor {
   @Override
   public boolean isCatchingUp() {
     return owner != null && owner.isRecovering();
+  }
+
+  @Override
+  public boolean postponesInstances() {
+    return owner != null && !producer.pending().postponed().isEmpty();
   }
 
   @Override

@@ -40,6 +40,9 @@ public final class EventOwner {
   /** A node counts as behind once an answer is overdue by so many epochs. */
   private static final int OVERDUE_EPOCHS = 5;
 
+  /** Each run of postponed epochs takes room in the log too. */
+  private static final int MOST_POSTPONED_RUNS = 1_000;
+
   /** The entries of an epoch that have yet to go to a job. */
   private static final class Owed {
     final long epoch;
@@ -114,9 +117,9 @@ public final class EventOwner {
    * Gives new epochs, old ones and judging a budget of work each. Returns whether any is left.
    *
    * @param end the first epoch whose instances may not be started yet
+   * @param budget for each of those
    */
-  public boolean step(long end, long nowMs) {
-    int budget = limits.workAStep();
+  public boolean step(long end, int budget, long nowMs) {
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
@@ -200,14 +203,18 @@ public final class EventOwner {
       return 0;
     } else if (pending.firstIncomplete() < end && (pending.restFrom() == 0 || mayAddSlice)) {
       return declare(read(pending.firstIncomplete()), end, nowMs);
-    } else if (pending.mayResume() && !isRecovering() && canRead(pending.postponed().first())) {
+    } else if (pending.mayResume()
+        && !postpones()
+        && !isRecovering()
+        && canRead(pending.postponed().first())) {
       return resumePostponed(read(pending.postponed().first()), nowMs);
     }
     return 0;
   }
 
   private long declare(Batch epoch, long end, long nowMs) {
-    Selection selection = pending.selectionFor(/* wouldPostpone= */ false);
+    Selection selection =
+        pending.selectionFor(pending.postponed().runs() >= MOST_POSTPONED_RUNS || postpones());
     if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
       producer.writeNews(nowMs);
     }
@@ -222,7 +229,14 @@ public final class EventOwner {
     return 1L + epoch.events().size();
   }
 
-  /** This core postpones nothing, but a stored pending set may have postponed epochs. */
+  /**
+   * Whether epochs are declared without their rules that have no deadline. No epoch need ever free
+   * the log's room that those take, so all other rules would stop.
+   */
+  private boolean postpones() {
+    return producer.logIsShort() && paths.areMostlyEndless();
+  }
+
   private long resumePostponed(Batch epoch, long nowMs) {
     producer.writeNews(nowMs);
     owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), limits.instancesASlice()));

@@ -85,8 +85,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return firstEpoch;
   }
 
-  @Override
-  public int size() {
+  int size() {
     return rows.size();
   }
 

@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +18,8 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
+import obligo.model.Epochs;
+import obligo.verdicts.pending.PendingInstances;
 
 /**
  * Everywhere that a node's open instances are held in the heap: live, in jobs, parked, or held back
@@ -35,12 +38,15 @@ final class Paths {
   private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
+  private final PendingInstances pending;
   private final CatchUpLimits limits;
   private int versionSeen;
   private long reviewAtMs = Long.MIN_VALUE;
   private long turn;
   private long handedOverBefore;
   private long nowMs;
+  private long endlessCountedMs = Long.MIN_VALUE;
+  private long endless;
 
   /** How often turns have ended since nothing was held. */
   private int turnsEnded;
@@ -48,6 +54,7 @@ final class Paths {
   Paths(OwnerContext owner, Handover durable) {
     this.durable = durable;
     plans = owner.plans();
+    pending = owner.pending();
     limits = owner.limits();
     lanes = owner.lanes();
     jobs = new Jobs(owner);
@@ -188,6 +195,28 @@ final class Paths {
   /** How many instances have lately asked about epochs before this one, and have no verdict yet. */
   long backlog(long epoch) {
     return jobs.backlog(epoch) + live.backlog(epoch, nowMs - limits.graceMs());
+  }
+
+  /** Whether most open instances had no deadline, when they were lately counted. */
+  boolean areMostlyEndless() {
+    if (nowMs >= endlessCountedMs + limits.graceMs()) {
+      endlessCountedMs = nowMs;
+      var counts = new Object2LongOpenHashMap<SlowLanes.Rule>();
+      holders()
+          .forEach(
+              each ->
+                  each.forEachOpen(
+                      (rule, _) -> counts.addTo(new SlowLanes.Rule(each.version(), rule), 1)));
+      held.forEach(counts::addTo);
+      counts
+          .keySet()
+          .removeIf(
+              rule ->
+                  Plans.allLookups(plans.version(rule.version()).rule(rule.number()))
+                      .allMatch(lookup -> lookup.last() < Epochs.FOREVER));
+      endless = counts.values().longStream().sum();
+    }
+    return 2 * endless > pending.openInstances();
   }
 
   long firstOpenEpoch() {

@@ -131,8 +131,7 @@ final class Slab implements InstanceHolder {
     readers = new int[batches.length];
   }
 
-  @Override
-  public int size() {
+  int size() {
     return size;
   }
 

@@ -13,9 +13,6 @@ public interface InstanceHolder {
 
   int version();
 
-  /** How many instances it has had. */
-  int size();
-
   int open();
 
   /** The heap that it takes with its triggers and answers, by estimate. */

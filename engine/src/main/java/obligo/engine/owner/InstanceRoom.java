@@ -46,6 +46,8 @@ public final class InstanceRoom {
   private long instances;
   private long countedBytes;
   private long countedAtMs;
+  private long evictedAtMs = Long.MIN_VALUE;
+  private boolean hasJustEvicted;
 
   /** Its share may change, as when the process comes to lead another node. */
   public InstanceRoom(LongSupplier share) {
@@ -97,7 +99,9 @@ public final class InstanceRoom {
   /** Whether a rule may open enough instances to be worth reading their epoch for. */
   public boolean hasPlentyFor(Rule rule) {
     Use use = uses.get(rule);
-    return use == null || use.instances == 0 || use.bytes + use.bytes / 2 < freeFor(use);
+    return use == null
+        || (use.instances == 0 && !hasJustEvicted)
+        || Math.max(use.bytesEach, use.bytes + use.bytes / 2) < freeFor(use);
   }
 
   private long freeFor(Use use) {
@@ -123,6 +127,7 @@ public final class InstanceRoom {
       Consumer<OpenInstance> evicted) {
     long left = instances - holders.stream().mapToLong(InstanceHolder::open).sum();
     long oldByMs = nowMs - ageMs;
+    hasJustEvicted = evictedAtMs > oldByMs;
     long fewLeft = countedAtMs <= oldByMs ? 0 : instances / STALE_PART;
     if (limit == share.getAsLong()
         && left <= fewLeft
@@ -130,13 +135,15 @@ public final class InstanceRoom {
       return;
     }
     limit = share.getAsLong();
-    long taken = holders.stream().mapToLong(InstanceHolder::bytes).sum();
+    long taken = holders.stream().mapToLong(this::bytesOf).sum();
     if (taken > limit / RESERVED_PART || uses.keySet().stream().anyMatch(isHeld)) {
       count(holders, oldByMs);
       long ofHeavyRules =
           uses.values().stream().filter(this::isHeavy).mapToLong(use -> use.bytes).sum();
       if (taken > limit || Math.min(taken, ofHeavyRules) > limit - limit / RESERVED_PART / 2) {
         evict(holders, taken, evicted);
+        evictedAtMs = nowMs;
+        hasJustEvicted = true;
         count(holders, oldByMs);
       }
     } else {
@@ -148,8 +155,21 @@ public final class InstanceRoom {
     countedAtMs = nowMs;
   }
 
+  /**
+   * One with a single instance of each rule would only be opened again, so it never counts as
+   * large.
+   */
+  private long bytesOf(InstanceHolder holder) {
+    long bytes = holder.bytes();
+    long large = limit / RESERVED_PART / 2;
+    var rules = new BitSet();
+    if (bytes > large) {
+      holder.forEachOpen((rule, _) -> rules.set(rule));
+    }
+    return rules.cardinality() == holder.open() ? Math.min(bytes, large) : bytes;
+  }
+
   private void evict(List<InstanceHolder> holders, long taken, Consumer<OpenInstance> evicted) {
-    List<InstanceHolder> crowded = holders.stream().filter(this::isCrowded).toList();
     for (Use use : uses.values()) {
       use.bytesEach = Math.max(use.bytesEach, use.bytes / Math.max(1, use.instances));
       // Those that are evicted have not ended.
@@ -157,24 +177,14 @@ public final class InstanceRoom {
     }
     long excess = taken - (limit - limit / RESERVED_PART);
     for (InstanceHolder largest :
-        crowded.stream()
-            .sorted(Comparator.comparingLong(InstanceHolder::bytes).reversed())
+        holders.reversed().stream()
+            .sorted(Comparator.<InstanceHolder>comparingLong(this::bytesOf).reversed())
             .toList()) {
       if (excess > 0) {
-        excess -= largest.bytes();
+        excess -= bytesOf(largest);
         largest.evict(evicted);
       }
     }
-  }
-
-  /** Each rule may always have one instance, so a holder of only such would come back at once. */
-  private boolean isCrowded(InstanceHolder holder) {
-    var rules = new BitSet();
-    holder.forEachOpen((rule, _) -> rules.set(rule));
-    return holder.size() > 1
-        && rules.stream()
-            .mapToObj(rule -> uses.get(new Rule(holder.version(), rule)))
-            .anyMatch(use -> use != null && use.instances > 1);
   }
 
   private void count(List<InstanceHolder> holders, long oldByMs) {
@@ -198,7 +208,7 @@ public final class InstanceRoom {
   private void count(InstanceHolder holder, boolean isOld) {
     long[] parts = {0};
     holder.forEachOpen((_, matches) -> parts[0] += 1L + matches);
-    double bytesAPart = (double) holder.bytes() / (double) Math.max(1, parts[0]);
+    double bytesAPart = (double) bytesOf(holder) / (double) Math.max(1, parts[0]);
     holder.forEachOpen(
         (rule, matches) -> {
           Use use = uses.computeIfAbsent(new Rule(holder.version(), rule), _ -> new Use());

@@ -15,6 +15,7 @@ import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
+import obligo.engine.settler.SettlerLimits;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -31,7 +32,7 @@ class InstanceRoomTest {
 
   private static final long ROOM = 1 << 20;
 
-  /** The pending set, the sessions and the rules come on top of the room. */
+  /** The settler's index, the pending set, the sessions and the rules come on top of the room. */
   private static final long MOST_HEAP = 4 * ROOM;
 
   private static final String CANARY =
@@ -110,6 +111,20 @@ class InstanceRoomTest {
     assertThat(lateness).allMatch(epochs -> epochs <= 5);
   }
 
+  @Test
+  void rulesThatShareMoreMatchesThanTheRoomHoldsAreNotEvictedForEver() {
+    String formula = "distinct[-300,40](k of ack at b) == 30000";
+    VirtualCluster cluster = start(formula + " rule same on r: req at a expect " + formula);
+    run(
+        cluster,
+        400,
+        epoch -> events(0, 0, epoch == 300 ? 1 : 0),
+        epoch -> events(1, 100 * epoch, epoch < 300 ? 100 * epoch + 100 : 0));
+    assertThat(verdicts[Verdict.MET.ordinal()]).isEqualTo(2);
+    assertThat(lateness).allMatch(epochs -> epochs <= 5);
+    assertThat(cluster.leader(1).orElseThrow().monitor().workDone()).isLessThan(200_000);
+  }
+
   private void check(VirtualCluster cluster, Verdict verdict, int count) {
     assertThat(mostHeap).isLessThan(MOST_HEAP);
     assertThat(verdicts[verdict.ordinal()]).isEqualTo(count);
@@ -144,7 +159,8 @@ class InstanceRoomTest {
         new Conditions() {
           @Override
           public CatchUpLimits catchUpLimits() {
-            return CatchUpLimits.USUAL.withInstanceBytes(() -> ROOM);
+            return CatchUpLimits.USUAL.withRooms(
+                () -> ROOM, () -> SettlerLimits.USUAL.withIndexBytes(ROOM));
           }
         };
     var rules =
