@@ -10,6 +10,12 @@
   <artifactId>obligo-client</artifactId>
   <description>What a ledger or a subscriber embeds.</description>
 
+  <properties>
+    <!-- Applications embed this module, and may run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>

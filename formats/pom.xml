@@ -11,6 +11,9 @@
   <description>Batches, topologies and verdicts as JSON and as bytes.</description>
 
   <properties>
+    <!-- Applications embed this module, and may run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <!-- Jazzer prints a line for every class that it instruments. -->
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>

@@ -9,4 +9,10 @@
   </parent>
   <artifactId>obligo-model</artifactId>
   <description>The words that every other module shares: events, batches, topologies and verdicts.</description>
+
+  <properties>
+    <!-- Applications embed this module, and may run on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
 </project>

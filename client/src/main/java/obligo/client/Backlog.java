@@ -52,7 +52,8 @@ final class Backlog {
     List<byte[]> batches = new ArrayList<>();
     for (Entry entry : entries) {
       byte[] restate = entry.restate();
-      if (restate != null && (batches.isEmpty() || !Arrays.equals(batches.getLast(), restate))) {
+      if (restate != null
+          && (batches.isEmpty() || !Arrays.equals(batches.get(batches.size() - 1), restate))) {
         batches.add(restate);
       }
       batches.add(entry.bytes());

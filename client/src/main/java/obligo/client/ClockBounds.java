@@ -14,7 +14,7 @@ import obligo.model.BadInput;
  */
 public record ClockBounds(Duration skew, Duration step) {
   public ClockBounds {
-    if (skew.isNegative() || !step.isPositive()) {
+    if (skew.isNegative() || step.compareTo(Duration.ZERO) <= 0) {
       throw new BadInput("the skew of clocks must be zero or more, and their step more than zero");
     }
   }

@@ -58,7 +58,7 @@ public final class Ledger implements AutoCloseable {
    */
   public record Options(
       long bufferBytes, long keepBytes, boolean declaresLossAGap, LongConsumer latencyNanos) {
-    public static final Options DEFAULT = new Options(64 << 20, 8 << 20, false, _ -> {});
+    public static final Options DEFAULT = new Options(64 << 20, 8 << 20, false, unused -> {});
 
     public Options withBufferBytes(long bytes) {
       return new Options(bytes, keepBytes, declaresLossAGap, latencyNanos);
@@ -170,7 +170,7 @@ public final class Ledger implements AutoCloseable {
 
   public static Ledger open(Endpoints replicas, String node, Options options) {
     Ledger ledger = new Ledger(replicas, node, options);
-    Thread.ofPlatform().daemon().name("ledger-" + node).start(ledger::deliverAll);
+    Daemons.start("ledger-" + node, ledger::deliverAll);
     return ledger;
   }
 
@@ -361,8 +361,8 @@ public final class Ledger implements AutoCloseable {
           entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
         }
         Cut due = cut;
-        if (due != null && due.leavesOut(entries.getFirst())) {
-          leaveOut(entries.getFirst(), due.at, due.why);
+        if (due != null && due.leavesOut(entries.get(0))) {
+          leaveOut(entries.get(0), due.at, due.why);
         } else {
           deliver(
               entries.stream()
@@ -446,7 +446,7 @@ public final class Ledger implements AutoCloseable {
     entry.saved().completeExceptionally(refusal);
     synchronized (this) {
       backlog.dropOldest();
-      rest.reversed().forEach(each -> backlog.addFirst(new Encoded(each, codecs.batches).entry()));
+      putFirst(rest);
       sendSingly = 0;
       notifyAll();
     }
@@ -469,8 +469,12 @@ public final class Ledger implements AutoCloseable {
       cut = new Cut(wanted.isAfter(beginning) ? wanted : beginning, refusal);
     }
     noteLost(backlog.start().epoch() - 1);
-    for (Batch gap : empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP).reversed()) {
-      backlog.addFirst(new Encoded(gap, codecs.batches).entry());
+    putFirst(empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP));
+  }
+
+  private synchronized void putFirst(List<Batch> batches) {
+    for (int at = batches.size() - 1; at >= 0; at--) {
+      backlog.addFirst(new Encoded(batches.get(at), codecs.batches).entry());
     }
   }
 
@@ -525,7 +529,7 @@ public final class Ledger implements AutoCloseable {
   /** As few batches as it takes to end every epoch from a position through another epoch. */
   private static List<Batch> empty(Position from, long through, Batch.End end) {
     List<Batch> batches = new ArrayList<>();
-    for (Position at = from; at.epoch() <= through; at = batches.getLast().next()) {
+    for (Position at = from; at.epoch() <= through; at = batches.get(batches.size() - 1).next()) {
       long last = Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS);
       batches.add(new Batch(at.epoch(), at.offset(), List.of(), end, last, false, false));
     }

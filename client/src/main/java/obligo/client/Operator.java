@@ -23,7 +23,7 @@ public final class Operator {
 
   public Operator(Endpoints endpoints) {
     this.endpoints = endpoints;
-    this.next = endpoints.urls().getFirst();
+    this.next = endpoints.urls().get(0);
   }
 
   /** Gets a path, which may have a query, such as {@code /v1/nodes/r000/position}. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +46,7 @@ final class Seeker {
   }
 
   private final Endpoints endpoints;
-  private Consumer<String> onLoss = _ -> {};
+  private Consumer<String> onLoss = unused -> {};
   private final List<URI> processes;
   private final Consumer<String> whileFailing;
   private volatile Optional<ClockCheck> clock = Optional.empty();
@@ -55,7 +56,7 @@ final class Seeker {
   private volatile Runnable abandon = () -> {};
 
   Seeker(Endpoints endpoints) {
-    this(endpoints, _ -> {});
+    this(endpoints, unused -> {});
   }
 
   /** Tells {@code whileFailing} of each failure of a call that has gone on for some seconds. */
@@ -218,7 +219,7 @@ final class Seeker {
   private HttpResponse<InputStream> send(Call call, Duration silence) throws IOException {
     TimedBody body = new TimedBody(call.probePath().isPresent() ? MAX_SILENCE : call.silence());
     var request = call.request().uri(URI.create(processes.get(current) + call.path())).build();
-    var response = endpoints.http().sendAsync(request, _ -> body);
+    var response = endpoints.http().sendAsync(request, unused -> body);
     Runnable cancel =
         () -> {
           response.cancel(true);
@@ -252,7 +253,7 @@ final class Seeker {
       probeOthers(path, successor);
     }
     if (!response.isDone()) {
-      goTo(successor.resultNow());
+      goTo(successor.join());
       throw new HttpTimeoutException("no answer, and another process has taken over");
     }
   }
@@ -264,12 +265,12 @@ final class Seeker {
     List<URI> known = List.copyOf(processes);
     for (URI other : known) {
       if (!other.equals(known.get(current))) {
-        var _ =
+        var unused =
             probe(other, path, successor)
                 .thenAccept(
                     answer -> {
                       if (answer.statusCode() == 307 && !known.contains(redirectOf(answer))) {
-                        var _ = probe(redirectOf(answer), path, successor);
+                        var unusedToo = probe(redirectOf(answer), path, successor);
                       }
                     });
       }
@@ -280,7 +281,8 @@ final class Seeker {
       URI process, String path, CompletableFuture<URI> successor) {
     var request = endpoints.request().uri(URI.create(process + path)).timeout(PROBE_TIMEOUT);
     var probe = endpoints.http().sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
-    var _ = probe.thenApply(answer -> answer.statusCode() == 200 && successor.complete(process));
+    var unused =
+        probe.thenApply(answer -> answer.statusCode() == 200 && successor.complete(process));
     return probe;
   }
 
@@ -300,11 +302,11 @@ final class Seeker {
 
   private <T> T result(CompletableFuture<T> done) throws IOException {
     checkOpen();
-    if (done.isCompletedExceptionally()) {
-      Throwable cause = done.exceptionNow();
-      throw cause instanceof IOException failure ? failure : new IOException(cause);
+    try {
+      return done.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     }
-    return done.resultNow();
   }
 
   /**

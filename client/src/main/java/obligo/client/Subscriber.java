@@ -188,22 +188,25 @@ public final class Subscriber implements AutoCloseable {
     boolean gotSomewhere = false;
     try {
       while (!closed) {
-        switch (VerdictFrame.read(stream)) {
-          case Start start -> begin(start);
-          case Version version -> learn(version);
-          case Verdicts frame -> gotSomewhere |= take(frame, consumer);
-          case KeepAlive() -> gotSomewhere |= query.follow();
-          case Refusal(String reason) -> throw new CursorRefused(reason);
-          case Missing missing -> {
-            warn(missing.reason());
-            // Leaving any sooner could starve it of the partitions that are within reach.
-            if (gotSomewhere) {
-              return Stop.MISSING_A_PARTITION;
-            }
+        VerdictFrame frame = VerdictFrame.read(stream);
+        if (frame instanceof Start start) {
+          begin(start);
+        } else if (frame instanceof Version version) {
+          learn(version);
+        } else if (frame instanceof Verdicts verdicts) {
+          gotSomewhere |= take(verdicts, consumer);
+        } else if (frame instanceof KeepAlive) {
+          gotSomewhere |= query.follow();
+        } else if (frame instanceof Refusal refusal) {
+          throw new CursorRefused(refusal.reason());
+        } else if (frame instanceof Missing missing) {
+          warn(missing.reason());
+          // Leaving any sooner could starve it of the partitions that are within reach.
+          if (gotSomewhere) {
+            return Stop.MISSING_A_PARTITION;
           }
-          case End() -> {
-            return Stop.AT_ITS_END;
-          }
+        } else if (frame instanceof End) {
+          return Stop.AT_ITS_END;
         }
       }
       return Stop.AT_ITS_END;

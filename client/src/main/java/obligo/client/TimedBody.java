@@ -88,7 +88,7 @@ final class TimedBody extends InputStream implements BodySubscriber<InputStream>
 
   @Override
   public void close() {
-    var _ = subscription.thenAccept(Flow.Subscription::cancel);
+    var unused = subscription.thenAccept(Flow.Subscription::cancel);
     arrivals.add(new Failed(new IOException("closed")));
   }
 
@@ -104,14 +104,16 @@ final class TimedBody extends InputStream implements BodySubscriber<InputStream>
 
   private void await() throws IOException {
     try {
-      switch (arrivals.poll(silence.toNanos(), TimeUnit.NANOSECONDS)) {
-        case null -> throw new HttpTimeoutException("silent for " + silence.toMillis() + " ms");
-        case Failed(Throwable cause) -> throw new IOException(cause.getMessage(), cause);
-        case Ended() -> ended = true;
-        case Bytes(var buffers) -> {
-          unread.addAll(buffers);
-          subscription.join().request(1);
-        }
+      Arrival arrival = arrivals.poll(silence.toNanos(), TimeUnit.NANOSECONDS);
+      if (arrival == null) {
+        throw new HttpTimeoutException("silent for " + silence.toMillis() + " ms");
+      } else if (arrival instanceof Failed failed) {
+        throw new IOException(failed.cause.getMessage(), failed.cause);
+      } else if (arrival instanceof Bytes bytes) {
+        unread.addAll(bytes.buffers);
+        subscription.join().request(1);
+      } else {
+        ended = true;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

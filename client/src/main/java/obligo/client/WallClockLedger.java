@@ -36,7 +36,7 @@ public final class WallClockLedger implements AutoCloseable {
   /** When epoch 0 begins, and how long each lasts. All ledgers of a deployment must agree. */
   public record Timetable(Instant origin, Duration epochLength) {
     public Timetable {
-      if (!epochLength.isPositive()) {
+      if (epochLength.compareTo(Duration.ZERO) <= 0) {
         throw new BadInput("an epoch must have a length");
       }
     }
@@ -130,7 +130,7 @@ public final class WallClockLedger implements AutoCloseable {
               .formatted(check.lead().toSeconds()));
     }
     var started = new WallClockLedger(ledger, timetable, clock, bounds, Ticker.SYSTEM);
-    Thread.ofPlatform().daemon().name("ledger-clock").start(started::keepTime);
+    Daemons.start("ledger-clock", started::keepTime);
     return started;
   }
 
@@ -156,7 +156,7 @@ public final class WallClockLedger implements AutoCloseable {
       result = saved.copy();
       wait = untilBegunEverywhere(now);
     }
-    if (wait.isPositive()) {
+    if (wait.compareTo(Duration.ZERO) > 0) {
       ticker.sleep(wait);
     }
     return result;
@@ -170,7 +170,7 @@ public final class WallClockLedger implements AutoCloseable {
   public Restatement beginRestatement() {
     long open;
     synchronized (this) {
-      var _ = catchUp();
+      var unused = catchUp();
       open = ledger.position().epoch();
     }
     awaitEndOf(open);
@@ -187,7 +187,7 @@ public final class WallClockLedger implements AutoCloseable {
     var mine = new WaitingRestatement(List.copyOf(turningOn), new CompletableFuture<>());
     long open;
     synchronized (this) {
-      var _ = catchUp();
+      var unused = catchUp();
       // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
       if (!missedPart && events.isEmpty() && ledger.position().offset() == 0) {
         return restateOpenEpoch(turningOn);
@@ -297,7 +297,7 @@ public final class WallClockLedger implements AutoCloseable {
   private void awaitEndOf(long open) {
     ticker.sleep(untilEndOf(open));
     synchronized (this) {
-      var _ = catchUp();
+      var unused = catchUp();
       if (ledger.position().epoch() == open) {
         send(Batch.End.GAP); // The clock is behind, perhaps by much.
         needsRestate = true;
@@ -308,7 +308,7 @@ public final class WallClockLedger implements AutoCloseable {
 
   /** Each change of this epoch has been recorded, so its earlier events agree with these. */
   private synchronized CompletableFuture<Position> completeRestatement(List<Event> turningOn) {
-    var _ = catchUp();
+    var unused = catchUp();
     return restateOpenEpoch(turningOn);
   }
 
@@ -392,7 +392,7 @@ public final class WallClockLedger implements AutoCloseable {
       send(Batch.End.GAP);
     }
     if (ledger.position().epoch() < present) {
-      var _ = ledger.endThrough(present - 1, Batch.End.GAP);
+      var unused = ledger.endThrough(present - 1, Batch.End.GAP);
     }
     missedPart = true;
     needsRestate = true;
@@ -418,7 +418,7 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   private static void forward(CompletableFuture<Position> from, CompletableFuture<Position> to) {
-    var _ =
+    var unused =
         from.handle(
             (position, failure) ->
                 failure == null ? to.complete(position) : to.completeExceptionally(failure));

@@ -40,7 +40,7 @@ public final class AddedTypes {
     return retyped(
         batch,
         type -> type >= first.types().size(),
-        type -> codes.computeIfAbsent(type, _ -> codeOf(schema.type(type))));
+        type -> codes.computeIfAbsent(type, unused -> codeOf(schema.type(type))));
   }
 
   /** The number by which a journal names a type. */

@@ -96,7 +96,7 @@ public final class BatchBytes {
   }
 
   public Batch read(ByteReader in) {
-    return read(in, _ -> {});
+    return read(in, unused -> {});
   }
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
@@ -112,7 +112,7 @@ public final class BatchBytes {
     memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
     Event[] events = new Event[count];
     @Nullable String[] recentTexts =
-        new String[Integer.highestOneBit(Math.clamp(count, 1, MOST_RECENT_TEXTS))];
+        new String[Integer.highestOneBit(Math.max(1, Math.min(count, MOST_RECENT_TEXTS)))];
     for (int i = 0; i < events.length; i++) {
       events[i] = readEvent(in, recentTexts);
       memory.accept(DecodedSize.ofFields(events[i]));

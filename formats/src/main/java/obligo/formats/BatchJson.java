@@ -34,7 +34,7 @@ public final class BatchJson {
 
   /** Every batch of a request's body, of which there is at least one. */
   public List<NodeBatch> read(byte[] body) {
-    return read(body, _ -> {});
+    return read(body, unused -> {});
   }
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
@@ -54,7 +54,7 @@ public final class BatchJson {
 
   /** The node of a body's first batch. Whatever comes before its name is skipped, not decoded. */
   public int nodeOf(byte[] body) {
-    try (Reader reader = new Reader(JsonLines.parser(body), _ -> {})) {
+    try (Reader reader = new Reader(JsonLines.parser(body), unused -> {})) {
       return reader.locating(reader::skipToNode);
     }
   }
@@ -63,7 +63,7 @@ public final class BatchJson {
   public OptionalInt nodeInPrefix(byte[] prefix) {
     try {
       return OptionalInt.of(nodeOf(prefix));
-    } catch (BadInput _) {
+    } catch (BadInput e) {
       // The prefix may merely end too soon. If the body is malformed, nodeOf will say so.
       return OptionalInt.empty();
     }
@@ -71,7 +71,7 @@ public final class BatchJson {
 
   /** Reads a trace file a batch at a time. Closing the reader closes the stream. */
   public Reader open(InputStream lines) {
-    return new Reader(JsonLines.parser(lines), _ -> {});
+    return new Reader(JsonLines.parser(lines), unused -> {});
   }
 
   /** Writes one line, without the fields that have their default. The stream is not flushed. */
@@ -208,7 +208,7 @@ public final class BatchJson {
       while (in.nextToken() != JsonToken.END_ARRAY) {
         eventInProgress = read.size();
         read.add(events.read(in));
-        memory.accept(DecodedSize.EVENT + DecodedSize.ofFields(read.getLast()));
+        memory.accept(DecodedSize.EVENT + DecodedSize.ofFields(read.get(read.size() - 1)));
         eventInProgress = -1;
       }
       return read;

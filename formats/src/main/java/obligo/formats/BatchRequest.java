@@ -81,7 +81,7 @@ public final class BatchRequest {
 
   /** Every batch of a body: at least one, and all of the same node. */
   public List<NodeBatch> read(byte[] body) {
-    return read(body, _ -> {});
+    return read(body, unused -> {});
   }
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */

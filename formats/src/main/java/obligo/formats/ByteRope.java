@@ -110,7 +110,7 @@ public final class ByteRope {
   }
 
   private Piece joined() {
-    return pieces().size() == 1 ? pieces.getFirst() : new Piece(toByteArray(), 0, size());
+    return pieces().size() == 1 ? pieces.get(0) : new Piece(toByteArray(), 0, size());
   }
 
   private List<Piece> pieces() {

@@ -22,9 +22,9 @@ public final class DurableFiles {
   /** Unlike {@link Files#exists}, it does not take a failure of the disk for an absence. */
   public static boolean exists(Path file) throws IOException {
     try {
-      var _ = Files.readAttributes(file, BasicFileAttributes.class);
+      var unused = Files.readAttributes(file, BasicFileAttributes.class);
       return true;
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException e) {
       // Only this failure says that the file is absent.
       return false;
     }

@@ -132,8 +132,8 @@ public final class EventBuilder {
     long word =
         word(field, value).orElseThrow(() -> bad(field, "must be a whole number of 64 bits"));
     if ((word >= EXACT_DOUBLES || word <= -EXACT_DOUBLES)
-        && value instanceof Digits(String text)
-        && !text.matches("-?[0-9]+")) {
+        && value instanceof Digits digits
+        && !digits.text().matches("-?[0-9]+")) {
       throw bad(
           field, "is too large for a float, so it may have been rounded; write only its digits");
     }
@@ -152,15 +152,15 @@ public final class EventBuilder {
 
   private static OptionalLong word(Field field, @Nullable Object value) {
     try {
-      return switch (value) {
-        case BigDecimal number -> field.word(number);
-        case Long number -> field.word(BigDecimal.valueOf(number));
-        case Integer number -> field.word(BigDecimal.valueOf(number));
-        case Digits(String text) when text.length() <= Digits.LONGEST ->
-            field.word(new BigDecimal(text));
-        case null, default -> OptionalLong.empty();
-      };
-    } catch (NumberFormatException _) {
+      if (value instanceof BigDecimal number) {
+        return field.word(number);
+      } else if (value instanceof Long || value instanceof Integer) {
+        return field.word(BigDecimal.valueOf(((Number) value).longValue()));
+      } else if (value instanceof Digits digits && digits.text().length() <= Digits.LONGEST) {
+        return field.word(new BigDecimal(digits.text()));
+      }
+      return OptionalLong.empty();
+    } catch (NumberFormatException e) {
       // Its exponent alone is beyond 32 bits, so no field can hold it.
       return OptionalLong.empty();
     }

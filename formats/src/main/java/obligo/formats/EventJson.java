@@ -188,11 +188,15 @@ public final class EventJson {
       out.writeNull();
       return;
     }
-    switch (value(event, field)) {
-      case Long number -> out.writeNumber(number.longValue());
-      case Boolean bool -> out.writeBoolean(bool);
-      case String digits when field.declared().decimal() -> out.writeNumber(digits);
-      case Object text -> out.writeString(text.toString());
+    Object value = value(event, field);
+    if (value instanceof Long number) {
+      out.writeNumber(number.longValue());
+    } else if (value instanceof Boolean bool) {
+      out.writeBoolean(bool);
+    } else if (value instanceof String digits && field.declared().decimal()) {
+      out.writeNumber(digits);
+    } else {
+      out.writeString(value.toString());
     }
   }
 

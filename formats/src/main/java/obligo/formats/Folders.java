@@ -40,8 +40,9 @@ public final class Folders {
   }
 
   public static void delete(Path folder) throws IOException {
-    for (Path each : walk(folder).reversed()) {
-      Files.delete(each);
+    List<Path> parentsFirst = walk(folder);
+    for (int at = parentsFirst.size() - 1; at >= 0; at--) {
+      Files.delete(parentsFirst.get(at));
     }
   }
 }

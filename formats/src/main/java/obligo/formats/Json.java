@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import obligo.model.BadInput;
@@ -50,7 +49,7 @@ public final class Json {
 
   /** Reads a document that is exactly one value. */
   public static Json parse(String text) {
-    return parse(text, _ -> {});
+    return parse(text, unused -> {});
   }
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
@@ -113,12 +112,12 @@ public final class Json {
         });
   }
 
-  private record Members(SequencedMap<String, Json> byName) {}
+  private record Members(Map<String, Json> byName) {}
 
   private record Elements(List<Json> inOrder) {}
 
   private static Members readMembers(JsonParser parser, String path, LongConsumer memory) {
-    SequencedMap<String, Json> members = new LinkedHashMap<>();
+    Map<String, Json> members = new LinkedHashMap<>();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       Json member = read(parser, path.isEmpty() ? name : path + "." + name, memory);
@@ -139,8 +138,8 @@ public final class Json {
 
   /** An object's members, in the order written. */
   public Map<String, Json> members() {
-    if (value instanceof Members(var byName)) {
-      return byName;
+    if (value instanceof Members object) {
+      return object.byName;
     }
     throw bad("must be an object");
   }
@@ -155,8 +154,8 @@ public final class Json {
   }
 
   public List<Json> elements() {
-    if (value instanceof Elements(var inOrder)) {
-      return inOrder;
+    if (value instanceof Elements list) {
+      return list.inOrder;
     }
     throw bad("must be a list");
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import obligo.model.DeclaredType;
 import obligo.model.EpochTimes;
 import obligo.model.EventType;
@@ -51,7 +50,7 @@ public final class SchemaJson {
     List<String> nodes = document.get("nodes").elements().stream().map(Json::text).toList();
     List<EventType> types = new ArrayList<>();
     for (Json event : document.get("events").elements()) {
-      SequencedMap<String, DeclaredType> fields = new LinkedHashMap<>();
+      Map<String, DeclaredType> fields = new LinkedHashMap<>();
       for (Json field : event.get("fields").elements()) {
         fields.put(field.get("name").text(), fieldType(field.get("type")));
       }

@@ -76,7 +76,7 @@ public sealed interface VerdictFrame {
 
     /** What is left from the verdict numbered {@code from} on, and passes the filter. */
     public Verdicts select(long from, VerdictFilter filter) {
-      int skip = Math.clamp(from - first, 0, block.span());
+      int skip = (int) Math.max(0, Math.min(from - first, block.span()));
       return new Verdicts(partition, first + skip, history, block.select(skip, filter));
     }
   }
@@ -99,44 +99,34 @@ public sealed interface VerdictFrame {
   default byte[] encode() {
     ByteWriter out = new ByteWriter(this instanceof Verdicts v ? v.block.bytes().length + 64 : 64);
     out.writeRaw(new byte[Integer.BYTES], 0, Integer.BYTES);
-    switch (this) {
-      case Start(int partitions, Vocabulary vocabulary) -> {
-        out.writeByte('S');
-        Format.VERDICT_STREAM.writeHeader(out);
-        out.writeVarint(partitions);
-        out.writeText(SchemaJson.toText(vocabulary));
-      }
-      case Version(
-              int version,
-              long start,
-              List<String> rules,
-              Schema schema,
-              List<String> nodes) -> {
-        out.writeByte('R');
-        out.writeVarint(version);
-        out.writeVarint(start);
-        out.writeVarint(rules.size());
-        rules.forEach(out::writeText);
-        out.writeText(SchemaJson.toText(new Vocabulary(schema, new Topology(nodes, Map.of()))));
-      }
-      case Verdicts(int partition, long first, int history, VerdictBlock block) -> {
-        out.writeByte('V');
-        out.writeVarint(partition);
-        out.writeVarint(first);
-        out.writeVarint(history);
-        out.writeBytes(block.bytes());
-      }
-      case KeepAlive() -> out.writeByte('K');
-      case Missing(int partition, String reason) -> {
-        out.writeByte('M');
-        out.writeVarint(partition);
-        out.writeText(reason);
-      }
-      case End() -> out.writeByte('E');
-      case Refusal(String reason) -> {
-        out.writeByte('X');
-        out.writeText(reason);
-      }
+    if (this instanceof Start start) {
+      out.writeByte('S');
+      Format.VERDICT_STREAM.writeHeader(out);
+      out.writeVarint(start.partitions);
+      out.writeText(SchemaJson.toText(start.vocabulary));
+    } else if (this instanceof Version version) {
+      out.writeByte('R');
+      out.writeVarint(version.number);
+      out.writeVarint(version.start);
+      out.writeVarint(version.rules.size());
+      version.rules.forEach(out::writeText);
+      out.writeText(
+          SchemaJson.toText(new Vocabulary(version.schema, version.topology())));
+    } else if (this instanceof Verdicts verdicts) {
+      out.writeByte('V');
+      out.writeVarint(verdicts.partition);
+      out.writeVarint(verdicts.first);
+      out.writeVarint(verdicts.history);
+      out.writeBytes(verdicts.block.bytes());
+    } else if (this instanceof Missing missing) {
+      out.writeByte('M');
+      out.writeVarint(missing.partition);
+      out.writeText(missing.reason);
+    } else if (this instanceof Refusal refusal) {
+      out.writeByte('X');
+      out.writeText(refusal.reason);
+    } else {
+      out.writeByte(this instanceof End ? 'E' : 'K');
     }
     return ByteBuffer.wrap(out.toByteArray()).putInt(0, out.size() - Integer.BYTES).array();
   }

@@ -3,8 +3,8 @@ package obligo.model;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 
 /**
  * A declared event.
@@ -15,15 +15,14 @@ import java.util.SequencedMap;
  */
 public record EventType(int id, String name, List<Field> fields, int wordCount, int textCount) {
   /** An event whose fields are all required, and may hold any value of their types. */
-  public static EventType of(int id, String name, SequencedMap<String, FieldType> fields) {
-    SequencedMap<String, DeclaredType> declared = new LinkedHashMap<>();
+  public static EventType of(int id, String name, Map<String, FieldType> fields) {
+    Map<String, DeclaredType> declared = new LinkedHashMap<>();
     fields.forEach((field, type) -> declared.put(field, DeclaredType.of(type)));
     return declare(id, name, declared);
   }
 
   /** Gives each field its slots, in the order of declaration. */
-  public static EventType declare(
-      int id, String name, SequencedMap<String, DeclaredType> declared) {
+  public static EventType declare(int id, String name, Map<String, DeclaredType> declared) {
     List<Field> fields = new ArrayList<>();
     int words = 0;
     int texts = 0;

@@ -42,7 +42,7 @@ public record Field(String name, DeclaredType declared, int slot, int absenceSlo
   public OptionalLong word(BigDecimal number) {
     try {
       return OptionalLong.of(number.scaleByPowerOfTen(declared.scale()).longValueExact());
-    } catch (ArithmeticException _) {
+    } catch (ArithmeticException e) {
       // It has more digits than the field, on one side of the point or the other.
       return OptionalLong.empty();
     }

@@ -20,6 +20,16 @@ final class Installed {
         .orElseGet(() -> skip("needs " + name + ": apt-get install " + debianPackage));
   }
 
+  /** Skips the test unless there is a JDK 17 where Debian puts it. */
+  static Path java17() {
+    return Stream.ofNullable(new File("/usr/lib/jvm").listFiles())
+        .flatMap(Stream::of)
+        .filter(home -> home.getName().contains("-17-") && new File(home, "bin/javac").canExecute())
+        .map(home -> home.toPath().resolve("bin/java"))
+        .findFirst()
+        .orElseGet(() -> skip("needs Java 17: apt-get install openjdk-17-jdk-headless"));
+  }
+
   private static Path skip(String why) {
     System.err.println("Skipping a test that " + why);
     return abort(why);
