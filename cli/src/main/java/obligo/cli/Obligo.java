@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
-import java.util.ServiceLoader.Provider;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import obligo.language.BadRules;
@@ -86,17 +85,18 @@ public final class Obligo {
   }
 
   /** To describe every command to picocli takes longer than most commands do. */
-  private static List<Provider<Subcommand>> neededFor(String... arguments) {
-    List<Provider<Subcommand>> all = ServiceLoader.load(Subcommand.class).stream().toList();
+  private static List<ServiceLoader.Provider<Subcommand>> neededFor(String... arguments) {
+    List<ServiceLoader.Provider<Subcommand>> all =
+        ServiceLoader.load(Subcommand.class).stream().toList();
     String name = arguments.length == 0 || arguments[0].equals("completion") ? "" : arguments[0];
-    List<Provider<Subcommand>> named =
+    List<ServiceLoader.Provider<Subcommand>> named =
         all.stream()
             .filter(it -> it.type().getAnnotation(Command.class).name().equals(name))
             .toList();
     return named.isEmpty() ? all : named;
   }
 
-  private static CommandLine commandLine(List<Provider<Subcommand>> commands) {
+  private static CommandLine commandLine(List<ServiceLoader.Provider<Subcommand>> commands) {
     var line = new CommandLine(new Obligo());
     commands.stream()
         .sorted(Comparator.comparing(command -> !isForOperators(command.type())))

@@ -110,8 +110,7 @@ public sealed interface VerdictFrame {
       out.writeVarint(version.start);
       out.writeVarint(version.rules.size());
       version.rules.forEach(out::writeText);
-      out.writeText(
-          SchemaJson.toText(new Vocabulary(version.schema, version.topology())));
+      out.writeText(SchemaJson.toText(new Vocabulary(version.schema, version.topology())));
     } else if (this instanceof Verdicts verdicts) {
       out.writeByte('V');
       out.writeVarint(verdicts.partition);

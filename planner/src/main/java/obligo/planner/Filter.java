@@ -149,6 +149,6 @@ public final class Filter {
     if ((traits & OF_UUIDS) != 0 && words[slot + 1] != values.words()[at + 1]) {
       return GREATER;
     }
-    return 1 << (1 + Long.compare(words[slot], values.words()[at]));
+    return 1 << (1 + Integer.signum(Long.compare(words[slot], values.words()[at])));
   }
 }
