@@ -24,6 +24,7 @@ final class JournalRelease {
   private long checkpointed;
   private long reviewAtEpoch;
   private long reviewAtMs;
+  private boolean awaitsSettler;
 
   JournalRelease(
       MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler) {
@@ -52,6 +53,8 @@ final class JournalRelease {
         unlogged = new Unlogged(needed.getAsLong(), producer.newsStamp());
       }
       checkpoint();
+    } else if (awaitsSettler) {
+      checkpoint();
     }
     if (unlogged != null && producer.logged(unlogged.newsStamp())) {
       announced = unlogged.lowWatermark();
@@ -61,7 +64,8 @@ final class JournalRelease {
 
   private void checkpoint() {
     long keepFrom = Math.min(Math.min(announced, ofTheCluster), journal.next());
-    if (keepFrom > checkpointed) {
+    awaitsSettler = keepFrom > checkpointed && !settler.prepareCheckpoint(keepFrom);
+    if (keepFrom > checkpointed && !awaitsSettler) {
       journal.saveCheckpoint(
           settler.checkpoint(keepFrom, journal.first()),
           () -> {

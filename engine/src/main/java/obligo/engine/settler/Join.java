@@ -142,6 +142,7 @@ final class Join {
     for (OpenBatch batch : overflowed.subList(leaving, overflowed.size())) {
       batch.advance(through);
       batch.leaveJoin();
+      batch.findStates(segment.to());
     }
     return hits.size();
   }
@@ -182,6 +183,12 @@ final class Join {
     if (!hadOverflowed && batch.unfinished() != null) {
       overflowed.add(batch);
     }
+  }
+
+  /** Has every member read its states before its next answer. */
+  void wakeAll() {
+    members.removeIf(Member::hasLeft);
+    members.forEach(Member::wake);
   }
 
   /** The last epoch that any member needs. */

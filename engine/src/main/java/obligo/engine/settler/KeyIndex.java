@@ -21,6 +21,7 @@ final class KeyIndex {
   private final long mostReads;
   private long mostBytes;
   private long next;
+  private long floor;
 
   /** These two leave out the last segment. */
   private long bytes;
@@ -36,7 +37,12 @@ final class KeyIndex {
 
   /** The first epoch that it holds, or the next to be added if it holds none. */
   long first() {
-    return segments.isEmpty() ? next : segments.getFirst().from();
+    return segments.isEmpty() ? next : Math.max(floor, segments.getFirst().from());
+  }
+
+  /** From now on it denies holding any epoch before this one. */
+  void hideBefore(long epoch) {
+    floor = epoch;
   }
 
   void resize(long most) {
@@ -83,7 +89,7 @@ final class KeyIndex {
 
   /** Whether the epochs from this one on would be likely to stay, if they were put in front. */
   boolean hasRoomFrom(long epoch) {
-    return bytes() < mostBytes / 2 && reads() + (first() - epoch) <= mostReads;
+    return epoch >= floor && bytes() < mostBytes / 2 && reads() + (first() - epoch) <= mostReads;
   }
 
   /** An index for earlier epochs, with the room that this one has left. */

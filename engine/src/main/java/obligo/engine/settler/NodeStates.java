@@ -21,6 +21,7 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The histories of all declared states at one node, whether or not a rule reads them. They are the
@@ -46,6 +47,8 @@ final class NodeStates {
 
   private Followed[] followed = {};
   private long next = Long.MAX_VALUE;
+  private long shedUntil;
+  private long bytesAfterShedding;
 
   NodeStates(SavedEpochs journal, KeyDigest digest, boolean hasPast) {
     this.journal = journal;
@@ -78,6 +81,68 @@ final class NodeStates {
             .map(each -> new Followed(each, historyOf(each)))
             .toArray(Followed[]::new);
     next = Math.min(next, historyOf(state).next());
+  }
+
+  /** Another of the same node and declarations, as it stood at a checkpoint. */
+  NodeStates asOf(byte @Nullable [] checkpoint) {
+    var earlier = new NodeStates(journal, digest, hasPast);
+    if (checkpoint != null) {
+      earlier.restore(checkpoint);
+    }
+    declared.values().forEach(earlier::declare);
+    return earlier;
+  }
+
+  /** It has shed the epochs before this one. */
+  long shedUntil() {
+    return shedUntil;
+  }
+
+  /** If it is too large, sheds about the older half of its past, but nothing from an epoch on. */
+  boolean shed(long mostBytes, long keepFrom) {
+    long bytes = bytes();
+    bytesAfterShedding = Math.min(bytes, bytesAfterShedding);
+    if (bytes <= Math.max(mostBytes, bytesAfterShedding * 3 / 2)) {
+      return false;
+    }
+    for (Followed each : followed) {
+      StateLog log = each.history.log();
+      int past = log.size() - log.keys();
+      // A state with a small past is not worth the scans.
+      if (past > 0 && (long) past * StateLog.ROW_BYTES * 2 * followed.length >= mostBytes) {
+        long epoch = Math.min(keepFrom, log.epoch(log.size() - 1 - past / 2));
+        each.history.shedBefore(epoch);
+        shedUntil = Math.max(shedUntil, epoch);
+      }
+    }
+    bytesAfterShedding = bytes();
+    return shedUntil > 0;
+  }
+
+  private long bytes() {
+    long rows = 0;
+    for (Followed each : followed) {
+      rows += each.history.log().size();
+    }
+    return rows * StateLog.ROW_BYTES;
+  }
+
+  /** Has what it has shed be read from a scan's states, until there are none. */
+  void setReplay(@Nullable NodeStates replay) {
+    for (Followed each : followed) {
+      each.history.setReplay(replay == null ? null : replay.historyOf(each.state));
+    }
+  }
+
+  /** Takes the epochs before one that it lacks, up to about so much work, and returns how much. */
+  long catchUp(JournalReader reader, long until, long budget) {
+    long work = 0;
+    while (next < until && work < budget) {
+      Batch epochs = reader.read(next, until - 1);
+      follow(epochs);
+      work += 1L + epochs.events().size();
+    }
+    return work;
   }
 
   boolean areAllDeclared() {
@@ -134,6 +199,7 @@ final class NodeStates {
 
   /** Forgets what no epoch from this one on needs, and writes each history after its name. */
   byte[] checkpoint(long keepFrom, long ifSmallFrom) {
+    shedUntil = shedUntil <= keepFrom ? 0 : shedUntil;
     var out = new ByteWriter();
     Format.NODE_CHECKPOINT.writeHeader(out);
     out.writeVarint(histories.size());
@@ -141,6 +207,7 @@ final class NodeStates {
         (name, history) -> {
           long first = history.holdsAtMost(FEW_VALUES) ? Math.min(keepFrom, ifSmallFrom) : keepFrom;
           history.forgetBefore(Math.min(first, history.next()));
+          history.noteUnwanted(keepFrom);
           out.writeText(name);
           history.write(out);
         });

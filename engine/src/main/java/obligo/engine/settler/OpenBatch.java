@@ -145,6 +145,9 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
         add(segment.gaps().get(i));
       }
       advance(last);
+    } else {
+      // They may be shed before it goes on.
+      findStates(searchedThrough(segment));
     }
     return work;
   }

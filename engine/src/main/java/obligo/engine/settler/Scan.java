@@ -15,6 +15,11 @@ final class Scan {
   private final Filer filer;
   private final KeyIndex index;
   private final Join join;
+
+  /** Null unless the settler has shed some of the past of its states. */
+  final @Nullable NodeStates states;
+
+  private final long stateBytes;
   private final @Nullable KeyIndex filed;
 
   Scan(
@@ -22,14 +27,17 @@ final class Scan {
       Filer filer,
       KeyIndex index,
       List<OpenBatch> batches,
-      int mostMatches) {
+      @Nullable NodeStates states,
+      SettlerLimits limits) {
+    this.states = states;
+    stateBytes = limits.stateBytes() / 2;
     this.journal = journal;
     this.filer = filer;
     this.index = index;
     long through = batches.stream().mapToLong(OpenBatch::through).min().orElseThrow();
-    join = new Join(through, mostMatches, null);
+    join = new Join(through, limits.matches(), null);
     batches.forEach(join::add);
-    filed = index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
+    filed = states == null && index.hasRoomFrom(through + 1) ? index.emptyFrom(through + 1) : null;
   }
 
   /** Takes one more batch, unless it has passed an epoch that the batch needs. */
@@ -50,14 +58,23 @@ final class Scan {
     if (filed == null) {
       join.skipUnwanted(index.first() - 1);
     }
-    long work = 0;
+    long work = states == null ? 0 : states.catchUp(journal, join.through() + 1, budget);
     long last = filed == null ? join.lastWanted() : Epochs.FOREVER;
     while (work < budget && !join.isFull() && !isOver() && join.through() < last) {
       Batch epochs = journal.read(join.through() + 1, index.first() - 1);
+      if (states != null) {
+        states.follow(epochs);
+      }
       KeyIndex target = filed != null ? filed : new KeyIndex(epochs.epoch(), 0, 0);
       work += 1L + epochs.events().size() + join.take(epochs, filer.file(epochs, target));
     }
+    if (states != null) {
+      join.wakeAll();
+    }
     join.answer(stalled);
+    if (states != null) {
+      var _ = states.shed(stateBytes, join.through());
+    }
     return work;
   }
 

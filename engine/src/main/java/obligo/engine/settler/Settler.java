@@ -49,6 +49,9 @@ public final class Settler implements Answerer {
   /** If it has the room, the index serves an owner that is so many epochs late. */
   private static final int LATE_EPOCHS = 600;
 
+  /** Owners that are on time ask about so many epochs of states. */
+  private static final int UNSHED_EPOCHS = 16;
+
   /** A burst of events is remembered for about so many epochs. */
   private static final int CROWD_EPOCHS = 16;
 
@@ -77,6 +80,16 @@ public final class Settler implements Answerer {
   private final Allowances allowances;
   private KeyIndex index;
   private @Nullable Scan scan;
+  private byte @Nullable [] lastCheckpoint;
+
+  /** Once epochs are shed: the states from the last checkpoint on, on their way to an epoch. */
+  private @Nullable NodeStates trailing;
+
+  private long trailingTo;
+
+  /** Whether the durable path reads its states, at any epoch since the last checkpoint. */
+  private boolean keepsAllThePast;
+
   private boolean hasPlan;
   private boolean isIdle;
   private long longestPast;
@@ -113,6 +126,7 @@ public final class Settler implements Answerer {
     if (checkpoint != null) {
       states.restore(checkpoint);
     }
+    lastCheckpoint = checkpoint;
     searcher = new Searcher(node, filer, states, allowances);
     live = new Join(journal.next() - 1, limits.matches(), states);
     index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS);
@@ -132,7 +146,11 @@ public final class Settler implements Answerer {
   public void addPlan(Plan plan) {
     hasPlan = true;
     isIdle = false;
+    endScan();
     plan.ruleSet().states().forEach(states::declare);
+    if (trailing != null) {
+      plan.ruleSet().states().forEach(trailing::declare);
+    }
     boolean outdatesIndex = false;
     for (Query query : plan.queries()) {
       if (searcher.queries.putIfAbsent(query.name(), query) == null
@@ -147,8 +165,8 @@ public final class Settler implements Answerer {
       }
     }
     if (outdatesIndex) {
-      endScan();
       index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS + longestPast);
+      index.hideBefore(states.shedUntil());
     }
     unplanned.removeIf(request -> open(request) && forget(request));
   }
@@ -198,7 +216,7 @@ public final class Settler implements Answerer {
       return false;
     }
     dropCancelled();
-    replayStates(live.through() + 1, budget);
+    replayStates(budget);
     resumeStalled();
     lookUp(behind, budget);
     followJournal(budget);
@@ -206,14 +224,21 @@ public final class Settler implements Answerer {
     scan(budget);
     resumeStalled();
     boolean isLeft =
-        !behind.isEmpty() || !patient.isEmpty() || scan != null || states.next() <= live.through();
+        !behind.isEmpty()
+            || !patient.isEmpty()
+            || scan != null
+            || states.next() <= live.through()
+            || (trailing != null && trailing.next() < trailingTo());
     isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
     return isLeft || journal.has(live.through() + 1);
   }
 
   /** For a state that a known version declares. */
   public StateChanges changesOf(State state) {
-    return new StateChanges(states.historyOf(state));
+    trailing = keepsAllThePast ? trailing : null;
+    keepsAllThePast = true;
+    return new StateChanges(
+        (states.shedUntil() == 0 && trailing == null ? states : trailing()).historyOf(state));
   }
 
   /** A running count: about one unit for each event read, key looked up and obligation met. */
@@ -244,6 +269,28 @@ public final class Settler implements Answerer {
     return hasPlan && states.areAllDeclared();
   }
 
+  /** Whether a checkpoint from this epoch on would be quick. If not, steps will make it so. */
+  public boolean prepareCheckpoint(long keepFrom) {
+    if (states.shedUntil() <= keepFrom && !(keepsAllThePast && trailing != null)) {
+      trailing = null;
+      return true;
+    }
+    trailingTo = keepFrom;
+    return trailing().next() >= keepFrom;
+  }
+
+  private NodeStates trailing() {
+    isIdle = false;
+    if (trailing == null) {
+      trailing = states.asOf(lastCheckpoint);
+    }
+    return trailing;
+  }
+
+  private long trailingTo() {
+    return keepsAllThePast ? live.through() + 1 : trailingTo;
+  }
+
   /**
    * What a successor needs besides the journal from {@code keepFrom} on. Nobody may ask about an
    * earlier epoch any more: states are unknown there.
@@ -259,8 +306,18 @@ public final class Settler implements Answerer {
           "A checkpoint would lose the states that are not yet declared");
     }
     long first = Math.min(keepFrom, saved.next());
-    replayStates(first, Long.MAX_VALUE);
-    return states.checkpoint(first, ifSmallFrom);
+    workDone += states.catchUp(journal, first, Long.MAX_VALUE);
+    byte[] checkpoint = states.checkpoint(first, ifSmallFrom);
+    if (trailing != null || states.shedUntil() > first) {
+      workDone += trailing().catchUp(journal, first, Long.MAX_VALUE);
+      checkpoint = trailing().checkpoint(first, ifSmallFrom);
+    }
+    lastCheckpoint = checkpoint;
+    if (scan != null && scan.states != null && scan.states.next() < first) {
+      // The journal is about to drop what they have yet to take.
+      endScan();
+    }
+    return checkpoint;
   }
 
   private boolean open(Request request) {
@@ -310,13 +367,19 @@ public final class Settler implements Answerer {
     }
   }
 
-  /** Brings the states up to an epoch, after a restart or a new declaration. */
-  private void replayStates(long until, long budget) {
-    long start = workDone;
-    while (states.next() < until && workDone - start < budget) {
-      Batch epochs = journal.read(states.next(), until - 1);
-      states.follow(epochs);
-      workDone += 1L + epochs.events().size();
+  /** Brings the states up to date, after a restart or a new declaration. */
+  private void replayStates(int budget) {
+    workDone += states.catchUp(journal, live.through() + 1, budget);
+    if (trailing != null) {
+      workDone += trailing.catchUp(journal, trailingTo(), 2L * budget);
+      var _ = !keepsAllThePast && trailing.shed(limits.stateBytes() / 2, trailingTo);
+    }
+    boolean mayShed = !keepsAllThePast || trailing != null;
+    if (mayShed && states.shed(limits.stateBytes(), live.through() - UNSHED_EPOCHS)) {
+      if (scan != null && scan.states == null) {
+        endScan();
+      }
+      index.hideBefore(states.shedUntil());
     }
   }
 
@@ -397,7 +460,9 @@ public final class Settler implements Answerer {
       if (unscanned.isEmpty()) {
         return;
       }
-      scan = new Scan(journal, filer, index, unscanned, limits.matches());
+      NodeStates replay = states.shedUntil() == 0 ? null : states.asOf(lastCheckpoint);
+      states.setReplay(replay);
+      scan = new Scan(journal, filer, index, unscanned, replay, limits);
       unscanned.clear();
     }
     // It has twice the present's share, or it might never reach an index that moves on.
@@ -411,6 +476,7 @@ public final class Settler implements Answerer {
     if (scan != null) {
       scan.end(unscanned::add);
       scan = null;
+      states.setReplay(null);
       unscanned.forEach(batch -> queueOf(batch).add(batch));
       unscanned.clear();
     }

@@ -24,7 +24,8 @@ final class StateFeed extends OpenBatch {
 
   @Override
   void findStates(long epoch) {
-    for (var change : history.changes(through() + 1, epoch, !hasBegun, feed::has)) {
+    for (var change :
+        history.startingBy(through() + 1).changes(through() + 1, epoch, !hasBegun, feed::has)) {
       matches()
           .addFed(
               change.keyHigh(), change.keyLow(), node, change.epoch(), change.value(), Values.NONE);

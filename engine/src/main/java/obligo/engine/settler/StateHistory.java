@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -22,6 +23,7 @@ import obligo.model.Prefetch;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one state's keys at one node, in the epochs from {@code first} until {@link #next}.
@@ -45,6 +47,11 @@ final class StateHistory {
 
   private long first;
   private long next;
+
+  /** Its epochs before this one were {@linkplain #shedBefore shed}, and so are not unknown. */
+  private long shedUntil;
+
+  private @Nullable StateHistory replay;
 
   private StateHistory(long first, long next, Timeline resets) {
     this.first = first;
@@ -145,8 +152,8 @@ final class StateHistory {
 
   /** The same for the key whose newest row in the log is this, if it has any. */
   void readFrom(int newest, long from, long to, Sink sink) {
-    if (to >= next) {
-      throw new IllegalArgumentException("epoch " + to + " is not before " + next);
+    if (to >= next || from < shedUntil) {
+      throw new IllegalArgumentException("epochs %d to %d are not all held".formatted(from, to));
     }
     if (from < first) {
       sink.value(from, Matches.UNKNOWN);
@@ -212,6 +219,30 @@ final class StateHistory {
 
   private boolean outlasts(int row, int reset) {
     return row != StateLog.NONE && log.epoch(row) >= resets.epoch(reset);
+  }
+
+  /** Forgets epochs that may still be asked about. Only a replay of the journal can tell them. */
+  void shedBefore(long epoch) {
+    if (epoch > first) {
+      forgetBefore(epoch);
+      shedUntil = epoch;
+    }
+  }
+
+  /** Notes that nobody can ask about the epochs before this one any more. */
+  void noteUnwanted(long epoch) {
+    shedUntil = shedUntil <= epoch ? 0 : shedUntil;
+  }
+
+  void setReplay(@Nullable StateHistory ofAScan) {
+    replay = ofAScan;
+  }
+
+  /**
+   * The history to read from an epoch on. It is an error if that is shed, and no scan replays it.
+   */
+  StateHistory startingBy(long epoch) {
+    return epoch < shedUntil ? Objects.requireNonNull(replay) : this;
   }
 
   /** Keeps only the last values from before an epoch, which must not be after {@link #next}. */

@@ -18,6 +18,9 @@ import java.util.function.IntPredicate;
 final class StateLog {
   static final int NONE = -1;
 
+  /** With its share of the table, and of the room that is not used yet. */
+  static final int ROW_BYTES = 52;
+
   private static final int WIDTH = 4;
   private static final int VALUE_BITS = 2;
 

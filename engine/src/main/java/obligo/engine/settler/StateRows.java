@@ -37,6 +37,9 @@ final class StateRows implements StateHistory.Sink {
   /** The entry whose history is being read. */
   private int reading;
 
+  /** It is ahead of a batch that has put rows off. */
+  private long readThrough = -1;
+
   /** A resumed batch is told each value anew, even if it is off. */
   StateRows(OpenBatch batch, int node, boolean isResumed) {
     this.batch = batch;
@@ -108,6 +111,8 @@ final class StateRows implements StateHistory.Sink {
     }
     due = Epochs.FOREVER;
     int kept = 0;
+    long from = Math.max(readThrough, batch.through()) + 1;
+    readThrough = Math.max(readThrough, epoch);
     for (int entry = 0; entry < size; entry++) {
       if (!knowsChanges && entry % Prefetch.BUNCH == 0) {
         prefetch(entry);
@@ -116,7 +121,7 @@ final class StateRows implements StateHistory.Sink {
       if (rows.from(row) > epoch) {
         due = Math.min(due, rows.from(row));
       } else if (!knowsChanges || (entries[2 * entry + 1] & MAY_HAVE_CHANGED) != 0) {
-        read(entry, Math.max(rows.from(row), batch.through() + 1), Math.min(rows.to(row), epoch));
+        read(entry, Math.max(rows.from(row), from), Math.min(rows.to(row), epoch));
       }
       if (rows.to(row) > epoch) {
         System.arraycopy(entries, 2 * entry, entries, 2 * kept, 2);
@@ -141,7 +146,7 @@ final class StateRows implements StateHistory.Sink {
     }
     reading = entry;
     entries[2 * entry + 1] &= ~MAY_HAVE_CHANGED;
-    StateHistory history = histories[entry];
+    StateHistory history = histories[entry].startingBy(from);
     StateLog log = history.log();
     long high = entries[2 * entry];
     if ((entries[2 * entry + 1] & LACKS_KEY) == 0) {

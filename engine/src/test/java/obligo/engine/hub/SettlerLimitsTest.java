@@ -84,7 +84,8 @@ class SettlerLimitsTest {
 
   private Settler settler(long indexBytes) {
     var limits =
-        new SettlerLimits(indexBytes, ROOM_BYTES, MOST_MATCHES, SettlerLimits.USUAL.tests());
+        new SettlerLimits(
+            indexBytes, ROOM_BYTES, ROOM_BYTES, MOST_MATCHES, SettlerLimits.USUAL.tests());
     var settler = new Settler(0, journal, TestCluster.SECRET, 0, null, () -> limits);
     settler.addPlan(PLAN);
     return settler;
