@@ -3,6 +3,9 @@ package obligo.protocol;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import obligo.planner.ValueSink;
@@ -29,10 +32,12 @@ public final class KeyDigest implements ValueSink {
   private static final int PAIRED_SERIAL_BITS = 16;
   private static final int MOST_DIGITS = 18;
   private static final int NONE = -1;
+  private static final VarHandle CHAR =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Hasher64 first;
   private final Hasher64 second;
-  private final Stem stem = new Stem();
+  private byte[] chars = new byte[64];
   private long[] words = new long[8];
   private int size;
   private int lastNumber = NONE;
@@ -77,7 +82,7 @@ public final class KeyDigest implements ValueSink {
   @Override
   public void text(String text) {
     if (isOfAState) {
-      hash(text);
+      hash(text, text.length());
       return;
     }
     // A leading 1 keeps "7" and "07" apart.
@@ -91,13 +96,21 @@ public final class KeyDigest implements ValueSink {
       }
       number += digit * unit;
     }
-    hash(end == text.length() ? text : stem.of(text, end));
+    hash(text, end);
     word(unit + number);
   }
 
-  private void hash(CharSequence text) {
-    append(first.hashCharsToLong(text));
-    append(second.hashCharsToLong(text));
+  /** Hashes the first so many chars. As bytes they give the same result in half the time. */
+  private void hash(String text, int length) {
+    int bytes = Character.BYTES * length;
+    if (bytes > chars.length) {
+      chars = new byte[bytes];
+    }
+    for (int i = 0; i < length; i++) {
+      CHAR.set(chars, Character.BYTES * i, text.charAt(i));
+    }
+    append(first.hashBytesToLong(chars, 0, bytes));
+    append(second.hashBytesToLong(chars, 0, bytes));
   }
 
   private void append(long word) {
@@ -151,37 +164,5 @@ public final class KeyDigest implements ValueSink {
   /** The other 32, as a number that is not negative. */
   public long low() {
     return Integer.toUnsignedLong((int) low);
-  }
-
-  /** The start of a text, without a copy. */
-  private static final class Stem implements CharSequence {
-    private String text = "";
-    private int length;
-
-    Stem of(String whole, int end) {
-      text = whole;
-      length = end;
-      return this;
-    }
-
-    @Override
-    public int length() {
-      return length;
-    }
-
-    @Override
-    public char charAt(int index) {
-      return text.charAt(index);
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text.substring(0, length);
-    }
   }
 }
