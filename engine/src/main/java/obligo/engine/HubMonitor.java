@@ -190,7 +190,7 @@ public final class HubMonitor implements Hub {
     boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
     return Producers.status(
         producer,
-        owner.waits(membership.ended().epoch() - LATE_EPOCHS),
+        owner.waits(membership.ended().epoch() - LATE_EPOCHS, producer.logIsFull()),
         hasAllVersions && logServer.hasCheckedEveryNode(),
         nowMs);
   }

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -134,13 +133,8 @@ public final class Reasons {
         .limit(MOST_ITEMS + 1)
         .forEach(node -> parts.add(nameOf(node) + " has a gap or is closed"));
     Rows rows = facts.rows();
-    var found = ofState ? onsets(rows, rows::amount, first, last) : matches(rows, first, last);
-    List<Sighting> unknown = ofState ? onsets(rows, rows::detail, first, last) : List.of();
-    if (ofState) {
-      // A state lasts, but is known to only as far as its node has answered.
-      found.removeIf(seen -> seen.epoch() > facts.heardFrom(seen.node()));
-      unknown.removeIf(seen -> seen.epoch() > facts.heardFrom(seen.node()));
-    }
+    var found = ofState ? onsets(facts, rows::amount, first, last) : matches(rows, first, last);
+    List<Sighting> unknown = ofState ? onsets(facts, rows::detail, first, last) : List.of();
     if (!found.isEmpty()) {
       parts.add(subject.name() + " at " + listed(subject, found));
     } else if (unknown.isEmpty()) {
@@ -169,14 +163,16 @@ public final class Reasons {
     List<Sighting> found = new ArrayList<>();
     for (int row = rows.firstFrom(first), end = rows.firstFrom(last + 1); row < end; row++) {
       for (long times = Math.min(rows.amount(row), MOST_ITEMS + 1); times > 0; times--) {
-        found.add(new Sighting(rows.epoch(row), rows.node(row)));
+        keepIfAmongTheFirst(found, rows.epoch(row), rows.node(row));
       }
     }
     return found;
   }
 
   /** The epochs from which the sum of a node's changes is above 0. */
-  private static List<Sighting> onsets(Rows rows, IntToLongFunction change, long first, long last) {
+  private static List<Sighting> onsets(
+      SlotFacts facts, IntToLongFunction change, long first, long last) {
+    Rows rows = facts.rows();
     List<Sighting> found = new ArrayList<>();
     var sums = new Int2LongLinkedOpenHashMap();
     IntSet above = new IntOpenHashSet();
@@ -188,19 +184,32 @@ public final class Reasons {
       for (var sum : sums.int2LongEntrySet()) {
         if (sum.getLongValue() <= 0) {
           above.remove(sum.getIntKey());
-        } else if (above.add(sum.getIntKey())) {
-          found.add(new Sighting(at, sum.getIntKey()));
+        } else if (above.add(sum.getIntKey()) && at <= facts.heardFrom(sum.getIntKey())) {
+          // A state lasts, but is known to only as far as its node has answered.
+          keepIfAmongTheFirst(found, at, sum.getIntKey());
         }
       }
     }
     return found;
   }
 
+  /** Keeps them by node, and one more than is shown. They must come in the order of epochs. */
+  private static void keepIfAmongTheFirst(List<Sighting> kept, long epoch, int node) {
+    int at = kept.size();
+    while (at > 0 && kept.get(at - 1).node() > node) {
+      at--;
+    }
+    if (at <= MOST_ITEMS) {
+      kept.add(at, new Sighting(epoch, node));
+    }
+    if (kept.size() > MOST_ITEMS + 1) {
+      kept.removeLast();
+    }
+  }
+
   private String listed(Subject subject, List<Sighting> sightings) {
     return listed(
         sightings.stream()
-            .sorted(Comparator.comparingInt(Sighting::node).thenComparingLong(Sighting::epoch))
-            .limit(MOST_ITEMS + 1)
             .map(
                 seen -> (subject.atGroup() ? nameOf(seen.node()) + " " : "") + offset(seen.epoch()))
             .toList(),

@@ -109,6 +109,11 @@ final class EpochRule extends GlobalRule {
   }
 
   @Override
+  int runs() {
+    return open.size();
+  }
+
+  @Override
   boolean isOver() {
     return open.isEmpty() && nextEpoch() >= end;
   }

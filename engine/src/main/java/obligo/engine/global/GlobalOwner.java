@@ -2,6 +2,7 @@ package obligo.engine.global;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class GlobalOwner {
   private static final int EPOCHS_A_STEP = 256;
   private static final int VERDICTS_A_TURN = 512;
+  private static final int VERDICTS_A_SHORT_TURN = 4;
+
+  /** Each failure takes some 100 bytes until it is logged. After so many, turns are short. */
+  private static final int FAILURES_A_STEP = 1_024;
+
   private static final int WORK_A_STEP = 50_000;
 
   private record Name(int version, int number) {}
@@ -156,10 +162,15 @@ public final class GlobalOwner {
   /** Judges some of the rules that have news. */
   public void progress() {
     long enough = workDone + WORK_A_STEP;
+    long failures = 0;
     for (Map.Entry<Name, GlobalRule> entry : List.copyOf(rules.entrySet())) {
       GlobalRule rule = entry.getValue();
       if (rule.hasNews() && !rule.isOver() && workDone < enough) {
-        workDone += rule.progress(asker, VERDICTS_A_TURN);
+        long before = rule.failures();
+        workDone +=
+            rule.progress(
+                asker, failures < FAILURES_A_STEP ? VERDICTS_A_TURN : VERDICTS_A_SHORT_TURN);
+        failures += rule.failures() - before;
         rules.putLast(entry.getKey(), rule);
       }
       if (rule.isOver()) {
@@ -175,10 +186,20 @@ public final class GlobalOwner {
     return workDone;
   }
 
-  /** The instances that wait for nodes which have not answered through this epoch. */
-  public Waits waits(long epoch) {
+  /**
+   * The instances that wait for nodes which have not answered through this epoch. While the log is
+   * full, the rule that takes most of it is costly.
+   */
+  public Waits waits(long epoch, boolean logIsFull) {
     Waits waits = new Waits();
     rules.values().forEach(rule -> rule.countWaits(epoch, waits));
+    if (logIsFull) {
+      rules.values().stream()
+          .filter(rule -> rule.runs() > 1)
+          .max(Comparator.comparingInt(GlobalRule::runs))
+          .ifPresent(
+              rule -> waits.addCostly(rule.rule().source().name(), rule.openBetween(0, FOREVER)));
+    }
     return waits;
   }
 

@@ -40,6 +40,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   private RulePlan withSteps;
   private int slotsAsked;
   private long askedFrom;
+  private long failures;
   private long lastChance = FOREVER;
   private boolean isAbandoned;
   private boolean hasNews = true;
@@ -72,6 +73,16 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   abstract long openBetween(long first, long last);
 
   abstract boolean isOver();
+
+  /** How many runs of epochs its open instances make. The log keeps each by itself. */
+  int runs() {
+    return 1;
+  }
+
+  /** How many of its verdicts have been broken or undecided. */
+  final long failures() {
+    return failures;
+  }
 
   final RulePlan rule() {
     return plan.rule(number);
@@ -153,6 +164,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   final void record(EpochInstances instances, Verdict verdict, @Nullable String reason) {
     Evidence evidence = null;
     if (verdict != Verdict.MET) {
+      failures++;
       evidence =
           new Evidence(
               null,

@@ -95,7 +95,7 @@ class GlobalOwnerTest {
     hub.owner.progress();
     hub.answer(45, 49);
     assertThat(hub.asked).singleElement().extracting(Obligations::size).isEqualTo(1);
-    assertThat(hub.owner.waits(99).all().getFirst().instances())
+    assertThat(hub.owner.waits(99, /* logIsFull= */ false).all().getFirst().instances())
         .isEqualTo(Map.of("soon", 54L, "quiet", 50L));
     assertThat(hub.owner.save(new ByteWriter())).isEqualTo(46);
   }

@@ -52,9 +52,9 @@ class ThreeFullNodesTest {
     }
     cluster.idle(20, 0, 1, 2, 3);
     long empty = weigh();
-    int asked = fill(ASK, ASKER);
-    fill(REQ, FULL);
-    int debts = fill(DEBT, FULL);
+    int asked = fill(ASK, 5_200, ASKER);
+    fill(REQ, 34_200, FULL);
+    int debts = fill(DEBT, 39_000, FULL);
 
     var process = new ProcessHeap(HEAP, 3);
     List<ProcessHeap.Account> accounts = new ArrayList<>();
@@ -81,15 +81,16 @@ class ThreeFullNodesTest {
   }
 
   /**
-   * These ledgers send events of a type until each has been refused. Returns how many were saved.
+   * These ledgers send events of a type until each has been refused, or they have sent what fills
+   * their rooms. Returns how many were saved.
    */
-  private int fill(int type, int... nodes) {
+  private int fill(int type, int most, int... nodes) {
     var sending = new HashSet<>(IntStream.of(nodes).boxed().toList());
     int saved = 0;
     while (!sending.isEmpty()) {
       for (int node = ASKER; node <= FULL.length; node++) {
         List<Event> events = events(type, 200, _ -> keys++);
-        if (sending.contains(node) && cluster.offer(node, events)) {
+        if (sending.contains(node) && saved < most && cluster.offer(node, events)) {
           saved += events.size();
         } else {
           sending.remove(node);
