@@ -22,8 +22,12 @@ With no reserve, a rule whose instances were three times the estimate filled nea
 
 Several rules of one event that read one obligation with more matches than the room were evicted, opened again together, and evicted for ever. A slab or job with one instance of each rule now counts as an eighth of the room at most.
 
+A hundred small rules filled the room exactly, so the least error in the estimate evicted them, and they came back in the same millisecond. Admission now stops at seven eighths.
+
+Waiting instances had no bound of their own: an epoch of six million held 21 MB beside a room of 9. Declaring now stops at half a room more. That is the one shortage which stops every rule, at about 30 million instances in 3 GiB.
+
 ## Not done
 
 - States cannot wait in the journal, and have no bound (H81).
-- The events of the epoch in hand, the pending set and the instances of hubs' own rules are not in this room.
+- The events of the epoch in hand, the matches of a single instance and the instances of hubs' own rules are not in this room.
 - No ledger is slowed by it. Instances that wait hold back the journals, so in the end a disk fills.

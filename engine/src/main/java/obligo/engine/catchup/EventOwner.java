@@ -43,6 +43,9 @@ public final class EventOwner {
   /** Each run of postponed epochs takes room in the log too. */
   private static final int MOST_POSTPONED_RUNS = 1_000;
 
+  /** No epoch is declared while instances that wait take this much of the heap, beside the room. */
+  private static final double MOST_HELD = 0.5;
+
   /** The entries of an epoch that have yet to go to a job. */
   private static final class Owed {
     final long epoch;
@@ -199,7 +202,9 @@ public final class EventOwner {
     }
     // A slice joins the entries that its epoch has, which recovery would then open a second time.
     boolean mayAddSlice = !isRecovering() || pending.next() > firstOwnEpoch;
-    if (!producer.logHasRoom() || producer.awaitsAVersion(nowMs)) {
+    if (!producer.logHasRoom()
+        || paths.held.partOfTheRoom() > MOST_HELD
+        || producer.awaitsAVersion(nowMs)) {
       return 0;
     } else if (pending.firstIncomplete() < end && (pending.restFrom() == 0 || mayAddSlice)) {
       return declare(read(pending.firstIncomplete()), end, nowMs);
@@ -220,7 +225,7 @@ public final class EventOwner {
     }
     owe(
         epoch,
-        () -> pending.declare(epoch.epoch(), epoch.events(), limits.instancesASlice(), selection));
+        () -> pending.declare(epoch.epoch(), epoch.events(), paths.instancesASlice(), selection));
     present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch() && selection instanceof Selection.All) {
@@ -231,15 +236,16 @@ public final class EventOwner {
 
   /**
    * Whether epochs are declared without their rules that have no deadline. No epoch need ever free
-   * the log's room that those take, so all other rules would stop.
+   * the room that those take, so all other rules would stop.
    */
   private boolean postpones() {
-    return producer.logIsShort() && paths.areMostlyEndless();
+    return (producer.logIsShort() || paths.held.partOfTheRoom() > MOST_HELD / 2)
+        && paths.areMostlyEndless();
   }
 
   private long resumePostponed(Batch epoch, long nowMs) {
     producer.writeNews(nowMs);
-    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), limits.instancesASlice()));
+    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), paths.instancesASlice()));
     return 1L + epoch.events().size();
   }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * set, take four bytes each here, and ask nothing of anybody.
  */
 final class HeldRules {
+  private static final int HELD_BYTES = 12;
+
   /** Instances of one epoch that may be opened. Each has its entry above its rule. */
   record Released(long epoch, LongArrayList instances) {
     IntList entriesAndRules() {
@@ -54,6 +56,7 @@ final class HeldRules {
   private final SequencedMap<Rule, Queue> queues = new LinkedHashMap<>();
 
   private long nowMs;
+  private long size;
 
   HeldRules(SlowLanes lanes, InstanceRoom room) {
     this.lanes = lanes;
@@ -71,6 +74,13 @@ final class HeldRules {
 
   boolean isEmpty() {
     return queues.isEmpty();
+  }
+
+  /**
+   * The heap that they take, here and in the pending set, as a part of the room for open instances.
+   */
+  double partOfTheRoom() {
+    return room.partTakenBy(size * HELD_BYTES);
   }
 
   boolean has(Rule rule) {
@@ -98,6 +108,7 @@ final class HeldRules {
       runs.add(new Run(epoch, new IntArrayFIFOQueue()));
     }
     runs.getLast().entries.enqueue(entry);
+    size++;
   }
 
   /**
@@ -128,6 +139,7 @@ final class HeldRules {
         && room.admit(rule.version(), rule.number())) {
       released.instances.add((long) run.entries.dequeueInt() << Integer.SIZE | rule.number());
       queue.movedAtMs = nowMs;
+      size--;
     }
     if (run.entries.isEmpty()) {
       queue.runs.removeFirst();

@@ -188,6 +188,10 @@ final class Paths {
     return live.hasNews() || jobs.hasNews();
   }
 
+  int instancesASlice() {
+    return (int) Math.min(limits.instancesASlice(), 2 * room.capacity());
+  }
+
   boolean hasDeferred() {
     return !lanes.isEmpty();
   }

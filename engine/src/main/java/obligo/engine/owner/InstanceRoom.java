@@ -52,12 +52,22 @@ public final class InstanceRoom {
   /** Its share may change, as when the process comes to lead another node. */
   public InstanceRoom(LongSupplier share) {
     this.share = share;
-    limit = share.getAsLong();
+    limit = limitNow();
+  }
+
+  /** Instances are admitted by estimate, and what fills the room must not overflow it at once. */
+  private long limitNow() {
+    return share.getAsLong() / 8 * 7;
+  }
+
+  /** How many instances it could hold. */
+  public long capacity() {
+    return 1 + limit / INSTANCE_BYTES;
   }
 
   /** Whether a {@link #review} could change anything. */
   public boolean needsReview() {
-    return isShort() || limit != share.getAsLong();
+    return isShort() || limit != limitNow();
   }
 
   /** By estimate, of a trigger or of what a match reports. */
@@ -67,6 +77,10 @@ public final class InstanceRoom {
       bytes += text == null ? 4 : 40L + text.length();
     }
     return bytes;
+  }
+
+  public double partTakenBy(long some) {
+    return (double) some / (double) limit;
   }
 
   /** Notes heap that open instances have taken. */
@@ -129,18 +143,17 @@ public final class InstanceRoom {
     long oldByMs = nowMs - ageMs;
     hasJustEvicted = evictedAtMs > oldByMs;
     long fewLeft = countedAtMs <= oldByMs ? 0 : instances / STALE_PART;
-    if (limit == share.getAsLong()
-        && left <= fewLeft
-        && bytes - countedBytes <= limit / STALE_PART) {
+    if (limit == limitNow() && left <= fewLeft && bytes - countedBytes <= limit / STALE_PART) {
       return;
     }
-    limit = share.getAsLong();
+    limit = limitNow();
     long taken = holders.stream().mapToLong(this::bytesOf).sum();
     if (taken > limit / RESERVED_PART || uses.keySet().stream().anyMatch(isHeld)) {
       count(holders, oldByMs);
       long ofHeavyRules =
           uses.values().stream().filter(this::isHeavy).mapToLong(use -> use.bytes).sum();
-      if (taken > limit || Math.min(taken, ofHeavyRules) > limit - limit / RESERVED_PART / 2) {
+      if (taken > share.getAsLong()
+          || Math.min(taken, ofHeavyRules) > limit - limit / RESERVED_PART / 2) {
         evict(holders, taken, evicted);
         evictedAtMs = nowMs;
         hasJustEvicted = true;
