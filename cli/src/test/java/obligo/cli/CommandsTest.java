@@ -48,8 +48,12 @@ class CommandsTest {
   @MethodSource("recipes")
   void aRecipeIsTidyAndItsScenariosPass(Path recipe) {
     assertThat(run("fmt", "--check", recipe)).isEqualTo(new Outcome(0, "", ""));
-    Outcome tested = run("test", recipe);
-    assertThat(tested.status()).as(tested.toString()).isZero();
+    boolean needsNewCore =
+        recipe.getFileName().toString().matches("conditions|sum|spread|order|saga");
+    for (String core : needsNewCore ? List.of("new") : List.of("old", "new")) {
+      Outcome tested = run("test", recipe, "--core", core);
+      assertThat(tested.status()).as(tested.toString()).isZero();
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
 import obligo.language.RuleSet;
@@ -85,9 +86,13 @@ final class Simulation {
   /** The naive oracle is too slow for so many events, so the workload's own is used. */
   private static Run.Result runLoaded(long seed, Core core) {
     Dice dice = new Dice(seed);
+    Variant[] variants =
+        Stream.of(Variant.values())
+            .filter(variant -> core == Core.NEW || variant != Variant.MERIDIAN_MONEY)
+            .toArray(Variant[]::new);
     var sizing =
         new Sizing(
-            dice.oneOf(Variant.values()),
+            dice.oneOf(variants),
             dice.between(4, 12),
             dice.oneOf(4_000, 20_000, 60_000),
             dice.oneOf(50, 500),

@@ -12,6 +12,8 @@ final class Events {
   static final int POSTED = 4;
   static final int PROMOTED = 5;
   static final int DEMOTED = 6;
+  static final int REFUND = 7;
+  static final int CONFIRMED = 8;
 
   static final List<String> CURRENCIES =
       List.of(
@@ -23,7 +25,8 @@ final class Events {
 
   /** In the order of the constants above, and of the words that the methods below read. */
   static String declarations(Variant variant) {
-    return """
+    String common =
+        """
     event authorised(id: uuid, amount: int, account: int, merchant: int)
     event hold(id: uuid, amount: int, account: int, merchant: int, currency: text, channel: text, payee: node%s)
     event capture(id: uuid, amount: int, origin: node)
@@ -33,7 +36,15 @@ final class Events {
     event demoted(shard: int)
     state primary(shard) from promoted to demoted
     """
-        .formatted(variant == Variant.UNADDRESSED ? "" : ", settle: node");
+            .formatted(variant == Variant.UNADDRESSED ? "" : ", settle: node");
+    String money =
+        """
+        event refund(id: uuid, amount: int)
+        event confirmed(id: uuid, amount: int)
+        """;
+    return variant == Variant.MERIDIAN_MONEY
+        ? (common + money).replace("amount: int", "amount: int >= 0")
+        : common;
   }
 
   static Event of(int type, long... words) {

@@ -1,5 +1,8 @@
 package obligo.testbed.workload;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /**
  * The patterns of Meridian's rules. In a formula, {@code %1$d} is a policy's first number, {@code
  * %2$d} its second, and {@code %3$s} the place where the hold settles.
@@ -65,7 +68,32 @@ enum Family {
       200,
       Family.EVERY_EPOCH,
       "Some region is primary for shard %2$d within %1$d epochs",
-      "eventually[0,%1$d] primary(shard == %2$d) at regions");
+      "eventually[0,%1$d] primary(shard == %2$d) at regions"),
+  CAPTURED_IN_ALL(
+      300,
+      Events.HOLD,
+      "A hold's captures within %1$d epochs add up to no more than its amount",
+      "sum[0,%1$d](amount of capture(id == h.id) at %3$s) <= h.amount"),
+  HALF_REFUNDED(
+      200,
+      Events.HOLD,
+      "Within %1$d epochs of a hold, at most half of what is captured is refunded",
+      "sum[0,%1$d](amount of refund(id == h.id) at %3$s) <= 0.5 * sum[0,%1$d](amount of capture(id == h.id) at %3$s)"),
+  REFUND_COVERED(
+      200,
+      Events.REFUND,
+      "In the last %1$d epochs, refunds never exceed the captures before them",
+      "sum[-%1$d,0](amount of refund(id == r.id, not after r) at here) <= sum[-%1$d,0](amount of capture(id == r.id, before r) at here)"),
+  WIRE_PAID(
+      100,
+      Events.HOLD,
+      "A wire is captured within %1$d epochs, and that amount is posted within %2$d from end to end",
+      "some[0,%1$d] c: capture(id == h.id) at %3$s then from h eventually[0,%2$d] posted(id == c.id, amount == c.amount, not before c) at h.payee"),
+  WIRE_CONFIRMED(
+      100,
+      Events.HOLD,
+      "A wire is captured within %1$d epochs, then posted, then confirmed, each within %2$d",
+      "some[0,%1$d] c: capture(id == h.id) at %3$s then some[0,%2$d] p: posted(id == c.id) at h.payee then eventually[0,%2$d] confirmed(id == p.id) at %3$s");
 
   /** In place of the type of a triggering event. */
   static final int EVERY_EPOCH = -1;
@@ -80,5 +108,24 @@ enum Family {
     this.trigger = trigger;
     this.description = description;
     this.formula = formula;
+  }
+
+  /** Those that share the rules, in a variant that has whole payments. */
+  static Set<Family> of(Variant variant) {
+    Set<Family> families = EnumSet.complementOf(EnumSet.of(ONE_PRIMARY_ANYWHERE));
+    families.removeAll(
+        variant == Variant.MERIDIAN_MONEY
+            ? EnumSet.of(CAPTURED_ONCE)
+            : EnumSet.range(CAPTURED_IN_ALL, WIRE_CONFIRMED));
+    return families;
+  }
+
+  /** How many lookups must follow one another. */
+  int steps() {
+    return switch (this) {
+      case WIRE_PAID -> 2;
+      case WIRE_CONFIRMED -> 3;
+      default -> 1;
+    };
   }
 }

@@ -48,7 +48,12 @@ final class Geography {
     routes = IntStream.range(0, regions).mapToObj(this::chooseRoutes).toArray(int[][]::new);
     burstingRegions = Math.max(1, Math.round(regions / 10f));
     double bursting = (double) burstingRegions / regions * BURST_EPOCHS / BURST_PERIOD_EPOCHS;
-    double eventsPerPayment = sizing.variant() == Variant.HOLDS_ONLY ? 2 : 4;
+    double eventsPerPayment =
+        switch (sizing.variant()) {
+          case HOLDS_ONLY -> 2;
+          case MERIDIAN_MONEY -> 4.42;
+          default -> 4;
+        };
     calmPaymentsPerEpoch =
         sizing.rate()
             / (eventsPerPayment * Sizing.EPOCHS_PER_SECOND)

@@ -77,6 +77,11 @@ public final class Meridian {
     return new GlobalOracle(policies, handovers, Primaries.shards(sizing), sizing.epochs());
   }
 
+  /** The highest step of a rule's atoms. */
+  public int stepsOf(int rule) {
+    return policies.get(rule).family().steps();
+  }
+
   public boolean isSettlementNode(int node) {
     return !geography.isRegion(node);
   }

@@ -50,16 +50,23 @@ public final class NodeOracle {
             outcome.verdictWhenClosedAfter(epochs),
             outcome.decidable(),
             remote,
-            policy.family() == Family.WIRE_POSTED ? Events.payee(trigger.event()) : NOBODY);
+            secondRemote(policy.family(), trigger.event()));
       }
     }
   }
 
   private static int remote(Family family, Event trigger) {
     return switch (family) {
-      case AUTHORISED, RELEASE_POSTED, VELOCITY -> NOBODY;
+      case AUTHORISED, RELEASE_POSTED, VELOCITY, REFUND_COVERED -> NOBODY;
       case WAS_HELD -> Events.origin(trigger);
       default -> Events.isAddressed(trigger) ? Events.settle(trigger) : SETTLEMENT;
+    };
+  }
+
+  private static int secondRemote(Family family, Event trigger) {
+    return switch (family) {
+      case WIRE_POSTED, WIRE_PAID, WIRE_CONFIRMED -> Events.payee(trigger);
+      default -> NOBODY;
     };
   }
 
@@ -86,6 +93,11 @@ public final class NodeOracle {
       case VELOCITY ->
           new Outcome(
               recentHolds.count(Events.account(trigger.event()), oldest) <= policy.second(), now);
+      case CAPTURED_IN_ALL -> MoneyOracle.capturedInAll(trigger, remote, deadline);
+      case HALF_REFUNDED -> MoneyOracle.halfRefunded(trigger, remote, deadline);
+      case REFUND_COVERED -> MoneyOracle.refundCovered(trigger, oldest);
+      case WIRE_PAID -> MoneyOracle.wirePaid(trigger, remote, deadline, now + policy.second());
+      case WIRE_CONFIRMED -> MoneyOracle.wireConfirmed(trigger, remote, deadline, policy.second());
       case ONE_PRIMARY, ONE_PRIMARY_ANYWHERE, SOME_PRIMARY ->
           throw new IllegalStateException("no event triggers " + policy);
     };

@@ -2,8 +2,10 @@ package obligo.testbed.workload;
 
 import static obligo.testbed.workload.Events.AUTHORISED;
 import static obligo.testbed.workload.Events.CAPTURE;
+import static obligo.testbed.workload.Events.CONFIRMED;
 import static obligo.testbed.workload.Events.HOLD;
 import static obligo.testbed.workload.Events.POSTED;
+import static obligo.testbed.workload.Events.REFUND;
 import static obligo.testbed.workload.Events.RELEASE;
 
 import java.util.ArrayList;
@@ -25,6 +27,10 @@ final class Payment {
   private static final int HOT_ACCOUNT_SPACING = 99_991;
   private static final long LEAST_REFERENCE = 100_000_000_000L;
   private static final double MEDIAN_SETTLEMENT_EPOCHS = 5;
+  private static final double CAPTURED_IN_PARTS = 0.2;
+  private static final double REFUNDED = 0.1;
+  private static final double REFUNDED_TOO_MUCH = 0.002;
+  private static final double NEVER_CONFIRMED = 0.002;
 
   /** A tenth of all payments are released, and none of them is a wire. */
   private static final double RELEASED = 0.1 / (1 - Channel.WIRE.share);
@@ -113,13 +119,36 @@ final class Payment {
   private void settleAndPost(long held) {
     long settled = held + settlementDelay();
     boolean released = isReleased();
-    add(route.settler(), settled, released ? plain(RELEASE) : capture());
+    boolean isWire = route.channel() == Channel.WIRE;
+    if (variant == Variant.MERIDIAN_MONEY && !released && !isWire && fault == Fault.NONE) {
+      captureAndRefund(settled);
+    } else {
+      add(route.settler(), settled, released ? plain(RELEASE) : capture());
+    }
     if (variant != Variant.HOLDS_ONLY && fault != Fault.NEVER_POSTED) {
-      int node = route.channel() == Channel.WIRE ? route.payee() : route.settler();
-      add(node, settled + dice.between(0, 5), plain(POSTED));
+      long posted = settled + dice.between(0, 5);
+      add(isWire ? route.payee() : route.settler(), posted, plain(POSTED));
+      if (variant == Variant.MERIDIAN_MONEY && isWire && !dice.chance(NEVER_CONFIRMED)) {
+        add(route.settler(), posted + dice.between(0, 5), plain(CONFIRMED));
+      }
     }
     if (fault == Fault.CAPTURED_TWICE || (fault == Fault.CAPTURED_AFTER_RELEASE && released)) {
       add(route.settler(), settled + dice.between(1, 5), capture());
+    }
+  }
+
+  private void captureAndRefund(long settled) {
+    int parts = dice.chance(CAPTURED_IN_PARTS) ? dice.between(2, 3) : 1;
+    long epoch = settled;
+    for (int part = 0; part < parts; part++) {
+      long share = (amount + part) / parts;
+      add(route.settler(), epoch, Events.of(CAPTURE, idHigh, idLow, share, route.region()));
+      epoch += dice.between(0, 3);
+    }
+    for (int left = dice.chance(REFUNDED) ? dice.between(1, 2) : 0; left > 0; left--) {
+      long share = amount * (dice.chance(REFUNDED_TOO_MUCH) ? 90 : dice.between(1, 25)) / 100;
+      add(route.settler(), epoch, Events.of(REFUND, idHigh, idLow, share));
+      epoch += dice.between(0, 8);
     }
   }
 

@@ -1,7 +1,6 @@
 package obligo.testbed.workload;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -58,10 +57,17 @@ final class Policies {
 
   private void writeAllFamilies() {
     Supplier<Narrowing> holds = narrowings::anyOfHolds;
-    Narrowing wires = Narrowing.NONE.toChannel(Channel.WIRE);
     family(HOLD_RULE, 3.1, holds);
     narrow(Family.WITHIN_AMOUNT, count(Family.WITHIN_AMOUNT), 0.25, this::newMerchant);
-    family(new Policy(Family.CAPTURED_ONCE, Narrowing.NONE, 30, 0), 0.4, holds);
+    if (sizing.variant() == Variant.MERIDIAN_MONEY) {
+      family(new Policy(Family.CAPTURED_IN_ALL, Narrowing.NONE, 30, 0), 0.4, holds);
+      family(new Policy(Family.HALF_REFUNDED, Narrowing.NONE, 30, 0), 0.25, holds);
+      family(new Policy(Family.REFUND_COVERED, Narrowing.NONE, 40, 0), 2, narrowings::anyBand);
+      wireFamily(Family.WIRE_PAID, 40);
+      wireFamily(Family.WIRE_CONFIRMED, 10);
+    } else {
+      family(new Policy(Family.CAPTURED_ONCE, Narrowing.NONE, 30, 0), 0.4, holds);
+    }
     family(new Policy(Family.STAYS_RELEASED, Narrowing.NONE, 30, 10), 0.25, holds);
     family(new Policy(Family.AUTHORISED, Narrowing.NONE, 10, 0), 0.6, holds);
     int bands = count(Family.WAS_HELD);
@@ -69,22 +75,26 @@ final class Policies {
       add(vary(Family.WAS_HELD, Narrowings.bandOfLargest(LARGEST_CAPTURES, band, bands)));
     }
     family(new Policy(Family.RELEASE_POSTED, Narrowing.NONE, 10, 0), 2, narrowings::anyBand);
-    family(
-        new Policy(Family.WIRE_POSTED, wires, 30, 10),
-        2 * Channel.WIRE.share,
-        () -> narrowings.anyOfHolds().toChannel(Channel.WIRE));
+    wireFamily(Family.WIRE_POSTED, 10);
     family(new Policy(Family.VELOCITY, Narrowing.NONE, 19, 5), 0.4, holds);
     forShards(Family.ONE_PRIMARY, count(Family.ONE_PRIMARY), 0);
     forShards(Family.SOME_PRIMARY, count(Family.SOME_PRIMARY), 20);
   }
 
+  private void wireFamily(Family family, int second) {
+    family(
+        new Policy(family, Narrowing.NONE.toChannel(Channel.WIRE), 30, second),
+        2 * Channel.WIRE.share,
+        () -> narrowings.anyOfHolds().toChannel(Channel.WIRE));
+  }
+
   /** The largest family takes what rounding leaves over. */
   private int count(Family family) {
     if (family != Family.SETTLED) {
-      return family.rulesAtFullSize == 0 ? 0 : sizing.scaled(family.rulesAtFullSize);
+      return sizing.scaled(family.rulesAtFullSize);
     }
     return sizing.rules()
-        - Arrays.stream(Family.values()).filter(f -> f != family).mapToInt(this::count).sum();
+        - Family.of(sizing.variant()).stream().filter(f -> f != family).mapToInt(this::count).sum();
   }
 
   private void family(Policy forAll, double coverage, Supplier<Narrowing> source) {
@@ -134,7 +144,7 @@ final class Policies {
     int epochs =
         switch (family) {
           case AUTHORISED -> dice.between(2, 20);
-          case WAS_HELD -> 40;
+          case WAS_HELD, REFUND_COVERED -> 40;
           case RELEASE_POSTED -> dice.between(5, 20);
           case VELOCITY -> dice.between(9, RecentHolds.EPOCHS - 1);
           // One payment in 400 takes over 20 epochs, so tight deadlines must be the rarer ones.
@@ -142,7 +152,8 @@ final class Policies {
         };
     int second =
         switch (family) {
-          case STAYS_RELEASED, WIRE_POSTED -> dice.between(5, 15);
+          case STAYS_RELEASED, WIRE_POSTED, WIRE_CONFIRMED -> dice.between(5, 15);
+          case WIRE_PAID -> epochs + dice.between(5, 15);
           case VELOCITY -> dice.between(3, 10);
           default -> 0;
         };

@@ -25,6 +25,7 @@ record Policy(Family family, Narrowing narrowing, int epochs, int second) {
       case Events.HOLD -> "h: hold" + narrowing.text() + " at regions";
       case Events.CAPTURE -> "c: capture" + narrowing.text() + " at settlement";
       case Events.RELEASE -> "r: release" + narrowing.text() + " at settlement";
+      case Events.REFUND -> "r: refund" + narrowing.text() + " at settlement";
       default -> "epoch";
     };
   }

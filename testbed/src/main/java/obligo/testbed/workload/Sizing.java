@@ -16,7 +16,7 @@ public record Sizing(Variant variant, int nodes, int rate, int rules, int second
     check("nodes", nodes, 4, 100_000);
     check("rate", rate, 1, 100_000_000);
     if (rules != 1) {
-      check("rules", rules, 11, 1_000_000);
+      check("rules", rules, Family.of(variant).size(), 1_000_000);
     }
     check("seconds", seconds, 1, 1_000_000);
   }

@@ -7,7 +7,8 @@ public final class SizingOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "meridian (default), holds-only, one-settler, unaddressed or scattered.")
+      description =
+          "meridian (default), meridian-money, holds-only, one-settler, unaddressed or scattered.")
   String workload = "meridian";
 
   @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

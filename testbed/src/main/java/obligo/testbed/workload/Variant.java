@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import obligo.model.BadInput;
 
-/** The workload, and the four that differ from it in one way each. */
+/** The workload, and those that differ from it in one way each. */
 public enum Variant {
   MERIDIAN,
   /** A payment is just a hold and its capture or release. */
@@ -14,7 +14,9 @@ public enum Variant {
   /** Holds do not say where they settle, so rules look at the whole group. */
   UNADDRESSED,
   /** Every node is a region and a settlement node, and any payment settles anywhere. */
-  SCATTERED;
+  SCATTERED,
+  /** Captures may be partial, and be refunded. Rules add up, compare, order, and follow sagas. */
+  MERIDIAN_MONEY;
 
   public static Variant named(String name) {
     return Arrays.stream(values())

@@ -47,7 +47,7 @@ class OracleTest {
 
   /** The workload's own faults are too rare to break every family in a short run. */
   @ParameterizedTest
-  @EnumSource(names = {"MERIDIAN", "UNADDRESSED"})
+  @EnumSource(names = {"MERIDIAN", "UNADDRESSED", "MERIDIAN_MONEY"})
   void agreesWhenEventsAreLostRepeatedMovedAndChanged(Variant variant) {
     Meridian workload = workload(variant);
     List<Entry> handovers = Stream.generate(this::anyHandover).limit(60).sorted(byEpoch()).toList();
@@ -61,8 +61,7 @@ class OracleTest {
             workload,
             node -> LongStream.range(0, EPOCHS).mapToObj(epoch -> sheet(all, node, epoch)).toList(),
             new GlobalOracle(workload.policies(), handovers, shards, EPOCHS));
-    assertThat(EnumSet.complementOf(EnumSet.copyOf(broken)))
-        .containsOnly(Family.ONE_PRIMARY_ANYWHERE);
+    assertThat(broken).isEqualTo(Family.of(variant));
   }
 
   private static Meridian workload(Variant variant) {

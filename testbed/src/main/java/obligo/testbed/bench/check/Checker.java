@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import obligo.model.Verdict;
 import obligo.testbed.bench.plan.Phases;
@@ -19,6 +20,7 @@ public final class Checker {
   private final Phases phases;
   private final LongUnaryOperator millisSinceEnd;
   private final Delays delays;
+  private final IntUnaryOperator stepsOfRule;
   private final Long2ObjectMap<Expectation> openEpochs = new Long2ObjectLinkedOpenHashMap<>();
   private final List<String> examples = new ArrayList<>();
   private final Map<Integer, Late> lateInStep = new HashMap<>();
@@ -31,7 +33,13 @@ public final class Checker {
   private long repeated;
   private long early;
 
-  public Checker(String name, Phases phases, LongUnaryOperator millisSinceEnd, Delays delays) {
+  public Checker(
+      String name,
+      Phases phases,
+      LongUnaryOperator millisSinceEnd,
+      Delays delays,
+      IntUnaryOperator stepsOfRule) {
+    this.stepsOfRule = stepsOfRule;
     this.name = name;
     this.phases = phases;
     this.millisSinceEnd = millisSinceEnd;
@@ -65,6 +73,10 @@ public final class Checker {
       if (verdict == expectation.verdict(place)) {
         long decidable = expectation.decidable(place);
         long millis = accept(verdict, decidable, expectation.need(place));
+        int steps = stepsOfRule.applyAsInt(rule);
+        if (steps > 1 && verdict != Verdict.UNDECIDED) {
+          delays.sagaVerdict(decidable, steps, Math.max(0, millis));
+        }
         if (millis > Late.PROMISED_MS) {
           Late late = new Late(name, 1, millis, decidable, rule, epoch, index);
           lateInStep.merge(phases.stepOf(decidable), late, Late::plus);

@@ -13,6 +13,8 @@ public final class Delays {
   public enum Measure {
     DELAY,
     DELAY_IN_STEP,
+    /** Of a rule whose lookups follow one another, by how many do. */
+    DELAY_OF_SAGA,
     /** From the end of an epoch until a node acknowledged its batch. */
     ACKNOWLEDGEMENT,
     /** From the end of an epoch until the driver had handed its batch to the client. */
@@ -62,6 +64,13 @@ public final class Delays {
     byPeriod[fine].recordValue(millis);
     byStep[coarse].recordValue(millis);
     worst = Math.max(worst, millis);
+  }
+
+  /** Takes such a verdict once more, if its rule has several steps. */
+  synchronized void sagaVerdict(long decidable, int ruleSteps, long millis) {
+    histograms
+        .at(Histograms.FINE, Measure.DELAY_OF_SAGA, phases.periodOf(decidable), ruleSteps)
+        .recordValue(millis);
   }
 
   public synchronized long takeWorst() {

@@ -36,9 +36,14 @@ public final class Scorecard {
     final Checker checker;
     long arrivedAtMs;
 
-    Owner(String name) {
+    Owner(String name, Meridian workload) {
       this.checker =
-          new Checker(name, phases, epoch -> arrivedAtMs - endOfEpochMs.applyAsLong(epoch), delays);
+          new Checker(
+              name,
+              phases,
+              epoch -> arrivedAtMs - endOfEpochMs.applyAsLong(epoch),
+              delays,
+              workload::stepsOf);
     }
 
     void check() {
@@ -62,7 +67,7 @@ public final class Scorecard {
     this.endOfEpochMs = endOfEpochMs;
     this.owners =
         IntStream.range(NONE, nodes.size())
-            .mapToObj(node -> new Owner(node == NONE ? "no node" : nodes.get(node)))
+            .mapToObj(node -> new Owner(node == NONE ? "no node" : nodes.get(node), workload))
             .toList();
   }
 

@@ -72,9 +72,10 @@ final class Inspection implements Workload.Playback {
         delays.add(new Delays(phases));
       }
       String name = owner == NONE ? "no node" : workload.topology().nodes().get(owner);
-      checkers.put(owner, new Checker(name, phases, sinceEnd, delays.getLast()));
+      checkers.put(owner, new Checker(name, phases, sinceEnd, delays.getLast(), workload::stepsOf));
     }
-    ofUnknownNodes = new Checker("an unknown node", phases, sinceEnd, new Delays(phases));
+    ofUnknownNodes =
+        new Checker("an unknown node", phases, sinceEnd, new Delays(phases), workload::stepsOf);
   }
 
   @Override

@@ -28,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A benchmark's report. {@code docs/benchmarks.md} says what each member means. */
 public final class ResultsJson {
   private static final int MOST_SLOWEST = 100;
+  private static final int MOST_STEPS = 3;
 
   private final Results results;
   private final Phases phases;
@@ -82,6 +83,7 @@ public final class ResultsJson {
     report.set(
         "slowest",
         Documents.JSON.valueToTree(results.late().stream().limit(MOST_SLOWEST).toList()));
+    addSagas(report.putObject("saga_delay_ms"));
     addProcesses(report.putArray("processes"));
     addCourse(report.putArray("course"));
     return report;
@@ -92,6 +94,15 @@ public final class ResultsJson {
     ObjectNode delays = Documents.delays(labelled);
     needs().forEach(need -> delays.set(name(need), percentiles(labelled.apply(need))));
     return delays;
+  }
+
+  private void addSagas(ObjectNode bySteps) {
+    for (int steps = 2; steps <= MOST_STEPS; steps++) {
+      Histogram delays = results.during(Phases.Period.STEADY, Delays.Measure.DELAY_OF_SAGA, steps);
+      if (delays.getTotalCount() > 0) {
+        bySteps.set(steps + "_steps", percentiles(delays));
+      }
+    }
   }
 
   private void addProcesses(ArrayNode list) {

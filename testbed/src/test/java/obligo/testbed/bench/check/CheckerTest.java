@@ -19,7 +19,7 @@ class CheckerTest {
   private final Delays delays = new Delays(PHASES);
   private long nowMillis = 3500;
   private final Checker checker =
-      new Checker("r000", PHASES, epoch -> nowMillis - 100 * (epoch + 1), delays);
+      new Checker("r000", PHASES, epoch -> nowMillis - 100 * (epoch + 1), delays, _ -> 2);
 
   @BeforeEach
   void expectThreeVerdictsInEpochZero() {
@@ -97,6 +97,7 @@ class CheckerTest {
     assertThat(merged.sum(Measure.DELAY).getTotalCount()).isEqualTo(2);
     assertThat(merged.sum(Measure.DELAY, BROKEN, Need.DEPENDENT).getMaxValue()).isEqualTo(400);
     assertThat(merged.sum(Measure.DELAY, Need.INDEPENDENT).getMaxValue()).isBetween(3200L, 3203L);
+    assertThat(merged.sum(Measure.DELAY_OF_SAGA, 2)).isEqualTo(merged.sum(Measure.DELAY));
     assertThat(merged.sum(Delays.stepLabel(3)).getMaxValue()).isBetween(400L, 425L);
   }
 
