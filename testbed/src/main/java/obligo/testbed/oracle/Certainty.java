@@ -21,6 +21,11 @@ final class Certainty {
     return truth ? Knowledge.NEVER - knownAt : knownAt - Knowledge.NEVER;
   }
 
+  /** Known from the start. */
+  static long of(boolean truth) {
+    return truth ? TRUE : FALSE;
+  }
+
   static long knownAt(long certainty) {
     return Knowledge.NEVER - Math.abs(certainty);
   }

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import obligo.language.BasicForms;
 import obligo.language.Formula;
 import obligo.language.Window;
 import obligo.model.Epochs;
@@ -16,15 +15,15 @@ final class Judge {
   private final long horizon;
   private final IdentityHashMap<Formula, Long2LongMap> remembered = new IdentityHashMap<>();
 
-  /** From the horizon on, no part of the formula can see anything that was saved. */
+  /** From the horizon on, each part of the formula is the same in every epoch. */
   Judge(Observations observer, long horizon) {
     this.observer = observer;
     this.horizon = horizon;
   }
 
   long at(Formula formula, long epoch) {
-    if (epoch >= horizon) {
-      return Certainty.UNKNOWN;
+    if (epoch > horizon) {
+      return at(formula, horizon);
     }
     Long2LongMap values = remembered.computeIfAbsent(formula, _ -> new Long2LongOpenHashMap(4));
     if (!values.containsKey(epoch)) {
@@ -53,7 +52,7 @@ final class Judge {
       case Formula.Historically(var window, var f) ->
           -since(_ -> Certainty.TRUE, window, isNot(f), t);
       case Formula.Since(var f, var window, var g) -> since(is(f), window, is(g), t);
-      default -> throw BasicForms.unexpected(formula);
+      default -> observer.otherForm(formula, t, this);
     };
   }
 
@@ -74,8 +73,9 @@ final class Judge {
     long held = Certainty.TRUE;
     for (long j = t; j <= Epochs.plus(t, window.to()); j++) {
       if (j >= horizon) {
-        // Every goal that is left is unknown, and no later one has a better path than this.
-        return Math.max(some, Math.min(held, Certainty.UNKNOWN));
+        // The goals that are left are all alike, and the first in the window has the best path.
+        long path = j < t + window.from() ? Math.min(held, hold.applyAsLong(j)) : held;
+        return Math.max(some, Math.min(path, goal.applyAsLong(j)));
       }
       if (j >= t + window.from()) {
         some = Math.max(some, Math.min(held, goal.applyAsLong(j)));

@@ -1,25 +1,40 @@
 package obligo.testbed.oracle;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import obligo.language.Comparison;
+import obligo.language.Condition;
 import obligo.language.Formula;
+import obligo.language.Value;
+import obligo.language.Window;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Field;
 
-/** Observes a trace by reading every event that a formula could be about. */
-record Observer(Trace trace, Knowledge knowledge, Binding binding) implements Observations {
-  /** More than any count in a trace, and still safe to add up. */
-  private static final long MANY = 1L << 32;
+/**
+ * Observes a trace by reading every event that a formula could be about.
+ *
+ * @param margin so many epochs after the trace and all bound events, epochs are all alike
+ */
+record Observer(Trace trace, Knowledge knowledge, Binding binding, long margin)
+    implements Observations {
+  Judge judge() {
+    return new Judge(this, firstUnreached() + margin + 1);
+  }
 
-  /** From a moment on, one more part of a sum is known to be {@code least}, or at least that. */
-  private record Term(long knownAt, long least, boolean exact) {}
+  private long firstUnreached() {
+    return Math.max(trace.length(), binding.lastEpoch() + 1);
+  }
 
   @Override
   public long atom(Formula.Atom atom, long epoch) {
     long some = Certainty.FALSE;
-    for (int node : binding.members(atom.place())) {
+    for (int node : binding.members(atom.place(), trace.nodes())) {
       some = Math.max(some, atomAt(atom, node, epoch));
     }
     return some;
@@ -27,53 +42,123 @@ record Observer(Trace trace, Knowledge knowledge, Binding binding) implements Ob
 
   @Override
   public long nodes(Formula.Nodes nodes, long epoch) {
-    List<Term> terms = new ArrayList<>();
-    for (int node : binding.members(nodes.atom().place())) {
-      long holds = atomAt(nodes.atom(), node, epoch);
-      terms.add(new Term(Certainty.knownAt(holds), holds > 0 ? 1 : 0, true));
-    }
-    return compareSum(terms, 1, nodes.comparison(), nodes.bound());
+    return compare(new Value.NodeCount(nodes.atom()), nodes.comparison(), nodes.bound(), epoch);
   }
 
   @Override
   public long count(Formula.Count count, long epoch) {
-    long first = Math.max(0, epoch + count.window().from());
-    // Epochs beyond the trace are all alike, so one of them stands for the rest.
-    long last = Math.min(epoch + count.window().to(), Math.max(first, trace.length()));
-    List<Term> terms = new ArrayList<>();
-    for (int node : binding.members(count.atom().place())) {
-      for (long at = first; at <= last; at++) {
-        Trace.Epoch saved = trace.at(node, at);
-        terms.add(
-            new Term(knowledge.knownAt(node, at), matches(count.atom(), saved), saved.complete()));
-      }
-    }
-    return compareSum(terms, Math.max(MANY, count.bound() + 1), count.comparison(), count.bound());
+    var counted = new Value.EventCount(count.window(), count.atom());
+    return compare(counted, count.comparison(), count.bound(), epoch);
   }
 
-  /** Learns the terms in the order in which they become known, until the comparison is settled. */
-  private static long compareSum(
-      List<Term> terms, long mostPerTerm, Comparison comparison, long bound) {
-    terms.sort(Comparator.comparingLong(Term::knownAt));
-    long least = 0;
-    long inexact = terms.size();
-    long now = -1;
-    for (int next = 0; now < Knowledge.NEVER; next++) {
-      long most = least + inexact * mostPerTerm;
-      boolean holds = comparison.holds(least, bound);
-      if (holds == comparison.holds(most, bound)
-          && holds == comparison.holds(Math.clamp(bound, least, most), bound)) {
-        return Certainty.of(holds, now);
-      }
-      if (next == terms.size()) {
-        break;
-      }
-      Term term = terms.get(next);
-      now = term.knownAt();
-      least += term.least();
-      inexact -= term.exact() ? 1 : 0;
+  @Override
+  public long otherForm(Formula formula, long epoch, Judge judge) {
+    return switch (formula) {
+      case Formula.Holds holds -> holds(holds, epoch);
+      case Formula.Some some -> some(some, epoch);
+      case Formula.From(var event, var operand) -> judge.at(operand, binding.get(event).epoch());
+      default -> Certainty.of(((Formula.Constant) formula).value());
+    };
+  }
+
+  private long compare(Value aggregate, Comparison comparison, long bound, long epoch) {
+    var limit = new Value.Numeral(BigDecimal.valueOf(bound));
+    return holds(new Formula.Holds(new Condition.Compare(aggregate, comparison, limit)), epoch);
+  }
+
+  private long holds(Formula.Holds holds, long epoch) {
+    IdentityHashMap<Value.Aggregate, List<Candidate>> read = new IdentityHashMap<>();
+    holds.aggregates().forEach(aggregate -> read.put(aggregate, candidates(aggregate, epoch)));
+    LongStream news = read.values().stream().flatMap(List::stream).mapToLong(Candidate::knownAt);
+    return earliest(
+        LongStream.concat(LongStream.of(-1), news.filter(moment -> moment < Knowledge.NEVER)),
+        moment -> {
+          IdentityHashMap<Value.Aggregate, Bounds> totals = new IdentityHashMap<>();
+          read.forEach((each, all) -> totals.put(each, Candidate.total(each, all, moment)));
+          return new Reading(binding, Occurrence.standIn(-1, epoch), totals).of(holds.condition());
+        });
+  }
+
+  /** What is settled at one moment stays so, and so the first can be found by halving. */
+  private static long earliest(LongStream candidates, LongUnaryOperator truthAt) {
+    long[] moments = candidates.sorted().toArray();
+    int settled = moments.length - 1;
+    long truth = truthAt.applyAsLong(moments[settled]);
+    if (truth == Certainty.UNKNOWN) {
+      return truth;
     }
-    return Certainty.UNKNOWN;
+    for (int open = -1; settled - open > 1; ) {
+      int middle = (open + settled) / 2;
+      if (truthAt.applyAsLong(moments[middle]) == Certainty.UNKNOWN) {
+        open = middle;
+      } else {
+        settled = middle;
+      }
+    }
+    return Certainty.of(truth > 0, moments[settled]);
+  }
+
+  /** The likeliest go first, since most of the rest then cannot change the result. */
+  private long some(Formula.Some formula, long epoch) {
+    List<Candidate> candidates = candidates(formula.atom(), formula.window(), epoch, margin + 1);
+    candidates.sort(Comparator.comparingLong(Candidate::certainty).reversed());
+    long some = Certainty.FALSE;
+    for (Candidate candidate : candidates) {
+      if (candidate.certainty() > some) {
+        Occurrence match = candidate.occurrence();
+        var inner = new Observer(trace, knowledge, binding.with(formula.variable(), match), margin);
+        long body = inner.judge().at(formula.body(), match.epoch());
+        some = Math.max(some, Math.min(candidate.certainty(), body));
+      }
+    }
+    return some;
+  }
+
+  private List<Candidate> candidates(Value.Aggregate aggregate, long epoch) {
+    if (aggregate instanceof Value.NodeCount(var atom)) {
+      return binding.members(atom.place(), trace.nodes()).stream()
+          .map(node -> new Candidate(Occurrence.standIn(node, epoch), atomAt(atom, node, epoch)))
+          .toList();
+    }
+    return candidates((Formula.EventAtom) aggregate.atom(), aggregate.window(), epoch, 0);
+  }
+
+  /** Epochs that lie so far beyond everything are all alike, so one stands for the rest. */
+  private List<Candidate> candidates(Formula.EventAtom atom, Window window, long epoch, long far) {
+    long first = Math.max(0, epoch + window.from());
+    long end = window.to() == Epochs.FOREVER ? Epochs.FOREVER : epoch + window.to();
+    long last = Math.min(end, Math.max(first, firstUnreached() + far));
+    List<Candidate> all = new ArrayList<>();
+    for (int node : binding.members(atom.place(), trace.nodes())) {
+      for (long at = first; at <= last; at++) {
+        addCandidates(atom, node, at, all);
+      }
+    }
+    return all;
+  }
+
+  private void addCandidates(Formula.EventAtom atom, int node, long epoch, List<Candidate> all) {
+    Trace.Epoch saved = visibleTo(atom, node, epoch);
+    long knownAt = knowledge.knownAt(node, epoch);
+    for (int index = 0; index < saved.events().size(); index++) {
+      Event event = saved.events().get(index);
+      if (event.type() == atom.type().id()) {
+        add(atom, new Occurrence(node, epoch, index, event), Certainty.of(true, knownAt), all);
+      }
+    }
+    long hidesOne = saved.complete() ? Certainty.of(false, knownAt) : Certainty.UNKNOWN;
+    add(atom, Occurrence.standIn(node, epoch), hidesOne, all);
+  }
+
+  private void add(Formula.Atom atom, Occurrence occurrence, long isThere, List<Candidate> all) {
+    long match = new Reading(binding, occurrence).ofAll(atom.tests());
+    if (match != Certainty.FALSE) {
+      all.add(new Candidate(occurrence, Math.min(isThere, match)));
+    }
+  }
+
+  private Trace.Epoch visibleTo(Formula.Atom atom, int node, long epoch) {
+    return binding.hidesFieldsOf(atom) ? Trace.Epoch.TO_COME : trace.at(node, epoch);
   }
 
   private long atomAt(Formula.Atom atom, int node, long epoch) {
@@ -84,25 +169,23 @@ record Observer(Trace trace, Knowledge knowledge, Binding binding) implements Ob
   }
 
   private long eventAt(Formula.EventAtom atom, int node, long epoch) {
-    Trace.Epoch saved = trace.at(node, epoch);
-    boolean seen = matches(atom, saved) > 0;
-    return seen || saved.complete()
-        ? Certainty.of(seen, knowledge.knownAt(node, epoch))
-        : Certainty.UNKNOWN;
-  }
-
-  private int matches(Formula.EventAtom atom, Trace.Epoch saved) {
-    int matches = 0;
-    for (Event event : saved.events()) {
-      if (event.type() == atom.type().id() && binding.passesAll(atom.tests(), event)) {
-        matches++;
-      }
+    List<Candidate> all = new ArrayList<>(2);
+    addCandidates(atom, node, epoch, all);
+    long some = Certainty.FALSE;
+    for (Candidate candidate : all) {
+      some = Math.max(some, candidate.certainty());
     }
-    return matches;
+    return some;
   }
 
   /** Walks back to the last event of the key, to a restatement or to the start. */
   private long stateAt(Formula.StateAtom atom, int node, long epoch) {
+    var ofAnyKey = new Reading(binding, Occurrence.standIn(node, epoch));
+    if (ofAnyKey.ofAll(atom.tests()) == Certainty.FALSE) {
+      return Certainty.FALSE;
+    } else if (binding.hidesFieldsOf(atom)) {
+      return Certainty.UNKNOWN;
+    }
     long knownAt = knowledge.knownAt(node, epoch);
     for (long at = epoch; at >= 0; at--) {
       Trace.Epoch saved = trace.at(node, at);
@@ -125,12 +208,12 @@ record Observer(Trace trace, Knowledge knowledge, Binding binding) implements Ob
     return Certainty.of(false, knownAt);
   }
 
+  /** The tests are about the event that sets the state, so the key is copied into one of those. */
   private boolean hasKey(Formula.StateAtom atom, Event event, List<Field> key) {
+    Event setter = atom.state().from().blank();
     for (int i = 0; i < key.size(); i++) {
-      if (!binding.passes(atom.tests().get(i), Binding.valueOf(event, key.get(i)))) {
-        return false;
-      }
+      Binding.valueOf(event, key.get(i)).putIn(setter, atom.state().fromKey().get(i));
     }
-    return true;
+    return new Reading(binding, new Occurrence(-1, 0, 0, setter)).ofAll(atom.tests()) > 0;
   }
 }

@@ -64,8 +64,9 @@ public final class Oracle {
         List<Event> events = trace.at(node, epoch).events();
         for (int index = 0; index < events.size(); index++) {
           Event event = events.get(index);
+          var saved = new Occurrence(node, epoch, index, event);
           if (event.type() == trigger.type().id()
-              && Binding.NONE.passesAll(trigger.tests(), event)) {
+              && new Reading(Binding.NONE, saved).ofAll(trigger.tests()) > 0) {
             instances.add(new Instance(rule, node, epoch, index));
           }
         }
@@ -86,10 +87,8 @@ public final class Oracle {
   }
 
   private Judge judgeOf(Instance instance) {
-    Judge judge =
-        new Judge(
-            new Observer(trace, knowledge, bindingOf(instance)),
-            trace.length() + reaches.get(instance.rule()).back() + 1);
+    long margin = Reach.margin(ruleSet.rules().get(instance.rule()).formula());
+    Judge judge = new Observer(trace, knowledge, bindingOf(instance), margin).judge();
     return instance.triggered() ? judge : globalJudges.computeIfAbsent(instance.rule(), _ -> judge);
   }
 
@@ -98,7 +97,9 @@ public final class Oracle {
       return Binding.NONE;
     }
     List<Event> events = trace.at(instance.node(), instance.epoch()).events();
-    return new Binding(instance.node(), events.get(instance.index()));
+    return Binding.of(
+        new Occurrence(
+            instance.node(), instance.epoch(), instance.index(), events.get(instance.index())));
   }
 
   private long startedAt(Instance instance) {
@@ -117,7 +118,7 @@ public final class Oracle {
     long last = Epochs.plus(instance.epoch(), reach.ahead());
     Binding binding = bindingOf(instance);
     return reach.places().stream()
-        .flatMap(place -> binding.members(place).stream())
+        .flatMap(place -> binding.members(place, trace.nodes()).stream())
         .mapToLong(node -> knowledge.knownAt(node, last))
         .max()
         .orElseThrow();

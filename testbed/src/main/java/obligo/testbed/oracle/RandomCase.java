@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,7 +22,8 @@ import obligo.model.Topology;
  * @param rules the text of each rule, on one line
  * @param batches each node's; the last of them closes the node
  */
-public record RandomCase(Topology topology, List<String> rules, List<List<Batch>> batches) {
+public record RandomCase(
+    Topology topology, String declarations, List<String> rules, List<List<Batch>> batches) {
   private static final String DECLARATIONS =
       """
       event open(id: uuid, key: int, size: int, tag: text, hard: bool, peer: node, far: node)
@@ -37,7 +39,32 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
       state alarm() from fail to tick
       """;
 
+  private static final String WHOLE_DECLARATIONS =
+      DECLARATIONS.replace(
+          "hard: bool, peer: node",
+          "hard: bool, peer: node, price: decimal(2) >= 0, note: text?, via: node?, shop.rank: int?");
+
+  public RandomCase(Topology topology, List<String> rules, List<List<Batch>> batches) {
+    this(topology, DECLARATIONS, rules, batches);
+  }
+
   public static RandomCase of(long seed) {
+    return of(seed, DECLARATIONS);
+  }
+
+  /** A case that goes beyond the basic forms, with a trace of at least so many epochs. */
+  public static RandomCase ofWholeLanguage(long seed, int leastEpochs) {
+    return firstAsLongAs(leastEpochs, seed, other -> of(other, WHOLE_DECLARATIONS));
+  }
+
+  private static RandomRules writer(
+      String declarations, Dice dice, RandomValues values, RuleSet declared) {
+    return declarations.equals(DECLARATIONS)
+        ? new RandomRules(dice, values, declared)
+        : new WholeRules(dice, values, declared);
+  }
+
+  private static RandomCase of(long seed, String declarations) {
     Dice dice = new Dice(seed);
     boolean extreme = seed < 0;
     int size = extreme ? Extremes.nodes(dice) : dice.between(3, 9);
@@ -48,15 +75,18 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
             Map.of(
                 "front", nodes.subList(0, nodes.size() - 2),
                 "back", nodes.subList(nodes.size() - 3, nodes.size())));
-    RuleSet declared = Rules.compile(DECLARATIONS, topology);
+    RuleSet declared = Rules.compile(declarations, topology);
     Extremes extremes = extreme ? Extremes.some(dice) : Extremes.NONE;
     var values = new RandomValues(dice, nodes, extremes);
-    List<String> rules = new ArrayList<>(rules(dice, new RandomRules(dice, values, declared)));
+    List<String> rules = new ArrayList<>(rules(dice, writer(declarations, dice, values, declared)));
     for (String body : extremes.rules(dice)) {
       rules.add("rule x" + rules.size() + " " + body);
     }
     return new RandomCase(
-        topology, List.copyOf(rules), new RandomTrace(dice, values, declared, extremes).batches());
+        topology,
+        declarations,
+        List.copyOf(rules),
+        new RandomTrace(dice, values, declared, extremes).batches());
   }
 
   /** One of all the kinds of case, by the seed. */
@@ -149,9 +179,13 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
 
   /** A case whose trace is long enough for a change of rules to come into force. */
   public static RandomCase lengthy(long seed) {
+    return firstAsLongAs(100, seed, other -> seed % 3 == 0 ? enduring(other) : of(other));
+  }
+
+  private static RandomCase firstAsLongAs(int epochs, long seed, LongFunction<RandomCase> kind) {
     return LongStream.iterate(seed, other -> other + (seed < 0 ? -1L << 41 : 1L << 41))
-        .mapToObj(other -> seed % 3 == 0 ? enduring(other) : of(other))
-        .filter(each -> new Trace(each.batches).length() >= 100)
+        .mapToObj(kind)
+        .filter(each -> new Trace(each.batches).length() >= epochs)
         .findFirst()
         .orElseThrow();
   }
@@ -171,8 +205,11 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
                     "front", nodes.subList(dice.below(2), nodes.size() - dice.below(2)),
                     "back", nodes.subList(dice.below(nodes.size() - 2), nodes.size())));
     var writer =
-        new RandomRules(
-            dice, new RandomValues(dice, nodes, Extremes.NONE), Rules.compile(DECLARATIONS, next));
+        writer(
+            declarations,
+            dice,
+            new RandomValues(dice, nodes, Extremes.NONE),
+            Rules.compile(declarations, next));
     double kept = dice.oneOf(0.0, 0.5, 0.9);
     Map<String, String> byName = new LinkedHashMap<>();
     for (String rule : rules(dice, writer).reversed()) {
@@ -183,7 +220,7 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
     rules.stream()
         .filter(_ -> dice.chance(kept))
         .forEach(rule -> byName.put(rule.split(" ", 3)[1], rule));
-    return new RandomCase(next, List.copyOf(byName.values()), batches);
+    return new RandomCase(next, declarations, List.copyOf(byName.values()), batches);
   }
 
   /** The same, but every other {@code done} is a {@code late}, which is not declared. */
@@ -236,9 +273,13 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
         .toList();
   }
 
+  public RandomCase with(List<String> otherRules, List<List<Batch>> otherBatches) {
+    return new RandomCase(topology, declarations, otherRules, otherBatches);
+  }
+
   /** The whole of {@code rules.obl}. */
   public String rulesText() {
-    return DECLARATIONS + String.join("\n", rules) + "\n";
+    return declarations + String.join("\n", rules) + "\n";
   }
 
   public RuleSet compile() {

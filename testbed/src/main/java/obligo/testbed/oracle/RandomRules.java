@@ -12,15 +12,20 @@ import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.FieldType;
 
-/** Writes the part of a rule from "on" to its end, using the whole language. */
-final class RandomRules {
-  private final Dice dice;
-  private final RandomValues values;
-  private final RuleSet declared;
+/** Writes the part of a rule from "on" to its end, in the basic forms. */
+class RandomRules {
+  /** A field, as a rule spells it. */
+  record Named(String text, Field field) {}
+
+  final Dice dice;
+  final RandomValues values;
+  final RuleSet declared;
   private final double longWindows;
 
-  /** The fields of the trigger of the rule that is being written. */
-  private List<Field> bound = List.of();
+  /** The events that are bound where the rule is being written, and their fields. */
+  final List<String> names = new ArrayList<>();
+
+  List<Named> bound = List.of();
 
   /** Where most of its atoms look, so that some subformulas have a single settler. */
   private String favourite = "all";
@@ -40,17 +45,25 @@ final class RandomRules {
 
   private String trigger() {
     bound = List.of();
+    names.clear();
     if (dice.chance(0.3)) {
       return dice.oneOf("start", "epoch", "epoch");
     }
     String name = dice.oneOf("open", "open", "open", "open", "done", "fail", "up");
     EventType type = declared.schema().type(name).orElseThrow();
     String tests = tests(type, dice.oneOf(0, 0, 1, 1, 2));
-    bound = type.fields();
+    bind("t", type);
     return "t: %s%s at %s".formatted(name, tests, dice.oneOf("all", "front", namedPlace()));
   }
 
-  private String formula(int depth) {
+  void bind(String name, EventType type) {
+    Stream<Named> added =
+        type.fields().stream().map(each -> new Named(name + "." + each.name(), each));
+    bound = Stream.concat(bound.stream(), added).toList();
+    names.add(name);
+  }
+
+  String formula(int depth) {
     if (depth <= 0) {
       return leaf();
     }
@@ -71,29 +84,32 @@ final class RandomRules {
     return "(" + formula(depth - dice.oneOf(1, 1, 2)) + ")";
   }
 
-  private String leaf() {
+  String leaf() {
     return switch (dice.below(10)) {
       case 0 ->
           "nodes(%s at %s) %s %d"
               .formatted(pattern(), dice.oneOf("all", "back"), comparison(), dice.between(1, 2));
-      case 1 -> {
-        int from = dice.chance(longWindows) ? -dice.between(10, 120) : dice.between(-6, 3);
-        yield "count[%d,%d](%s at %s) %s %d"
-            .formatted(from, from + width(), event(), place(), comparison(), dice.between(1, 4));
-      }
+      case 1 ->
+          "count%s(%s at %s) %s %d"
+              .formatted(signedWindow(), event(), place(), comparison(), dice.between(1, 4));
       case 2, 3 -> "not " + pattern() + " at " + place();
       default -> pattern() + " at " + place();
     };
   }
 
-  private String futureWindow() {
+  String signedWindow() {
+    int from = dice.chance(longWindows) ? -dice.between(10, 120) : dice.between(-6, 3);
+    return "[%d,%d]".formatted(from, from + width());
+  }
+
+  String futureWindow() {
     if (dice.chance(longWindows / 4)) {
       return "[%d,%d]".formatted(dice.oneOf(0, 3, 40), dice.oneOf(864_000L, 1_000_000_000_000L));
     }
     return dice.chance(0.2) ? "" : window();
   }
 
-  private String window() {
+  String window() {
     int from = dice.chance(longWindows / 2) ? dice.between(5, 50) : dice.oneOf(0, 0, 0, 0, 1, 2, 4);
     return "[%d,%d]".formatted(from, from + width());
   }
@@ -102,7 +118,7 @@ final class RandomRules {
     return dice.chance(longWindows) ? dice.between(20, 150) : dice.between(0, 8);
   }
 
-  private String pattern() {
+  String pattern() {
     return dice.chance(0.25) ? state(dice.pick(declared.states())) : event();
   }
 
@@ -117,13 +133,13 @@ final class RandomRules {
         + tests(declared.schema().type(name).orElseThrow(), dice.oneOf(0, 1, 1, 1, 2, 2, 3));
   }
 
-  private String tests(EventType type, int count) {
+  String tests(EventType type, int count) {
     return type.fields().isEmpty()
         ? ""
         : listed(Stream.generate(() -> test(dice.pick(type.fields()))).limit(count));
   }
 
-  private String test(Field field) {
+  String test(Field field) {
     if (dice.chance(0.1)) {
       return "%s in [%s, %s]".formatted(field.name(), values.spell(field), values.spell(field));
     }
@@ -132,16 +148,19 @@ final class RandomRules {
     return "%s %s %s".formatted(field.name(), equality ? "==" : other, value(field));
   }
 
-  private String value(Field field) {
-    List<Field> alike = bound.stream().filter(other -> other.type() == field.type()).toList();
+  String value(Field field) {
+    List<Named> alike =
+        bound.stream().filter(other -> other.field().type() == field.type()).toList();
     if (alike.isEmpty() || dice.chance(0.2)) {
       return values.spell(field);
     }
-    boolean namesake = alike.stream().anyMatch(other -> other.name().equals(field.name()));
-    return "t." + (namesake && dice.chance(0.85) ? field : dice.pick(alike)).name();
+    List<Named> namesakes =
+        alike.stream().filter(other -> other.field().name().equals(field.name())).toList();
+    return (!namesakes.isEmpty() && dice.chance(0.85) ? namesakes.getLast() : dice.pick(alike))
+        .text();
   }
 
-  private String place() {
+  String place() {
     return dice.chance(0.4) ? favourite : anyPlace();
   }
 
@@ -149,10 +168,10 @@ final class RandomRules {
     if (bound.isEmpty() || dice.chance(0.3)) {
       return namedPlace();
     }
-    List<String> places = new ArrayList<>(List.of("here"));
+    List<String> places = new ArrayList<>(List.of(names.contains("t") ? "here" : "all"));
     bound.stream()
-        .filter(field -> field.type() == FieldType.NODE)
-        .forEach(field -> places.add("t." + field.name()));
+        .filter(each -> each.field().type() == FieldType.NODE)
+        .forEach(each -> places.add(each.text()));
     return dice.pick(places);
   }
 
@@ -162,7 +181,7 @@ final class RandomRules {
         : dice.pick(List.copyOf(declared.topology().groups().keySet()));
   }
 
-  private String comparison() {
+  String comparison() {
     return dice.oneOf(Comparison.values()).symbol();
   }
 

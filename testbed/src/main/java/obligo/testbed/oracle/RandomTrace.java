@@ -172,7 +172,11 @@ final class RandomTrace {
                 ? new Literal.Word(origin)
                 : Binding.valueOf(open, type("open").field(field.name()).orElseThrow());
       }
-      value.putIn(event, field);
+      if (field.isOptional() && dice.chance(0.25)) {
+        field.leaveOutOf(event);
+      } else {
+        value.putIn(event, field);
+      }
     }
     return event;
   }

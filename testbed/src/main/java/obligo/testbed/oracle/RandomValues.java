@@ -47,7 +47,7 @@ final class RandomValues {
       case Literal.Word(long word) when field.type() == FieldType.NODE ->
           '"' + nodes.get((int) word) + '"';
       case Literal.Word(long word) when field.type() == FieldType.BOOL -> String.valueOf(word == 1);
-      case Literal.Word(long word) -> String.valueOf(word);
+      case Literal.Word(long word) -> field.number(word).toPlainString();
     };
   }
 
@@ -67,10 +67,10 @@ final class RandomValues {
 
   private long drawInt(Field field, int key) {
     if (dice.chance(0.03)) {
-      return dice.pick(ODD_INTS);
+      return dice.pick(ODD_INTS) & (field.declared().nonNegative() ? Long.MAX_VALUE : -1);
     }
     return switch (field.name()) {
-      case "size" -> dice.below(10);
+      case "size", "price" -> dice.below(10);
       case "unit" -> dice.below(3);
       default -> key;
     };

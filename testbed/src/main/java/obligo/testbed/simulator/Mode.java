@@ -63,7 +63,13 @@ public enum Mode {
   /** As changing, and whole sites are cut off: see {@link SiteFaults}. */
   SITES,
   /** As faulty, and a whole site is lost with its journals. It is checked as {@link #LOSSES} is. */
-  LOST_SITE;
+  LOST_SITE,
+  /** As faulty, under rules of the whole language. This and the next four need the new core. */
+  LANGUAGE,
+  LANGUAGE_HEALTHY,
+  LANGUAGE_SILENT,
+  LANGUAGE_CHANGING,
+  LANGUAGE_HARSH;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -73,6 +79,18 @@ public enum Mode {
       case 6 -> CHANGING;
       case 7 -> SIEGE;
       default -> FAULTY;
+    };
+  }
+
+  /** The mode with the same trouble and checks, and rules of the basic forms. */
+  Mode withBasicForms() {
+    return switch (this) {
+      case LANGUAGE -> FAULTY;
+      case LANGUAGE_HEALTHY -> HEALTHY;
+      case LANGUAGE_SILENT -> SILENT;
+      case LANGUAGE_CHANGING -> CHANGING;
+      case LANGUAGE_HARSH -> HARSH;
+      default -> this;
     };
   }
 

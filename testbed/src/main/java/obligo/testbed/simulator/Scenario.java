@@ -15,9 +15,13 @@ record Scenario(Core core, Mode mode, RandomCase workload, Trouble trouble, List
     this(VirtualCluster.USUAL_CORE, mode, workload, trouble, changes);
   }
 
-  static Scenario of(long seed, Mode mode) {
+  static Scenario of(long seed, Mode chosen) {
+    Mode mode = chosen.withBasicForms();
     RandomCase workload =
-        switch (mode) {
+        switch (chosen) {
+          case LANGUAGE, LANGUAGE_HEALTHY, LANGUAGE_SILENT, LANGUAGE_HARSH ->
+              RandomCase.ofWholeLanguage(seed, 0);
+          case LANGUAGE_CHANGING -> RandomCase.ofWholeLanguage(seed, 100);
           case SIEGE -> RandomCase.enduring(seed);
           case SITES, CHANGING, CHANGING_HEALTHY, HARSH_CHANGING -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();

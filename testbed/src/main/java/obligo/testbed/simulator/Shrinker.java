@@ -73,20 +73,20 @@ final class Shrinker {
 
   private static Scenario withRules(Scenario scenario, List<String> rules) {
     RandomCase workload = scenario.workload();
-    return scenario.with(new RandomCase(workload.topology(), rules, workload.batches()));
+    return scenario.with(workload.with(rules, workload.batches()));
   }
 
   private static Scenario withRules(Scenario scenario, int change, List<String> rules) {
     List<Operators.Change> changes = new ArrayList<>(scenario.changes());
     Operators.Change old = changes.get(change);
-    var fewer = new RandomCase(old.rules().topology(), rules, List.of());
+    var fewer = old.rules().with(rules, List.of());
     changes.set(change, new Operators.Change(old.atMs(), fewer, old.insistent()));
     return scenario.with(changes);
   }
 
   private static Scenario withBatches(Scenario scenario, List<List<Batch>> batches) {
     RandomCase workload = scenario.workload();
-    return scenario.with(new RandomCase(workload.topology(), workload.rules(), batches));
+    return scenario.with(workload.with(workload.rules(), batches));
   }
 
   private static Scenario withoutLastEpochs(Scenario scenario, int epochs) {

@@ -56,7 +56,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed, harsh, harsh_changing, late_start, losses or loaded. Default: a mix of the first five.")
+          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed, harsh, harsh_changing, late_start, losses or loaded; on the new core also language, language_healthy, language_silent, language_changing or language_harsh. Default: a mix of the first five.")
   @Nullable Mode mode;
 
   /**

@@ -42,6 +42,7 @@ class PlanConformanceTest {
     List<String> names = rules.rules().stream().map(Rule::name).toList();
     Trace trace = traceOf(folder);
     Plan plan = Plan.of(rules);
+    var oracle = new Oracle(rules, trace, Knowledge.BY_EPOCH);
     Set<Instance> triggered = new HashSet<>(PlanAgainstOracleTest.triggered(plan, trace));
     for (String text : Files.readAllLines(path.resolve("expected.jsonl"))) {
       Json line = Json.parse(text);
@@ -55,6 +56,7 @@ class PlanConformanceTest {
               line.find("index").map(index -> (int) index.integer()).orElse(NONE));
       try {
         assertThat(triggered.remove(instance)).isEqualTo(instance.triggered());
+        check(oracle.rule(instance), line);
         check(PlannedJudge.rule(plan, trace, instance, Integer.MAX_VALUE), line);
         check(PlannedJudge.rule(plan, trace, instance, 1 + trace.length() / 8), line);
         int[] lags = new Random(text.hashCode()).ints(trace.nodes(), 0, 9).toArray();
