@@ -9,6 +9,8 @@ import obligo.engine.durable.Durability;
 import obligo.engine.durable.DurableContext;
 import obligo.engine.durable.DurablePath;
 import obligo.engine.explain.Recollection;
+import obligo.engine.heap.KeyRoom;
+import obligo.engine.heap.ProcessHeap;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.UrgentQueries;
@@ -244,6 +246,12 @@ public final class NodeMonitor implements Monitor {
   /** The watcher is told at each step, once this monitor has its lease. */
   public void reportTo(Consumer<Standing> newWatcher) {
     watcher = newWatcher;
+  }
+
+  /** Whether its states may have more keys, in a process with this heap. */
+  public KeyRoom keyRoomIn(ProcessHeap heap) {
+    long most = KeyRoom.mostKeysIn(heap);
+    return new KeyRoom(most, settler.typesBeyond(most));
   }
 
   /** What is open, once it has its lease. */

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -117,6 +120,32 @@ final class NodeStates {
     }
     bytesAfterShedding = bytes();
     return shedUntil > 0;
+  }
+
+  /** The event types that could set further keys, if more than so many are set. Otherwise none. */
+  Set<Integer> typesBeyond(long mostKeys) {
+    if (mostSetKeys() > mostKeys) {
+      Stream.of(followed).forEach(each -> each.history.countSetKeys());
+    }
+    if (mostSetKeys() <= mostKeys) {
+      return Set.of();
+    }
+    Set<Integer> types = new HashSet<>();
+    for (Followed each : followed) {
+      types.add(each.state.from().id());
+      if (!each.history.isOffByDefault()) {
+        types.add(each.state.to().id());
+      }
+    }
+    return types;
+  }
+
+  private long mostSetKeys() {
+    long keys = 0;
+    for (Followed each : followed) {
+      keys += each.history.mostSetKeys();
+    }
+    return keys;
   }
 
   private long bytes() {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import obligo.language.State;
 import obligo.model.Batch;
@@ -259,6 +260,11 @@ public final class Settler implements Answerer {
   /** The heap that the index of recent epochs takes, by estimate. */
   public long indexBytes() {
     return index.bytes();
+  }
+
+  /** The event types that could set further keys, if more than so many are set. Otherwise none. */
+  public Set<Integer> typesBeyond(long mostKeys) {
+    return states.typesBeyond(mostKeys);
   }
 
   /**

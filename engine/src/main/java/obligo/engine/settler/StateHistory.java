@@ -53,6 +53,11 @@ final class StateHistory {
 
   private @Nullable StateHistory replay;
 
+  /** No more keys than this differ from the last reset. */
+  private long mostSetKeys = Integer.MAX_VALUE;
+
+  private long countedAt = -1;
+
   private StateHistory(long first, long next, Timeline resets) {
     this.first = first;
     this.next = next;
@@ -96,8 +101,31 @@ final class StateHistory {
         reset(Matches.OFF);
       }
       turn(epochs.events(), state, digest);
+      mostSetKeys += epochs.events().size();
     }
     next = epochs.through() + 1;
+  }
+
+  /** An upper bound on the keys that differ from the last reset, and so cannot be forgotten. */
+  long mostSetKeys() {
+    return Math.min(mostSetKeys, log.keys());
+  }
+
+  /** Makes that bound exact, by a walk through all rows. */
+  void countSetKeys() {
+    if (countedAt != next) {
+      countedAt = next;
+      int reset = resets.size() - 1;
+      mostSetKeys =
+          log.inForceBefore(log.size()).stream()
+              .filter(row -> outlasts(row, reset) && log.value(row) != resets.value(reset))
+              .count();
+    }
+  }
+
+  /** Whether a key that has not been set is off, so that turning one off takes no room. */
+  boolean isOffByDefault() {
+    return resets.value(resets.size() - 1) == Matches.OFF;
   }
 
   private void reset(int value) {

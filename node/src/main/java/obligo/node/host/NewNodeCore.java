@@ -10,6 +10,7 @@ import obligo.engine.Standing;
 import obligo.engine.durable.Durability;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
+import obligo.engine.heap.KeyRoom;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.StateStore;
 import obligo.model.Batch;
@@ -23,6 +24,7 @@ final class NewNodeCore implements NodeCore {
   private final Replica replica;
   private final Function<Executor, StateStore> stores;
   private final Wire wire;
+  private volatile KeyRoom keyRoom = KeyRoom.PLENTY;
   private volatile Optional<Standing> standing = Optional.empty();
 
   NewNodeCore(Replica replica, Function<Executor, StateStore> stores, Wire wire) {
@@ -39,7 +41,12 @@ final class NewNodeCore implements NodeCore {
         new NodeMonitor(
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);
     standing = Optional.empty();
-    made.reportTo(now -> standing = Optional.of(now));
+    keyRoom = made.keyRoomIn(replica.heap);
+    made.reportTo(
+        now -> {
+          standing = Optional.of(now);
+          keyRoom = made.keyRoomIn(replica.heap);
+        });
     return made;
   }
 
@@ -48,10 +55,16 @@ final class NewNodeCore implements NodeCore {
     return running().flatMap(_ -> standing);
   }
 
-  /** What this core has no room for waits in the journal. */
+  /** All else that has no room waits in the journal. */
   @Override
   public Optional<String> whyNoRoom(List<Batch> more, Position saved) {
-    return Optional.empty();
+    KeyRoom room = keyRoom;
+    return more.stream().allMatch(room::admits)
+        ? Optional.empty()
+        : Optional.of(
+            ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"
+                    + " epoch with \"restate\"; or restart its processes with a larger -Xmx")
+                .formatted(room.mostKeys()));
   }
 
   @Override

@@ -41,6 +41,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
   /** Set as soon as the replica is made. */
   volatile @Nullable ControlWitness witness;
 
+  final ProcessHeap heap;
   private final Tuning tuning;
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
@@ -52,6 +53,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
+    this.heap = heap;
     limits = CatchUpLimits.of(heap);
     this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);
   }

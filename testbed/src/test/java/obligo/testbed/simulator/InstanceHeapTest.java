@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
-import obligo.golden.OldCoreOnly;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -195,7 +194,6 @@ class InstanceHeapTest {
   }
 
   @Test
-  @OldCoreOnly("refusing a ledger for its states' keys")
   void aSuccessorRefusesKeysBeforeItHasHeardFromTheLog() {
     var cluster =
         new SmallCluster(
@@ -206,7 +204,7 @@ class InstanceHeapTest {
             """,
             Budget.forHeap(HEAP));
     Batch more = Batch.sealed(0, events(REQ, 1, _ -> -1));
-    for (long saved = 0; cluster.pressure(0).hasRoomForStates(more); saved += 20_000) {
+    for (long saved = 0; cluster.hasRoomForKeys(0, more); saved += 20_000) {
       long first = saved;
       cluster.seal(0, events(REQ, 20_000, i -> first + i));
       cluster.tick();
@@ -216,7 +214,24 @@ class InstanceHeapTest {
     cluster.virtual.leader(NODES.size()).orElseThrow().stop();
     cluster.failOver(0, Budget.forHeap(HEAP));
     cluster.tick();
-    assertThat(cluster.pressure(0).hasRoomForStates(more)).isFalse();
+    assertThat(cluster.hasRoomForKeys(0, more)).isFalse();
+  }
+
+  @Test
+  void turningKeysOffMakesRoomAtOnce() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "state open(k) from req to ack rule known on r: req at s expect open(k == r.k) at a",
+            Budget.forHeap(1 << 20));
+    Batch more = Batch.sealed(0, events(REQ, 1, _ -> -1));
+    cluster.seal(0, events(REQ, 4_000, i -> i));
+    cluster.tick();
+    assertThat(cluster.hasRoomForKeys(0, more)).isFalse();
+
+    assertThat(cluster.offer(0, events(ACK, 4_000, i -> i))).isTrue();
+    cluster.tick();
+    assertThat(cluster.hasRoomForKeys(0, more)).isTrue();
   }
 
   private static SmallCluster withRulesAddedAfterAnEpochWasSaved() {

@@ -69,6 +69,7 @@ final class SmallCluster {
 
   final VirtualCluster virtual;
   private final Topology topology;
+  private final Budget usualBudget;
   private final List<Logged> logged = new ArrayList<>();
   private final VirtualTime time = new VirtualTime();
   private final Map<Integer, IngestGate> gates = new HashMap<>();
@@ -84,6 +85,7 @@ final class SmallCluster {
 
   /** Each packet takes so long. */
   SmallCluster(List<String> nodes, String rules, Budget budget, long delayMs) {
+    usualBudget = budget;
     topology = new Topology(nodes, Map.of("others", nodes.subList(1, nodes.size())));
     var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
     var conditions =
@@ -152,11 +154,22 @@ final class SmallCluster {
 
   boolean hasRoom(int node, List<Event> events) {
     List<Batch> batches = List.of(Batch.sealed(nextEpoch(node), events));
-    return !(monitor(node) instanceof NodeMonitor)
-        || gates
-            .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
-            .refusal(pressure(node), batches, virtual.journal(node).position(), time.nowMs())
-            .isEmpty();
+    if (!(monitor(node) instanceof NodeMonitor)) {
+      return hasRoomForKeys(node, batches.getFirst());
+    }
+    return gates
+        .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
+        .refusal(pressure(node), batches, virtual.journal(node).position(), time.nowMs())
+        .isEmpty();
+  }
+
+  boolean hasRoomForKeys(int node, Batch batch) {
+    if (monitor(node) instanceof NodeMonitor) {
+      return pressure(node).hasRoomForStates(batch);
+    }
+    return ((obligo.engine.NodeMonitor) monitor(node))
+        .keyRoomIn(budgets.getOrDefault(node, usualBudget).heap().process())
+        .admits(batch);
   }
 
   void tick() {
