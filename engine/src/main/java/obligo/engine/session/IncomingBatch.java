@@ -59,14 +59,14 @@ final class IncomingBatch implements Answerer.Reply {
     }
     isFollowing = true;
     session.following++;
-    sessions.sendInOrder(session, new Frame.Follow(id, true));
+    sessions.setFollowing(session, this, true);
     return sessions.watermarkOf(session);
   }
 
   @Override
   public void stopFollowing() {
     if (leaveFollowers()) {
-      sessions.sendInOrder(session, new Frame.Follow(id, false));
+      sessions.setFollowing(session, this, false);
     }
   }
 

@@ -59,6 +59,9 @@ final class Session {
   /** It ends the next message, unless it is -1. */
   long watermark = -1;
 
+  /** Whether a message has been read only in part. Any later one would follow a hole. */
+  boolean isTorn;
+
   /** When its last message came. */
   long heardAtMs;
 
@@ -117,12 +120,22 @@ final class Session {
     return deferredRows;
   }
 
-  void writeInOrder(Frame frame) {
+  /** It rides on the next packet that leaves after all that waits for a turn. */
+  void setFollowing(IncomingBatch batch, boolean follows) {
     if (deferred.isEmpty()) {
-      channel.write(frame);
+      writeFollow(batch, follows);
     } else {
-      deferred.add(_ -> channel.write(frame));
+      deferred.add(_ -> writeFollow(batch, follows));
     }
+  }
+
+  private void writeFollow(IncomingBatch batch, boolean follows) {
+    if (batch.silence != null) {
+      // It may be what covers matches that were sent ahead.
+      channel.write(new Frame.Answer(batch.id, Answers.silence(batch.silence)));
+      batch.silence = null;
+    }
+    channel.write(new Frame.Follow(batch.id, follows));
   }
 
   /**

@@ -298,12 +298,11 @@ public final class Sessions implements Peers {
     }
   }
 
-  /** Has a frame ride on the next packet that leaves after all that waits for a turn. */
-  void sendInOrder(Session session, Frame frame) {
+  void setFollowing(Session session, IncomingBatch batch, boolean follows) {
     if (session.peer == self) {
-      toSelf.add(frame);
+      toSelf.add(new Frame.Follow(batch.id, follows));
     } else {
-      session.writeInOrder(frame);
+      session.setFollowing(batch, follows);
     }
   }
 
@@ -361,12 +360,17 @@ public final class Sessions implements Peers {
   private void read(int peer) {
     Session session = with(peer);
     Channel channel = session.channel;
+    if (session.isTorn) {
+      throw new BadInput("An earlier message was malformed");
+    }
+    session.isTorn = true;
     for (var message = channel.next(nowMs); message != null; message = channel.next(nowMs)) {
       LongSet doubted = session.witnesses.doubted(message, id -> rowsAsked(peer, id), nowMs);
       falseMatches += doubted.isEmpty() ? 0 : 1;
       doubted.forEach(id -> askAgainWhole(peer, id));
       message.frames().forEach(frame -> take(peer, frame));
     }
+    session.isTorn = false;
     holding.set(peer, channel.holdsAny());
     if (channel.hasReply()) {
       transport.sendBy(peer, nowMs);

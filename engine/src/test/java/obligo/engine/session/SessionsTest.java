@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
@@ -15,6 +16,7 @@ import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Fingerprints;
+import obligo.protocol.Frame;
 import obligo.protocol.Matches;
 import obligo.protocol.Notice;
 import obligo.protocol.Obligations;
@@ -106,6 +108,38 @@ class SessionsTest {
     answer(NODE, 6);
     assertThat(heard).containsExactly("through 7");
     assertThat(parties.getFirst().sessions.transport().spoiled()).containsOnlyKeys(NODE);
+  }
+
+  @Test
+  void noMessageThatWasHeldIsReadAfterAMalformedOne() {
+    Sessions asker = parties.getFirst().sessions;
+    ask(HUB, 1);
+    var atAGroup = new Obligations(new int[] {0, NODE});
+    atAGroup.add(new Question(new QueryName(1, 2), Need.ANY), 77, 78, Values.NONE, 0, 30);
+    for (long batch : new long[] {1, 1, 2}) {
+      asker.send(HUB, new Frame.Ask(batch, -1, atAGroup));
+      var _ = asker.flush();
+    }
+    run(500);
+    assertThat(parties.get(HUB).sessions.transport().spoiled()).containsOnlyKeys(0);
+    assertThat(parties.get(HUB).replies).hasSize(2);
+  }
+
+  @Test
+  void aWatermarkAnswersJustTheBatchesThatFollowItAndOutlivesItsNode() {
+    ask(NODE, 2);
+    ask(NODE, 2);
+    Answerer.Reply reply = parties.get(NODE).replies.getFirst();
+    reply.send(new Answers(matchAt(5, Matches.NO_WITNESS), List.of(), Coverage.of(3)));
+    reply.sendSilence(Coverage.of(5));
+    Answerer.Watermark watermark = Objects.requireNonNull(reply.follow(true));
+    assertThat(watermark.raise(8)).isTrue();
+    run();
+    reply.stopFollowing();
+    assertThat(watermark.raise(9)).isFalse();
+    restart(NODE);
+    assertThat(heard).containsExactly("match at 5", "through 5", "through 8");
+    assertThat(parties.get(NODE).resumedAfter).containsExactly(8L, -1L);
   }
 
   @Test
