@@ -26,7 +26,7 @@ public final class Channel {
 
   private final Fingerprints own;
   private final Vocabularies vocabularies;
-  private final Shapes shapesSent;
+  private final ShapeCodec shapesSent;
   private final boolean peerIsHub;
   private final FrameCodec writer;
   private final FrameCodec reader;
@@ -41,12 +41,12 @@ public final class Channel {
 
   public Channel(Layout layout, int self, int peer, Fingerprints own, Vocabularies vocabularies) {
     this.vocabularies = vocabularies;
-    shapesSent = new Shapes(vocabularies);
+    shapesSent = new ShapeCodec(vocabularies);
     this.own = own;
     peerIsHub = layout.isHub(peer);
     boolean isHub = layout.isHub(self);
     writer = new FrameCodec(layout, peerIsHub, shapesSent);
-    reader = new FrameCodec(layout, isHub, new Shapes(vocabularies));
+    reader = new FrameCodec(layout, isHub, new ShapeCodec(vocabularies));
     exchange = peerIsHub || isHub ? new KeyExchange(peerIsHub, isHub ? own.known : null) : null;
   }
 
@@ -57,7 +57,7 @@ public final class Channel {
 
   /** The order in which this batch's rows would now take the fewest bits. */
   public RowOrder cheapestOrder(Obligations batch) {
-    return writer.cheapestOrder(batch, !peerIsHub);
+    return writer.cheapestOrder(batch);
   }
 
   /** Adds a batch with its rows in this order. Its keys arrive whole. */
@@ -137,7 +137,7 @@ public final class Channel {
       vocabularyHeard = in.bits(Long.SIZE);
     }
     // This monitor may only just have learnt what the peer has had for a while.
-    shapesSent.offer(vocabularyHeard);
+    shapesSent.queries.offer(vocabularyHeard);
     if (in.flag()) {
       heard = new Crowd(in.choice(Long.SIZE + 1), in.choice(Long.SIZE + 1));
     }

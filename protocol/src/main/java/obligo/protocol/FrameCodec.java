@@ -3,7 +3,6 @@ package obligo.protocol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.Format;
 import obligo.model.Epochs;
@@ -47,7 +46,7 @@ public final class FrameCodec {
   private final LastingCodec lasting;
 
   /** By the kind of the frame before. */
-  private final Odds[] kinds = Stream.generate(Odds::new).limit(WATERMARK + 1).toArray(Odds[]::new);
+  private final Odds kinds = new Odds(Odds.SYMBOLS);
 
   private final Odds askedSteps = new Odds();
   private final Odds resumptions = new Odds();
@@ -56,7 +55,7 @@ public final class FrameCodec {
   private final Odds followingSteps = new Odds();
   private final Odds silentCounts = new Odds();
   private final Odds firstSilentSteps = new Odds();
-  private final Contexts silentSteps = new Contexts(3);
+  private final Odds silentSteps = new Odds(3);
   private final Odds endedSteps = new Odds();
   private MessageWriter out = new MessageWriter();
   private boolean hasBegun;
@@ -70,11 +69,11 @@ public final class FrameCodec {
 
   /** Its messages stand alone, and have every key whole. */
   public FrameCodec(Layout layout) {
-    this(layout, false, new Shapes(new Vocabularies()));
+    this(layout, false, new ShapeCodec(new Vocabularies()));
   }
 
   /** {@code isExchanged} tells whether keys go through a {@link KeyExchange}. */
-  FrameCodec(Layout layout, boolean isExchanged, Shapes shapes) {
+  FrameCodec(Layout layout, boolean isExchanged, ShapeCodec shapes) {
     this.layout = layout;
     var keys = new KeyCodec(layout.nodes(), isExchanged);
     obligations = new ObligationsCodec(layout.capacity(), keys, shapes);
@@ -87,8 +86,8 @@ public final class FrameCodec {
     write(frame, 0, RowOrder.AS_IS);
   }
 
-  RowOrder cheapestOrder(Obligations batch, boolean mayHavePrefixes) {
-    return obligations.cheapestOrder(batch, mayHavePrefixes);
+  RowOrder cheapestOrder(Obligations batch) {
+    return obligations.cheapestOrder(batch);
   }
 
   /** Adds a frame, where so many first bits of an obligation's key will do; 0 for all. */
@@ -155,7 +154,7 @@ public final class FrameCodec {
   }
 
   private void writeKind(int kind) {
-    out.symbol(kinds[lastKind], kind);
+    out.symbol(kinds, lastKind, kind);
     lastKind = kind;
   }
 
@@ -167,19 +166,20 @@ public final class FrameCodec {
     out.signed(firstSilentSteps, batches.getLong(0) - silent);
     silent = batches.getLong(0);
     for (int i = 1; i < batches.size(); i++) {
-      out.number(silentStepsAt(batches, i), batches.getLong(i) - batches.getLong(i - 1) - 1);
+      out.number(
+          silentSteps, runBefore(batches, i), batches.getLong(i) - batches.getLong(i - 1) - 1);
     }
   }
 
   /** Batches that are silent together come in runs, which the two steps before tell of. */
-  private Odds silentStepsAt(LongList batches, int at) {
+  private static int runBefore(LongList batches, int at) {
     int run = 0;
     while (run < 2
         && at - run >= 2
         && batches.getLong(at - run - 1) - batches.getLong(at - run - 2) == 1) {
       run++;
     }
-    return silentSteps.get(run);
+    return run;
   }
 
   /** About the size of the next message; 0 if it has no frame. */
@@ -216,7 +216,7 @@ public final class FrameCodec {
   }
 
   private int readKind(MessageReader in) {
-    lastKind = (int) in.within(in.symbol(kinds[lastKind]), 0, kinds.length - 1L);
+    lastKind = (int) in.within(in.symbol(kinds, lastKind), 0, Odds.SYMBOLS - 1L);
     return lastKind;
   }
 
@@ -227,7 +227,8 @@ public final class FrameCodec {
     var batches = new LongArrayList((int) more + 1);
     batches.add(silent);
     for (; more > 0; more--) {
-      batches.add(batches.topLong() + 1 + in.number(silentStepsAt(batches, batches.size())));
+      batches.add(
+          batches.topLong() + 1 + in.number(silentSteps, runBefore(batches, batches.size())));
     }
     return new Frame.Silence(batches, coverage);
   }

@@ -1,7 +1,5 @@
 package obligo.protocol;
 
-import java.util.Arrays;
-
 /**
  * Codes the keys of one direction of a session, each in the cheapest form that it has.
  *
@@ -34,7 +32,11 @@ final class KeyCodec {
 
   private final boolean isExchanged;
   private final SeriesCodec serials;
-  private final Odds[] forms = new Odds[FORMS];
+  private final Odds forms = new Odds(FORMS);
+
+  /** By kind of key. A node's keys come sorted by their forms, so there the last tells most. */
+  private final byte[] lastForms;
+
   private final Odds distances = new Odds();
   private final Odds prefixSteps = new Odds();
 
@@ -59,10 +61,10 @@ final class KeyCodec {
   /** {@code isExchanged} tells whether keys go to a hub, through a {@link KeyExchange}. */
   KeyCodec(int nodes, boolean isExchanged) {
     this.isExchanged = isExchanged;
+    lastForms = new byte[isExchanged ? 64 : 1];
     serials = new SeriesCodec(isExchanged ? 512 : 32);
     ringSize =
         Integer.highestOneBit(Math.clamp(isExchanged ? RECENT_AT_A_HUB / nodes : 0, 256, 4096));
-    Arrays.setAll(forms, _ -> new Odds(FORMS));
   }
 
   /** Both ends call this before a batch of so many rows. */
@@ -72,12 +74,12 @@ final class KeyCodec {
   }
 
   /** Keys are cheapest in the order of their ranks: all others first, and then series by series. */
-  long rankOf(long keyHigh, int keyLow, boolean mayBePrefix) {
+  long rankOf(long keyHigh, int keyLow) {
     int number = serials.numberOf(KeyDigest.series(keyHigh, keyLow));
     if (number != SeriesCodec.UNKNOWN) {
       return (number + 1L) << Integer.SIZE | Integer.toUnsignedLong(keyLow);
     }
-    return mayBePrefix ? keyHigh >>> Integer.SIZE : 0;
+    return isExchanged ? 0 : keyHigh >>> Integer.SIZE;
   }
 
   /** Of the last key. */
@@ -92,17 +94,18 @@ final class KeyCodec {
   /**
    * Writes a key, and returns its form.
    *
-   * @param expected the form that the last key of its kind had
+   * @param kind any number that keys of one form tend to share
    * @param prefixBits how many will do, or 0 if the reader needs the whole key
    */
-  int write(MessageWriter out, long keyHigh, int keyLow, int expected, int prefixBits) {
+  int write(MessageWriter out, long keyHigh, int keyLow, int kind, int prefixBits) {
     high = keyHigh;
     low = keyLow;
     long series = KeyDigest.series(high, low);
     int number = serials.numberOf(series);
     int distance = number == SeriesCodec.UNKNOWN && prefixBits <= 0 ? findRecent() : -1;
     int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
-    out.symbol(forms[expected], form);
+    out.nibble(forms, lastForms[kind & (lastForms.length - 1)], form);
+    lastForms[kind & (lastForms.length - 1)] = (byte) form;
     switch (form) {
       case PREFIX -> writePrefix(out, prefixBits);
       case SERIAL -> serials.write(out, number, low);
@@ -152,8 +155,8 @@ final class KeyCodec {
   }
 
   /** Reads a key into {@link #high} and {@link #low}, and returns its form. */
-  int read(MessageReader in, int expected, int prefixBits) {
-    int form = in.symbol(forms[expected]);
+  int read(MessageReader in, int kind, int prefixBits) {
+    int form = in.nibble(forms, lastForms[kind & (lastForms.length - 1)]);
     switch (form) {
       case PREFIX -> {
         lastPrefix += in.number(prefixSteps) << stepBits | in.bits(stepBits);
@@ -175,6 +178,7 @@ final class KeyCodec {
       case NONE -> set(0, 0);
       default -> throw in.bytes.bad("a key has an unknown form");
     }
+    lastForms[kind & (lastForms.length - 1)] = (byte) form;
     if (form == OPENING) {
       serials.add(KeyDigest.series(high, low), low, false);
     } else if (form == RECENT || form == SPELT || form == OUTRIGHT) {

@@ -11,18 +11,30 @@ import obligo.planner.Values;
  *
  * <pre>
  * matches = count, [is feed, rows]
- * row     = step of the obligation, or a key; traits; [node]; [step of epoch]; [value]; [report]
+ * row     = step of the obligation, or a key; [0, traits]; moves; [node]; [step of epoch]; [value]; [report]
  * </pre>
  */
 final class MatchesCodec {
-  private static final int OTHER_NODE = 1;
-  private static final int NO_NODE = 1 << 1;
-  private static final int LATER_EPOCH = 1 << 2;
-  private static final int EARLIER_EPOCH = 1 << 3;
-  private static final int OTHER_VALUE = 1 << 4;
-  private static final int REPORT = 1 << 5;
-  private static final int OTHER_LAYOUT = 1 << 6;
-  private static final int WITNESS = 1 << 7;
+  // How a row's node and epoch differ from those of the row before. One of each is added up.
+  private static final int SAME_NODE = 0;
+  private static final int OTHER_NODE = 4;
+  private static final int NO_NODE = 8;
+  private static final int SAME_EPOCH = 0;
+  private static final int NEXT_EPOCH = 1;
+  private static final int EPOCH_BEFORE = 2;
+  private static final int OTHER_EPOCH = 3;
+
+  /** In place of those: the traits change, and come first. */
+  private static final int OTHER_TRAITS = 12;
+
+  // The traits of a row.
+  private static final int OTHER_VALUE = 1;
+  private static final int REPORT = 1 << 1;
+  private static final int WITNESS = 1 << 2;
+  private static final int OTHER_LAYOUT = 1 << 3;
+
+  /** The kind that fed keys are of. */
+  private static final int FED = -1;
 
   /** A reader makes room for no more rows than this before it has read them. */
   private static final int MOST_RESERVED = 1 << 12;
@@ -35,18 +47,20 @@ final class MatchesCodec {
   private final ValuesCodec reports = new ValuesCodec();
 
   /** By the class of the count before. Answers to batches of one age have about as many matches. */
-  private final Contexts counts = new Contexts(SIZES);
+  private final Odds counts = new Odds(SIZES);
 
   private final Odds feeds = new Odds();
-  private final Contexts steps = new Contexts(3 * SIZES);
-  private final Odds[] traits = {new Odds(), new Odds(), new Odds(), new Odds()};
+  private final Odds steps = new Odds(3 * SIZES);
+  private final Odds moves = new Odds(4 * 4);
+  private final Odds movesAfterTraits = new Odds();
+  private final Odds traits = new Odds(OTHER_LAYOUT);
   private final Odds otherNodes = new Odds();
-  private final Odds epochSteps = new Odds();
+  private final Odds epochSteps = new Odds(2);
   private final Odds values = new Odds();
   private int node;
   private long epoch;
   private long layout = ValuesCodec.EMPTY;
-  private int form = KeyCodec.SPELT;
+  private int movedOn;
   private int lastTraits;
   private int size;
 
@@ -56,36 +70,48 @@ final class MatchesCodec {
   }
 
   void write(MessageWriter out, Matches matches) {
-    out.number(counts.get(size), matches.size());
+    out.number(counts, size, matches.size());
     size = classOf(matches.size());
     boolean isFeed = matches.size() > 0 && out.flag(feeds, matches.hasKeys());
     long step = -1;
     for (int row = 0; row < matches.size(); row++) {
       if (isFeed) {
-        form = keys.write(out, matches.keyHigh(row), matches.keyLow(row), form, 0);
+        var _ = keys.write(out, matches.keyHigh(row), matches.keyLow(row), FED, 0);
       } else if (row == 0) {
-        out.number(stepsAfter(step), matches.obligation(row));
+        out.number(steps, contextAfter(step), matches.obligation(row));
       } else {
-        Odds odds = stepsAfter(step);
+        int context = contextAfter(step);
         step = (long) matches.obligation(row) - matches.obligation(row - 1);
         // A step back is rare, and goes round the ring of all numbers.
-        out.number(odds, Integer.toUnsignedLong((int) step));
+        out.number(steps, context, Integer.toUnsignedLong((int) step));
       }
-      writeFacts(out, matches, row, traitsAfter(isFeed, step));
+      writeFacts(out, matches, row, contextOfMoves(isFeed, step));
     }
   }
 
-  private void writeFacts(MessageWriter out, Matches matches, int row, Odds odds) {
-    lastTraits = traitsOf(matches, row);
-    out.symbol(odds, lastTraits);
-    if (has(OTHER_NODE)) {
+  private void writeFacts(MessageWriter out, Matches matches, int row, int context) {
+    int ofNode =
+        matches.node(row) == Facts.ANY_NODE
+            ? NO_NODE
+            : matches.node(row) == node ? SAME_NODE : OTHER_NODE;
+    long step = matches.epoch(row) - epoch;
+    int ofEpoch =
+        step == 0 ? SAME_EPOCH : step == 1 ? NEXT_EPOCH : step == -1 ? EPOCH_BEFORE : OTHER_EPOCH;
+    int next = traitsOf(matches, row);
+    out.nibble(moves, context, next == lastTraits ? ofNode + ofEpoch : OTHER_TRAITS);
+    if (next != lastTraits) {
+      out.nibble(traits, lastTraits % OTHER_LAYOUT, next);
+      out.nibble(movesAfterTraits, 0, ofNode + ofEpoch);
+      lastTraits = next;
+    }
+    if (ofNode == OTHER_NODE) {
       node = matches.node(row);
       out.number(otherNodes, node);
     }
-    if (has(LATER_EPOCH | EARLIER_EPOCH)) {
-      out.number(epochSteps, Math.abs(matches.epoch(row) - epoch) - 1);
-      epoch = matches.epoch(row);
+    if (ofEpoch == OTHER_EPOCH) {
+      out.signed(epochSteps, movedOn, step);
     }
+    move(step);
     if (has(OTHER_VALUE)) {
       out.number(values, matches.value(row));
     }
@@ -94,7 +120,8 @@ final class MatchesCodec {
       ValuesCodec.writeLayout(out, layout);
     }
     if (has(REPORT)) {
-      reports.write(out, matches.report(row), Values.NONE);
+      reports.beginKey();
+      reports.write(out, matches.report(row), 0);
     }
     if (has(WITNESS)) {
       out.witnesses.add(matches.witness(row));
@@ -102,11 +129,7 @@ final class MatchesCodec {
   }
 
   private int traitsOf(Matches matches, int row) {
-    int of = matches.node(row) == node ? 0 : OTHER_NODE;
-    of = matches.node(row) == Facts.ANY_NODE ? NO_NODE : of;
-    of |= matches.epoch(row) > epoch ? LATER_EPOCH : 0;
-    of |= matches.epoch(row) < epoch ? EARLIER_EPOCH : 0;
-    of |= matches.value(row) != 1 ? OTHER_VALUE : 0;
+    int of = matches.value(row) != 1 ? OTHER_VALUE : 0;
     of |= matches.witness(row) != Matches.NO_WITNESS ? WITNESS : 0;
     Values report = matches.report(row);
     return report.isEmpty()
@@ -116,7 +139,7 @@ final class MatchesCodec {
 
   Matches read(MessageReader in) {
     var matches = new Matches();
-    int count = (int) in.within(in.number(counts.get(size)), 0, Integer.MAX_VALUE);
+    int count = (int) in.within(in.number(counts, size), 0, Integer.MAX_VALUE);
     size = classOf(count);
     boolean isFeed = count > 0 && in.flag(feeds);
     matches.reserve(Math.min(count, MOST_RESERVED));
@@ -124,34 +147,56 @@ final class MatchesCodec {
     long obligation = 0;
     for (int row = 0; row < count; row++) {
       if (isFeed) {
-        form = keys.read(in, form, 0);
+        var _ = keys.read(in, FED, 0);
       } else if (row == 0) {
-        obligation = in.number(stepsAfter(step));
+        obligation = in.number(steps, contextAfter(step));
       } else {
-        step = (int) in.number(stepsAfter(step));
+        step = (int) in.number(steps, contextAfter(step));
         obligation += step;
       }
-      lastTraits = in.symbol(traitsAfter(isFeed, step));
-      readFacts(in, matches, isFeed, (int) in.within(obligation, 0, Integer.MAX_VALUE));
+      int at = readMoves(in, contextOfMoves(isFeed, step));
+      readFacts(in, matches, isFeed, at, (int) in.within(obligation, 0, Integer.MAX_VALUE));
     }
     return matches;
   }
 
-  private void readFacts(MessageReader in, Matches matches, boolean isFeed, int obligation) {
-    if (has(OTHER_NODE)) {
+  /** Returns the row's node. */
+  private int readMoves(MessageReader in, int context) {
+    int moved = in.nibble(moves, context);
+    if (moved == OTHER_TRAITS) {
+      lastTraits = in.nibble(traits, lastTraits % OTHER_LAYOUT);
+      moved = in.nibble(movesAfterTraits, 0);
+    }
+    if ((moved & OTHER_NODE) != 0) {
       node = (int) in.within(in.number(otherNodes), 0, nodes - 1L);
     }
-    if (has(LATER_EPOCH | EARLIER_EPOCH)) {
-      long step = in.within(in.number(epochSteps), 0, FOREVER) + 1;
-      epoch = in.within(has(LATER_EPOCH) ? epoch + step : epoch - step, 0, FOREVER - 1);
-    }
+    int ofEpoch = moved & OTHER_EPOCH;
+    move(
+        ofEpoch == OTHER_EPOCH
+            ? in.signed(epochSteps, movedOn)
+            : ofEpoch == EPOCH_BEFORE ? -1 : ofEpoch);
+    var _ = in.within(epoch, 0, FOREVER - 1);
+    return (moved & NO_NODE) != 0 ? Facts.ANY_NODE : node;
+  }
+
+  private void move(long step) {
+    epoch += step;
+    movedOn = step == 0 ? movedOn : step > 0 ? 1 : 0;
+  }
+
+  private void readFacts(
+      MessageReader in, Matches matches, boolean isFeed, int at, int obligation) {
     long value = has(OTHER_VALUE) ? in.within(in.number(values), 0, FOREVER) : 1;
     layout = has(OTHER_LAYOUT) ? ValuesCodec.readLayout(in) : layout;
-    Values report = has(REPORT) ? reports.read(in, layout, Values.NONE) : Values.NONE;
+    Values report = Values.NONE;
+    if (has(REPORT)) {
+      reports.beginKey();
+      report = reports.read(in, layout, 0);
+    }
     if (isFeed) {
-      matches.addFed(keys.high(), keys.low(), node, epoch, value, report);
+      matches.addFed(keys.high(), keys.low(), at, epoch, value, report);
     } else {
-      matches.add(obligation, has(NO_NODE) ? Facts.ANY_NODE : node, epoch, value, report);
+      matches.add(obligation, at, epoch, value, report);
       matches.setWitness(
           matches.size() - 1, has(WITNESS) ? Matches.UNTOLD_WITNESS : Matches.NO_WITNESS);
     }
@@ -162,15 +207,17 @@ final class MatchesCodec {
   }
 
   /** The rows of one event match together, so short steps come in runs. */
-  private Odds stepsAfter(long step) {
-    return steps.get(3 * size + (step < 0 ? 0 : step <= 1 ? 1 : 2));
+  private int contextAfter(long step) {
+    return 3 * size + (step < 0 ? 0 : step <= 1 ? 1 : 2);
   }
 
   private static int classOf(int count) {
     return Math.min(SIZES - 1, Integer.SIZE - Integer.numberOfLeadingZeros(count / 2));
   }
 
-  private Odds traitsAfter(boolean isFeed, long step) {
-    return traits[isFeed ? 0 : step != 1 ? 1 : has(WITNESS) ? 2 : 3];
+  private int contextOfMoves(boolean isFeed, long step) {
+    return 4 * (isFeed ? 3 : step == 0 || step == 1 ? (int) step : 2)
+        + 2 * (lastTraits & OTHER_VALUE)
+        + movedOn;
   }
 }

@@ -1,11 +1,18 @@
 package obligo.protocol;
 
+import static obligo.protocol.MessageWriter.BEYOND;
+import static obligo.protocol.MessageWriter.LENGTH_BASE;
+import static obligo.protocol.MessageWriter.NIBBLE_BITS;
+import static obligo.protocol.MessageWriter.SMALL;
+
 import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.ByteReader;
 
 /** Reads what a {@link MessageWriter} wrote, and throws {@link obligo.model.BadInput} otherwise. */
 final class MessageReader {
+  static final int GREATEST_SYMBOL = 5 * BEYOND - 1;
+
   /** So that two numbers can be added without overflow. */
   private static final int WIDEST_NUMBER = 61;
 
@@ -36,7 +43,7 @@ final class MessageReader {
   }
 
   boolean flag(Odds odds) {
-    return symbol(odds) != 0;
+    return nibble(odds, 0) != 0;
   }
 
   long number() {
@@ -51,9 +58,27 @@ final class MessageReader {
 
   /** It may be any 64 bits, so see that it is {@link #within} its range. */
   long number(Odds odds) {
-    int symbol = (int) within(symbol(odds), 0, 2 * Long.SIZE - 1);
-    int spare = symbol / 2 - 1;
-    return spare <= 0 ? symbol : (2L + symbol % 2) << spare | coder.bits(spare);
+    return number(odds, 0);
+  }
+
+  long number(Odds odds, int context) {
+    int symbol = symbol(odds, context);
+    if (symbol < SMALL) {
+      return symbol;
+    }
+    int spare = (int) within(symbol, 0, LENGTH_BASE + Long.SIZE - 1L) - LENGTH_BASE;
+    return 1L << spare | coder.bits(spare);
+  }
+
+  int rank(Odds odds, int context) {
+    int symbol = symbol(odds, context);
+    if (symbol < SMALL) {
+      return symbol;
+    }
+    int spare = (int) within(symbol, 0, LENGTH_BASE + Integer.SIZE - 2L) - LENGTH_BASE;
+    int rest = symbol < BEYOND ? Math.max(0, spare - NIBBLE_BITS) : spare;
+    int learnt = symbol < BEYOND ? nibble(odds.finer(), context * Odds.SYMBOLS + spare) : 0;
+    return 1 << spare | learnt << rest | (int) coder.bits(rest);
   }
 
   long signed() {
@@ -62,22 +87,36 @@ final class MessageReader {
   }
 
   long signed(Odds odds) {
-    long number = number(odds);
+    return signed(odds, 0);
+  }
+
+  long signed(Odds odds, int context) {
+    long number = number(odds, context);
     return (number >>> 1) ^ -(number & 1);
   }
 
   int symbol(Odds odds) {
-    int symbol = guess(odds);
-    if (symbol == Odds.ESCAPE) {
-      symbol = (int) within(number(), 0, Integer.MAX_VALUE);
-      odds.learn(symbol);
-    }
-    return symbol;
+    return symbol(odds, 0);
   }
 
-  /** See {@link Odds#read}. */
-  int guess(Odds odds) {
-    return odds.read(coder);
+  int symbol(Odds odds, int context) {
+    Odds level = odds;
+    for (int passed = 0; passed < GREATEST_SYMBOL; passed += BEYOND, level = level.beyond()) {
+      int rest = nibble(level, context);
+      if (rest < BEYOND) {
+        return passed + rest;
+      }
+    }
+    throw bytes.bad("a symbol is too great");
+  }
+
+  int nibble(Odds odds, int context) {
+    return odds.read(coder, context);
+  }
+
+  int octet(Odds odds, int context) {
+    int upper = nibble(odds, context);
+    return upper << NIBBLE_BITS | nibble(odds.finer(), context * Odds.SYMBOLS + upper);
   }
 
   int choice(int choices) {

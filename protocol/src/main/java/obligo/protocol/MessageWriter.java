@@ -1,7 +1,8 @@
 package obligo.protocol;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import obligo.formats.ByteWriter;
 
 /**
@@ -11,11 +12,24 @@ import obligo.formats.ByteWriter;
  * <pre>
  * message       = length of the bytes, bytes, the range coder's
  * number        = for n + 1: a 0 for each of its bits below the highest, a 1, and those bits
- * learnt number = a symbol for its length and its first two bits, and then the others
+ * symbol        = a nibble of 15 for each 15 in it, and a nibble for the rest
+ * learnt number = a symbol for itself, or from 8 on for its length; the bits below its highest
+ * rank          = the same, but the first four of those bits are learnt too
  * </pre>
  */
 final class MessageWriter {
-  final ByteWriter bytes = new ByteWriter();
+  /** The nibble that stands for all greater symbols. */
+  static final int BEYOND = Odds.SYMBOLS - 1;
+
+  static final int NIBBLE_BITS = 4;
+
+  /** A learnt number below this is its own symbol. */
+  static final int SMALL = 8;
+
+  /** The symbol of any other is this plus how many bits follow its highest. */
+  static final int LENGTH_BASE = 5;
+
+  final ByteWriter bytes = new ByteWriter(0);
 
   /** The keys that a {@link KeyExchange} is to carry to a hub, each as its high and its low. */
   final LongArrayList keys = new LongArrayList(0);
@@ -24,10 +38,9 @@ final class MessageWriter {
   final Check witnesses = new Check();
 
   /** The long texts that it has, by their numbers. Many rows may have one, which is spelt once. */
-  final Object2IntOpenHashMap<String> longTexts = new Object2IntOpenHashMap<>(0);
+  final Map<String, Integer> longTexts = new HashMap<>();
 
   private final RangeEncoder coder = new RangeEncoder();
-  private boolean hasSymbols;
 
   /** Returns the flag, for the writer to branch on as the reader will. */
   boolean flag(boolean value) {
@@ -36,7 +49,7 @@ final class MessageWriter {
   }
 
   boolean flag(Odds odds, boolean value) {
-    symbol(odds, value ? 1 : 0);
+    nibble(odds, 0, value ? 1 : 0);
     return value;
   }
 
@@ -51,11 +64,37 @@ final class MessageWriter {
 
   /** Any 64 bits, taken as a number that is not negative. */
   void number(Odds odds, long value) {
-    int spare = Math.max(0, Long.SIZE - 2 - Long.numberOfLeadingZeros(value));
-    symbol(odds, 2 * spare + (int) (value >>> spare));
-    if (spare > 0) {
-      coder.bits(value, spare);
+    number(odds, 0, value);
+  }
+
+  void number(Odds odds, int context, long value) {
+    if (value >= 0 && value < SMALL) {
+      nibble(odds, context, (int) value);
+    } else {
+      coder.bits(value, length(odds, context, value));
     }
+  }
+
+  /** A place in a list whose first entries are the likelier ones, though unevenly so. */
+  void rank(Odds odds, int context, int value) {
+    if (value < SMALL) {
+      nibble(odds, context, value);
+      return;
+    }
+    int spare = length(odds, context, value);
+    if (LENGTH_BASE + spare < BEYOND) {
+      int rest = Math.max(0, spare - NIBBLE_BITS);
+      nibble(odds.finer(), context * Odds.SYMBOLS + spare, (value ^ (1 << spare)) >> rest);
+      spare = rest;
+    }
+    coder.bits(value, spare);
+  }
+
+  /** Writes how many bits follow a number's highest, and returns that. */
+  private int length(Odds odds, int context, long value) {
+    int spare = Long.SIZE - 1 - Long.numberOfLeadingZeros(value);
+    symbol(odds, context, LENGTH_BASE + spare);
+    return spare;
   }
 
   void signed(long value) {
@@ -63,38 +102,52 @@ final class MessageWriter {
   }
 
   void signed(Odds odds, long value) {
-    number(odds, (value << 1) ^ (value >> (Long.SIZE - 1)));
+    signed(odds, 0, value);
   }
 
-  /** One of few values, none of them negative. */
+  void signed(Odds odds, int context, long value) {
+    number(odds, context, (value << 1) ^ (value >> (Long.SIZE - 1)));
+  }
+
+  /** From 0 to {@link MessageReader#GREATEST_SYMBOL}. */
   void symbol(Odds odds, int symbol) {
-    if (!guess(odds, symbol)) {
-      number(symbol);
-      odds.learn(symbol);
+    symbol(odds, 0, symbol);
+  }
+
+  void symbol(Odds odds, int context, int symbol) {
+    Odds level = odds;
+    for (int left = symbol; ; left -= BEYOND, level = level.beyond()) {
+      nibble(level, context, Math.min(left, BEYOND));
+      if (left < BEYOND) {
+        return;
+      }
     }
   }
 
-  /** See {@link Odds#write}. */
-  boolean guess(Odds odds, int symbol) {
-    hasSymbols = true;
-    return odds.write(coder, symbol);
+  /** From 0 to 15. */
+  void nibble(Odds odds, int context, int value) {
+    odds.write(coder, context, value);
+  }
+
+  /** From 0 to 255. */
+  void octet(Odds odds, int context, int value) {
+    nibble(odds, context, value >> NIBBLE_BITS);
+    nibble(odds.finer(), context * Odds.SYMBOLS + (value >> NIBBLE_BITS), value & BEYOND);
   }
 
   /** One of so many choices that are equally likely. */
   void choice(int value, int choices) {
-    hasSymbols = true;
     coder.write(value, 1, choices);
   }
 
   /** The low bits of a value. */
   void bits(long value, int count) {
-    hasSymbols = true;
     coder.bits(value, count);
   }
 
   /** About how many bytes it holds; 0 only if nothing has been written. */
   int size() {
-    return bytes.size() + 2 * keys.size() + (hasSymbols ? coder.size() : 0);
+    return bytes.size() + 2 * keys.size() + coder.size();
   }
 
   /** Nothing may be written after this. */

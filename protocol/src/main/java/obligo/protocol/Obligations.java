@@ -84,9 +84,11 @@ public final class Obligations {
     return numbers;
   }
 
-  /** Numbers a question that the batch is known to lack. */
-  int append(Question question) {
-    return numbers().append(question);
+  /**
+   * Whether {@link #questions} is more than the rows' questions in the order in which they come.
+   */
+  boolean listsQuestions() {
+    return numbers != null && !numbers().areImplied();
   }
 
   /** Adds a row by its question's {@link #number}. */
@@ -307,6 +309,10 @@ public final class Obligations {
   public Values arguments(int row) {
     Values values = arguments == null || row >= arguments.length ? null : arguments[row];
     return values == null ? Values.NONE : values;
+  }
+
+  long layoutOf(int row) {
+    return ValuesCodec.layoutOf(arguments(row));
   }
 
   /** The first epoch that any row reads. */

@@ -1,115 +1,140 @@
 package obligo.protocol;
 
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How often each symbol has come in one context. Both ends of a session learn it alike. It lists
- * only symbols that have come, the commonest first, so it is small and quick where few do. Any
- * other is an <b>escape</b>, after which the caller spells the symbol and has it {@linkplain #learn
- * learnt}.
+ * How likely each of 16 symbols is, in each of some contexts. Both ends of a session learn it
+ * alike. Most sessions are cold in the cache, so a context takes only half a line, and coding a
+ * symbol takes no branch.
+ *
+ * <pre>
+ * context = 16 lanes of 16 bits, in 4 words: its uses, and where symbols 1 to 15 start
+ * </pre>
  */
 final class Odds {
-  static final int ESCAPE = -1;
+  static final int SYMBOLS = 16;
 
-  /** Counts are halved at this total, so that the odds follow a change. */
-  private static final int MOST_TOTAL = 1 << 13;
+  private static final int TOTAL_BITS = 15;
+  private static final int TOTAL = 1 << TOTAL_BITS;
+  private static final int WORDS = 4;
+  private static final int LANES = 4;
+  private static final long LANE = 0xFFFF;
+  private static final long EACH_LANE = 0x0001_0001_0001_0001L;
+  private static final long SIGNS = TOTAL * EACH_LANE;
 
-  private static final int HIT = 2;
-  private static final long[] NO_ENTRIES = {};
+  /** No symbol's share falls below this. These are the lowest starts of a word's four. */
+  private static final int LEAST = 4;
 
-  private final int capacity;
+  private static final long FLOORS = LEAST * 0x0003_0002_0001_0000L;
+  private static final long FLOORS_A_WORD = LEAST * LANES * EACH_LANE;
+  private static final long FREE = (TOTAL - SYMBOLS * LEAST) * EACH_LANE;
 
-  /** Each has a symbol in its high half, and a count in its low half. */
-  private long[] entries = NO_ENTRIES;
+  /** A use moves the odds by about one part in the uses so far, until there have been so many. */
+  private static final int MOST_USES = 126;
 
-  private int size;
-  private int escapes = 1;
-  private int total = 1;
+  /** By symbol and then by word, the lanes of the symbols after it. */
+  private static final long[] AFTER = new long[SYMBOLS * WORDS];
 
-  /** It has room for every class of {@link MessageWriter#number(Odds, long)} that is likely. */
+  private static final long[] UNUSED = {};
+
+  static {
+    for (int symbol = 0; symbol < SYMBOLS; symbol++) {
+      for (int later = symbol + 1; later < SYMBOLS; later++) {
+        AFTER[symbol * WORDS + later / LANES] |= LANE << (later % LANES * Short.SIZE);
+      }
+    }
+  }
+
+  private final int contexts;
+  private long[] words = UNUSED;
+  private @Nullable Odds beyond;
+  private @Nullable Odds finer;
+
   Odds() {
-    this(48);
+    this(1);
   }
 
-  Odds(int capacity) {
-    this.capacity = capacity;
+  Odds(int contexts) {
+    this.contexts = contexts;
   }
 
-  /** Writes a symbol, which is not negative, or else an escape and returns false. */
-  boolean write(RangeEncoder out, int symbol) {
-    int start = 0;
-    for (int at = 0; at < size; at++) {
-      long entry = entries[at];
-      if ((int) (entry >>> Integer.SIZE) == symbol) {
-        out.write(start, (int) entry, total);
-        count(at);
-        return true;
-      }
-      start += (int) entry;
+  /** The odds of what the last symbol stands for, where there are more than 16 things to say. */
+  Odds beyond() {
+    if (beyond == null) {
+      beyond = new Odds(contexts);
     }
-    out.write(start, escapes, total);
-    countEscape();
-    return false;
+    return beyond;
   }
 
-  /** The next symbol, or {@link #ESCAPE}. */
-  int read(RangeDecoder in) {
-    int point = in.peek(total);
-    int start = 0;
-    for (int at = 0; at < size; at++) {
-      long entry = entries[at];
-      if (point < start + (int) entry) {
-        in.take(start, (int) entry);
-        count(at);
-        return (int) (entry >>> Integer.SIZE);
-      }
-      start += (int) entry;
+  /** The odds of what follows a symbol. Its contexts are 16 times one of these, plus the symbol. */
+  Odds finer() {
+    if (finer == null) {
+      finer = new Odds(contexts * SYMBOLS);
     }
-    in.take(start, escapes);
-    countEscape();
-    return ESCAPE;
+    return finer;
   }
 
-  /** Adds the symbol that followed an escape. It takes the rarest one's place if need be. */
-  void learn(int symbol) {
-    if (size == capacity) {
-      total -= (int) entries[--size];
-    } else if (size == entries.length) {
-      entries = Arrays.copyOf(entries, Math.min(capacity, 2 * size + 2));
+  void write(RangeEncoder out, int context, int symbol) {
+    int at = placeOf(context);
+    int start = startOf(at, symbol);
+    out.share(start, endOf(at, symbol) - start, TOTAL_BITS);
+    learn(at, symbol);
+  }
+
+  int read(RangeDecoder in, int context) {
+    int at = placeOf(context);
+    long points = in.peekShare(TOTAL_BITS) * EACH_LANE | SIGNS;
+    int symbol =
+        Long.bitCount((points - (words[at] & ~LANE)) & SIGNS & ~LANE)
+            + Long.bitCount((points - words[at + 1]) & SIGNS)
+            + Long.bitCount((points - words[at + 2]) & SIGNS)
+            + Long.bitCount((points - words[at + 3]) & SIGNS);
+    int start = startOf(at, symbol);
+    in.take(start, endOf(at, symbol) - start);
+    learn(at, symbol);
+    return symbol;
+  }
+
+  private int placeOf(int context) {
+    if (words.length == 0) {
+      beginEven();
     }
-    entries[size++] = (long) symbol << Integer.SIZE | 1;
-    // An escape that is learnt from makes the next one less likely than one that is not.
-    if (escapes > 1) {
-      escapes--;
-    } else {
-      grow(1);
+    return context * WORDS;
+  }
+
+  private void beginEven() {
+    words = new long[contexts * WORDS];
+    for (int at = 0; at < words.length; at++) {
+      words[at] = (FLOORS + at % WORDS * FLOORS_A_WORD) * (TOTAL / SYMBOLS / LEAST);
     }
   }
 
-  private void countEscape() {
-    escapes += HIT;
-    grow(HIT);
+  private int startOf(int at, int symbol) {
+    long lane = words[at + (symbol >> 2)] >>> (symbol * Short.SIZE) & LANE;
+    return (int) lane & (-symbol >> (Integer.SIZE - 1));
   }
 
-  private void count(int at) {
-    long entry = entries[at] + HIT;
-    int place = at;
-    for (; place > 0 && (int) entries[place - 1] < (int) entry; place--) {
-      entries[place] = entries[place - 1];
-    }
-    entries[place] = entry;
-    grow(HIT);
+  private int endOf(int at, int symbol) {
+    return startOf(at, (symbol + 1) & (SYMBOLS - 1)) + ((symbol + 1) >> 4 << TOTAL_BITS);
   }
 
-  private void grow(int added) {
-    total += added;
-    if (total >= MOST_TOTAL) {
-      escapes -= escapes / 2;
-      total = escapes;
-      for (int at = 0; at < size; at++) {
-        entries[at] -= (int) entries[at] / 2;
-        total += (int) entries[at];
-      }
-    }
+  private void learn(int at, int symbol) {
+    int uses = (int) (words[at] & LANE);
+    int rate = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(uses + 2);
+    words[at] = moved(words[at] & ~LANE, 0, symbol, rate) | Math.min(uses + 1, MOST_USES);
+    words[at + 1] = moved(words[at + 1], 1, symbol, rate);
+    words[at + 2] = moved(words[at + 2], 2, symbol, rate);
+    words[at + 3] = moved(words[at + 3], 3, symbol, rate);
+  }
+
+  /** Moves the starts after the symbol towards their highest, and the others the other way. */
+  private static long moved(long starts, int word, int symbol, int rate) {
+    long after = AFTER[symbol * WORDS + word];
+    long kept = (LANE >>> rate) * EACH_LANE;
+    long below = starts - FLOORS - word * FLOORS_A_WORD;
+    long rounding = ((1L << rate) - 1) * EACH_LANE;
+    return starts
+        + ((FREE - below + rounding) >>> rate & kept & after)
+        - ((below + rounding) >>> rate & kept & ~after);
   }
 }

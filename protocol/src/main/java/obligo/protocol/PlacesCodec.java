@@ -1,104 +1,102 @@
 package obligo.protocol;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Codes the places of one direction of a session. Each is spelt out once, and the reader then gives
- * the same array for it. A row of a mixed batch is mostly about the group that its shape was last
- * about, or about the node of the row before.
+ * the same array for it. A query is mostly about a place that it has lately been about.
  *
  * <pre>
- * row's place = 1: as the row before | 0 1: as last time for its shape | 0 0, place
- * place       = its number | the next number, count, gaps between its nodes
+ * place = its rank among the query's favourites | 4, its number | 5, count, gaps between its nodes
  * </pre>
  */
 final class PlacesCodec {
   /** Both ends begin afresh once the known places have so many members beyond one for each node. */
   private static final int MOST_MEMBERS = 1 << 16;
 
+  private static final int NEW = Favourites.ABSENT + 1;
+
+  /** Queries are numbered commonest first, and so many have odds of their own. */
+  private static final int COMMON = 8;
+
   private final int nodes;
   private final List<int[]> known = new ArrayList<>();
-  private final Object2IntOpenHashMap<IntList> numbers = new Object2IntOpenHashMap<>();
-  private final ObjectArrayList<int @Nullable []> byShape = new ObjectArrayList<>();
 
-  /** By whether the row has the key of the row before. */
-  private final Odds[] repeats = {new Odds(), new Odds()};
+  /** By a hash of its members, the last place that had it. Only the writer fills it. */
+  private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap(0);
 
-  private final Odds recurs = new Odds();
-  private int @Nullable [] previous;
+  private final Favourites byQuery = new Favourites(64);
+  private final Odds ranks = new Odds(COMMON + 1);
+  private final Odds others = new Odds();
+  private int[] last = {};
   private int members;
 
   PlacesCodec(int nodes) {
     this.nodes = nodes;
   }
 
-  void write(MessageWriter out, int[] place, int shape, boolean hasLastKey) {
-    if (!out.flag(repeats[hasLastKey ? 1 : 0], Arrays.equals(place, previous))
-        && !out.flag(recurs, Arrays.equals(place, lastOf(shape)))) {
-      write(out, place);
-    }
-    remember(place, shape);
+  /** Whether this is the place that was last written. */
+  boolean isLast(int[] place) {
+    return Arrays.equals(place, last);
   }
 
-  int[] read(MessageReader in, int shape, boolean hasLastKey) {
-    int[] place =
-        in.flag(repeats[hasLastKey ? 1 : 0])
-            ? previous
-            : in.flag(recurs) ? lastOf(shape) : read(in);
-    if (place == null) {
-      throw in.bytes.bad("a row repeats a place that was never told");
-    }
-    remember(place, shape);
-    return place;
-  }
-
-  void write(MessageWriter out, int[] place) {
+  void write(MessageWriter out, int[] place, int query) {
     forgetIfFull();
-    int number = numbers.getOrDefault(IntArrayList.wrap(place), known.size());
-    out.choice(number, known.size() + 1);
-    if (number == known.size()) {
-      numbers.put(IntArrayList.wrap(place), number);
-      add(place);
-      out.number(place.length);
-      for (int i = 0; i < place.length; i++) {
-        out.number(place[i] - (i == 0 ? 0 : place[i - 1] + 1L));
-      }
+    last = place;
+    int hash = place.length == 1 ? ~place[0] : Arrays.hashCode(place) & Integer.MAX_VALUE;
+    int number = numbers.getOrDefault(hash, -1);
+    int list = byQuery.listOf(query);
+    if (number < 0 || (place.length != 1 && !Arrays.equals(place, known.get(number)))) {
+      out.nibble(ranks, Math.min(query, COMMON), NEW);
+      spell(out, place);
+      numbers.put(hash, known.size());
+      add(place, list);
+      return;
+    }
+    int rank = byQuery.rankOf(list, number + 1);
+    out.nibble(ranks, Math.min(query, COMMON), rank);
+    if (rank == Favourites.ABSENT) {
+      out.rank(others, 0, number);
+    }
+    byQuery.note(list, rank, number + 1);
+  }
+
+  private static void spell(MessageWriter out, int[] place) {
+    out.number(place.length);
+    for (int i = 0; i < place.length; i++) {
+      out.number(place[i] - (i == 0 ? 0 : place[i - 1] + 1L));
     }
   }
 
-  int[] read(MessageReader in) {
+  int[] read(MessageReader in, int query) {
     forgetIfFull();
-    int number = in.choice(known.size() + 1);
-    if (number == known.size()) {
-      var place = new IntArrayList();
-      for (long left = in.number(), next = 0; left > 0; left--, next = place.topInt() + 1L) {
-        place.add((int) in.within(next + in.number(), 0, nodes - 1L));
-      }
-      add(place.toIntArray());
+    int list = byQuery.listOf(query);
+    int rank = in.nibble(ranks, Math.min(query, COMMON));
+    if (rank >= NEW) {
+      add(readSpelling(in), list);
+      return known.getLast();
     }
-    return known.get(number);
+    int number = rank == Favourites.ABSENT ? in.rank(others, 0) : byQuery.get(list, rank) - 1;
+    byQuery.note(list, rank, number + 1);
+    return known.get((int) in.within(number, 0, known.size() - 1L));
   }
 
-  private int @Nullable [] lastOf(int shape) {
-    return shape < byShape.size() ? byShape.get(shape) : null;
+  private int[] readSpelling(MessageReader in) {
+    var place = new IntArrayList();
+    for (long left = in.number(), next = 0; left > 0; left--, next = place.topInt() + 1L) {
+      place.add((int) in.within(next + in.number(), 0, nodes - 1L));
+    }
+    return place.toIntArray();
   }
 
-  private void remember(int[] place, int shape) {
-    previous = place;
-    byShape.size(Math.max(byShape.size(), shape + 1));
-    byShape.set(shape, place);
-  }
-
-  private void add(int[] place) {
+  private void add(int[] place, int list) {
     known.add(place);
     members += Math.max(1, place.length);
+    byQuery.note(list, Favourites.ABSENT, known.size());
   }
 
   private void forgetIfFull() {

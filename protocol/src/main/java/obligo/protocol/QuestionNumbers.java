@@ -10,10 +10,7 @@ final class QuestionNumbers {
   private final List<Question> all = new ArrayList<>(2);
   private final IntArrayList byRow = new IntArrayList();
 
-  /** It has the first so many questions. */
   private final Object2IntOpenHashMap<Question> numbers = new Object2IntOpenHashMap<>(0);
-
-  private int hashed;
 
   /** Numbers the rows that it has not seen, of the first so many. */
   void follow(Question[] rows, int size) {
@@ -23,14 +20,13 @@ final class QuestionNumbers {
   }
 
   int numberOf(Question question) {
-    for (; hashed < all.size(); hashed++) {
-      numbers.put(all.get(hashed), hashed);
-    }
+
     int known = numbers.getOrDefault(question, -1);
     return known >= 0 ? known : append(question);
   }
 
-  int append(Question question) {
+  private int append(Question question) {
+    numbers.put(question, all.size());
     all.add(question);
     return all.size() - 1;
   }
@@ -38,6 +34,15 @@ final class QuestionNumbers {
   Question addRow(int number) {
     byRow.add(number);
     return all.get(number);
+  }
+
+  /** Whether numbering the rows' questions as they come would give the same list. */
+  boolean areImplied() {
+    int seen = 0;
+    for (int row = 0; row < byRow.size() && ofRow(row) <= seen; row++) {
+      seen = Math.max(seen, ofRow(row) + 1);
+    }
+    return seen == all.size();
   }
 
   int ofRow(int row) {

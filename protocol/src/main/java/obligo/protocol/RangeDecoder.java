@@ -1,6 +1,5 @@
 package obligo.protocol;
 
-import static obligo.protocol.RangeEncoder.NARROWEST;
 import static obligo.protocol.RangeEncoder.WHOLE;
 import static obligo.protocol.RangeEncoder.WINDOW_BYTES;
 
@@ -14,16 +13,14 @@ final class RangeDecoder {
   /** How far the fraction lies above the start of the interval. */
   private long offset;
 
-  private long range = WHOLE;
+  private long range = WHOLE - 1;
   private long part;
 
   /** Reads from a place to the end. */
   RangeDecoder(byte[] bytes, int from) {
     this.bytes = bytes;
     next = from;
-    for (int i = 0; i < WINDOW_BYTES; i++) {
-      shift();
-    }
+    shift(Byte.SIZE * WINDOW_BYTES);
   }
 
   /** Which of so many parts the fraction lies in. {@link #take} must follow. */
@@ -32,19 +29,24 @@ final class RangeDecoder {
     return (int) below(offset / part, total);
   }
 
+  /** The same, where the total is 2 to a power. */
+  long peekShare(int totalBits) {
+    part = range >>> totalBits;
+    return below(offset / part, 1L << totalBits);
+  }
+
   void take(long start, int count) {
     offset -= start * part;
-    for (range = count * part; range < NARROWEST; range <<= Byte.SIZE) {
-      shift();
-    }
+    int bits = RangeEncoder.shiftFor(count * part);
+    range = (count * part) << bits;
+    shift(bits);
   }
 
   long bits(int count) {
     if (count > Integer.SIZE) {
       return bits(Integer.SIZE) | bits(count - Integer.SIZE) << Integer.SIZE;
     }
-    part = range >>> count;
-    long value = below(offset / part, 1L << count);
+    long value = peekShare(count);
     take(value, 1);
     return value;
   }
@@ -56,11 +58,23 @@ final class RangeDecoder {
     return value;
   }
 
-  private void shift() {
-    if (next >= bytes.length + WINDOW_BYTES - 1) {
+  private void shift(int bits) {
+    long ahead =
+        next + Long.BYTES <= bytes.length
+            ? (long) RangeEncoder.WORDS.get(bytes, next)
+            : lastBytes();
+    offset = offset << bits | ahead >>> 1 >>> (Long.SIZE - 1 - bits);
+    next += bits >>> 3;
+  }
+
+  private long lastBytes() {
+    if (next >= bytes.length + WINDOW_BYTES) {
       throw new BadInput("A message between monitors ends too soon");
     }
-    offset = offset << Byte.SIZE | (next < bytes.length ? Byte.toUnsignedLong(bytes[next]) : 0);
-    next++;
+    long word = 0;
+    for (int at = bytes.length - 1; at >= next; at--) {
+      word = word >>> Byte.SIZE | (long) bytes[at] << (Long.SIZE - Byte.SIZE);
+    }
+    return word;
   }
 }

@@ -1,22 +1,40 @@
 package obligo.protocol;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import obligo.formats.ByteWriter;
 
 /**
- * Writes symbols in as many bits as their odds call for, with one division for each. All that has
- * been written is a fraction, whose first digits are the bytes. The interval that is left of it is
- * kept in 56 bits.
+ * Writes symbols in as many bits as their odds call for. All that has been written is a fraction,
+ * whose first digits are the bytes. The interval that is left of it is kept in 56 bits.
  */
 final class RangeEncoder {
   static final int WINDOW_BYTES = 7;
   static final long WHOLE = 1L << (Byte.SIZE * WINDOW_BYTES);
   static final long NARROWEST = WHOLE >>> Byte.SIZE;
 
-  private byte[] bytes = new byte[32];
-  private int size;
+  static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+
+  /** The first is not sent. It gives a carry, which is then 0, somewhere to go. */
+  private byte[] bytes = new byte[128];
+
+  private int size = 1;
   private long low;
-  private long range = WHOLE;
+  private long range = WHOLE - 1;
+
+  /** How many bits, in whole bytes, take a range back to {@link #NARROWEST} or more. */
+  static int shiftFor(long range) {
+    return (Long.numberOfLeadingZeros(range) - Byte.SIZE) & -Byte.SIZE;
+  }
+
+  /** As {@link #write}, where the total is 2 to a power. */
+  void share(int start, int count, int totalBits) {
+    long part = range >>> totalBits;
+    narrow(start * part, count * part);
+  }
 
   /** Narrows the interval to {@code count} parts in {@code total}, from part {@code start} on. */
   void write(int start, int count, int total) {
@@ -35,39 +53,39 @@ final class RangeEncoder {
     }
   }
 
+  /** Whether bytes leave, and whether there is a carry, cannot be foreseen, so neither branches. */
   private void narrow(long offset, long width) {
-    low += offset;
-    range = width;
-    if (low >= WHOLE) {
-      low -= WHOLE;
-      int at = size - 1;
-      while (++bytes[at] == 0) {
-        at--;
-      }
-    }
-    for (; range < NARROWEST; range <<= Byte.SIZE) {
-      shift();
-    }
-  }
-
-  private void shift() {
-    if (size == bytes.length) {
+    if (size + Long.BYTES > bytes.length) {
       bytes = Arrays.copyOf(bytes, 4 * size);
     }
-    bytes[size++] = (byte) (low / NARROWEST);
-    low = (low << Byte.SIZE) & (WHOLE - 1);
+    long sum = low + offset;
+    int last = Byte.toUnsignedInt(bytes[size - 1]) + (int) (sum / WHOLE);
+    bytes[size - 1] = (byte) last;
+    if (last > 0xFF) {
+      carry();
+    }
+    int shift = shiftFor(width);
+    WORDS.set(bytes, size, sum << Byte.SIZE);
+    size += shift >>> 3;
+    low = (sum << shift) & (WHOLE - 1);
+    range = width << shift;
   }
 
-  /** How many bytes it would take if it ended now. */
+  private void carry() {
+    int at = size - 2;
+    while (++bytes[at] == 0) {
+      at--;
+    }
+  }
+
+  /** How many bytes it would take if it ended now, or 0 if nothing has been written. */
   int size() {
-    return size + 1;
+    return range == WHOLE - 1 ? 0 : size;
   }
 
-  /** Ends with the one byte that, followed by zeros, lies in the interval. It can be used again. */
+  /** Ends with the one byte that, followed by zeros, lies in the interval. */
   void finish(ByteWriter out) {
-    narrow(-low & (NARROWEST - 1), WHOLE);
-    shift();
-    out.writeRaw(bytes, 0, size);
-    size = 0;
+    narrow(-low & (NARROWEST - 1), NARROWEST - 1);
+    out.writeRaw(bytes, 1, size - 1);
   }
 }

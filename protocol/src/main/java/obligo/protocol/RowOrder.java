@@ -22,23 +22,38 @@ public final class RowOrder {
     this.rows = rows;
   }
 
+  /** A function that ranks rows may give this for one that goes with the row before. */
+  static final long AS_BEFORE = -1;
+
   /** Rows of one rank stay in their order. So do all of a batch that is too large to sort. */
   static RowOrder by(int size, IntToLongFunction rankOf) {
     if (size < 2 || size > 1 << ROW_BITS) {
       return AS_IS;
     }
     long[] ranked = new long[size];
+    boolean[] isLed = new boolean[size + 1];
+    int leaders = 0;
     boolean isSorted = true;
     for (int row = 0; row < size; row++) {
-      ranked[row] = rankOf.applyAsLong(row) << ROW_BITS | row;
-      isSorted &= row == 0 || ranked[row - 1] < ranked[row];
+      long rank = rankOf.applyAsLong(row);
+      isLed[row] = rank == AS_BEFORE;
+      if (!isLed[row]) {
+        ranked[leaders] = rank << ROW_BITS | row;
+        isSorted &= leaders == 0 || ranked[leaders - 1] < ranked[leaders];
+        leaders++;
+      }
     }
     if (isSorted) {
       return AS_IS;
     }
-    Arrays.sort(ranked);
+    Arrays.sort(ranked, 0, leaders);
     int[] rows = new int[size];
-    Arrays.setAll(rows, position -> (int) ranked[position] & ((1 << ROW_BITS) - 1));
+    for (int leader = 0, position = 0; leader < leaders; leader++) {
+      int row = (int) ranked[leader] & ((1 << ROW_BITS) - 1);
+      do {
+        rows[position++] = row++;
+      } while (isLed[row]);
+    }
     return new RowOrder(rows);
   }
 

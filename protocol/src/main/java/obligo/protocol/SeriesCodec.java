@@ -3,7 +3,6 @@ package obligo.protocol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 
 /**
  * Codes keys exactly, each as a step from the last one of its {@linkplain KeyDigest series}. A
@@ -29,7 +28,7 @@ final class SeriesCodec {
   private final Odds upperSteps = new Odds();
 
   /** For the first key of a stretch of one series, and for the others, by the step before. */
-  private final Odds[] lowerSteps = new Odds[4];
+  private final Odds lowerSteps = new Odds(4);
 
   /** By hash, keys that were not coded here: half of the series, and the low. */
   private final long[] passedOver;
@@ -40,7 +39,6 @@ final class SeriesCodec {
   /** It can spot about so many new series at a time, which is a power of two. */
   SeriesCodec(int candidates) {
     passedOver = new long[candidates];
-    Arrays.setAll(lowerSteps, _ -> new Odds());
   }
 
   int numberOf(long ofKey) {
@@ -85,7 +83,7 @@ final class SeriesCodec {
   void write(MessageWriter out, int number, int low) {
     out.number(whichSeries, number == current ? 0 : number + 1L);
     int step = low - lastLows.set(number, low);
-    out.signed(oddsOfLower(number), (short) step);
+    out.signed(lowerSteps, contextOfLower(number), (short) step);
     out.signed(upperSteps, upperOf(step));
     current = number;
     lastStep = (short) step;
@@ -95,7 +93,7 @@ final class SeriesCodec {
   int read(MessageReader in) {
     long code = in.number(whichSeries);
     int number = (int) in.within(code == 0 ? current : code - 1, 0, series.size() - 1L);
-    lastStep = (short) in.signed(oddsOfLower(number));
+    lastStep = (short) in.signed(lowerSteps, contextOfLower(number));
     int low = lastLows.getInt(number) + lastStep + ((int) in.signed(upperSteps) << Short.SIZE);
     lastLows.set(number, low);
     current = number;
@@ -106,8 +104,8 @@ final class SeriesCodec {
     return series.getLong(current);
   }
 
-  private Odds oddsOfLower(int number) {
-    return lowerSteps[number != current ? 0 : 1 + Math.min(widthOf(lastStep) / 4, 2)];
+  private int contextOfLower(int number) {
+    return number != current ? 0 : 1 + Math.min(widthOf(lastStep) / 4, 2);
   }
 
   private static int upperOf(int step) {

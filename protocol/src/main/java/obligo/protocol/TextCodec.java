@@ -1,72 +1,131 @@
 package obligo.protocol;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Spells the short texts of one direction of a session. The values of a field tend to begin alike,
- * and to end in digits. So a text borrows its start from the last one of its kind, and each other
- * character is predicted from the one before.
+ * Codes the texts of one direction of a session. A short one is spelt once and then has a number.
+ * The values of a field tend to begin alike, so it borrows its start from one of a few
+ * <b>patterns</b>, which are earlier texts.
  *
  * <pre>
- * text = how much of the last it begins with, (1 + a character)*, 0
+ * text      = 0, long | 1, short | 2 + its number
+ * long      = 0, its bytes | how many long texts ago this message had it
+ * short     = a pattern, how much of that it begins with, its length, the other characters
+ * character = an octet below 255 | 255, 16 bits
  * </pre>
  */
 final class TextCodec {
-  static final int LONGEST = 32;
+  private static final int LONGEST_SHORT = 40;
+  private static final int MOST_TEXTS = 1 << 10;
+  private static final int LONG = 0;
+  private static final int SHORT = 1;
+  private static final int KNOWN = 2;
+  private static final int WIDE_CHARACTER = 0xFF;
 
-  private static final int END = 0;
+  /** A text that has so many characters of a pattern is of its kind, and takes its place. */
+  private static final int LEAST_STEM = 3;
 
-  /** Letters share so many contexts. The others are for how many digits have come in a row. */
-  private static final int LETTERS = 32;
+  /** The most useful first. */
+  private final String[] patterns = {"", "", "", ""};
 
-  private static final int DIGITS = 12;
+  private final List<String> texts = new ArrayList<>();
+  private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
+  private final Odds codes = new Odds();
+  private final Odds choices = new Odds();
+  private final Odds stems = new Odds(2);
+  private final Odds lengths = new Odds(2);
 
-  private final String[] lastOfKind;
-  private final Odds stems = new Odds();
-  private final Contexts characters = new Contexts(LETTERS + DIGITS);
+  /** By whether the text is of a pattern's kind, after whose stem there are mostly digits. */
+  private final Odds characters = new Odds(2);
 
-  TextCodec(int kinds) {
-    lastOfKind = new String[kinds];
-    Arrays.fill(lastOfKind, "");
+  void write(MessageWriter out, String text) {
+    int code = text.length() > LONGEST_SHORT ? LONG : numbers.getOrDefault(text, SHORT);
+    out.rank(codes, 0, code);
+    if (code == LONG) {
+      writeLong(out, text);
+    } else if (code == SHORT) {
+      writeShort(out, text);
+      numbers.put(text, KNOWN + texts.size() - 1);
+    }
   }
 
-  void write(MessageWriter out, String text, int kind) {
-    String last = lastOfKind[kind];
+  String read(MessageReader in) {
+    int code = (int) in.within(in.rank(codes, 0), 0, KNOWN + texts.size() - 1L);
+    return code >= KNOWN ? texts.get(code - KNOWN) : code == LONG ? readLong(in) : readShort(in);
+  }
+
+  private static void writeLong(MessageWriter out, String text) {
+    int known = out.longTexts.size();
+    int number = out.longTexts.getOrDefault(text, known);
+    out.number((long) known - number);
+    if (number == known) {
+      out.longTexts.put(text, number);
+      out.bytes.writeText(text);
+    }
+  }
+
+  private static String readLong(MessageReader in) {
+    int known = in.longTexts.size();
+    int number = known - (int) in.within(in.number(), 0, known);
+    if (number == known) {
+      in.longTexts.add(in.bytes.readText());
+    }
+    return in.longTexts.get(number);
+  }
+
+  private void writeShort(MessageWriter out, String text) {
+    int pattern = 0;
+    while (pattern < patterns.length - 1 && stemOf(text, patterns[pattern]) < LEAST_STEM) {
+      pattern++;
+    }
+    int stem = stemOf(text, patterns[pattern]);
+    out.nibble(choices, 0, pattern);
+    out.symbol(stems, Math.min(pattern, 1), stem);
+    int kind = stem < LEAST_STEM ? 0 : 1;
+    out.symbol(lengths, kind, text.length());
+    for (int at = stem; at < text.length(); at++) {
+      out.octet(characters, kind, Math.min(text.charAt(at), WIDE_CHARACTER));
+      if (text.charAt(at) >= WIDE_CHARACTER) {
+        out.bits(text.charAt(at), Character.SIZE);
+      }
+    }
+    add(text, pattern, stem);
+  }
+
+  private String readShort(MessageReader in) {
+    int pattern = (int) in.within(in.nibble(choices, 0), 0, patterns.length - 1L);
+    int stem =
+        (int) in.within(in.symbol(stems, Math.min(pattern, 1)), 0, patterns[pattern].length());
+    int kind = stem < LEAST_STEM ? 0 : 1;
+    char[] text = new char[(int) in.within(in.symbol(lengths, kind), stem, LONGEST_SHORT)];
+    patterns[pattern].getChars(0, stem, text, 0);
+    for (int at = stem; at < text.length; at++) {
+      int octet = in.octet(characters, kind);
+      text[at] = (char) (octet == WIDE_CHARACTER ? in.bits(Character.SIZE) : octet);
+    }
+    add(new String(text), pattern, stem);
+    return texts.getLast();
+  }
+
+  private static int stemOf(String text, String pattern) {
     int stem = 0;
-    while (stem < Math.min(text.length(), last.length())
-        && text.charAt(stem) == last.charAt(stem)) {
+    int most = Math.min(text.length(), pattern.length());
+    while (stem < most && text.charAt(stem) == pattern.charAt(stem)) {
       stem++;
     }
-    out.symbol(stems, stem);
-    for (int at = stem; at < text.length(); at++) {
-      out.symbol(oddsAfter(text, at), text.charAt(at) + 1);
-    }
-    out.symbol(oddsAfter(text, text.length()), END);
-    lastOfKind[kind] = text;
+    return stem;
   }
 
-  String read(MessageReader in, int kind) {
-    String last = lastOfKind[kind];
-    var text = new StringBuilder();
-    text.append(last, 0, (int) in.within(in.symbol(stems), 0, last.length()));
-    for (int next; (next = in.symbol(oddsAfter(text, text.length()))) != END; ) {
-      text.append((char) in.within(next - 1L, 0, Character.MAX_VALUE));
-      var _ = in.within(text.length(), 0, LONGEST);
+  private void add(String text, int pattern, int stem) {
+    int place = stem < LEAST_STEM ? patterns.length - 1 : Math.max(pattern - 1, 0);
+    patterns[Math.max(pattern, place)] = patterns[place];
+    patterns[place] = text;
+    if (texts.size() == MOST_TEXTS) {
+      texts.clear();
+      numbers.clear();
     }
-    lastOfKind[kind] = text.toString();
-    return lastOfKind[kind];
-  }
-
-  private Odds oddsAfter(CharSequence text, int length) {
-    int digits = 0;
-    while (digits < Math.min(length, DIGITS) && isDigit(text.charAt(length - 1 - digits))) {
-      digits++;
-    }
-    int letter = length == 0 ? 0 : text.charAt(length - 1) % LETTERS;
-    return characters.get(digits > 0 ? LETTERS + digits - 1 : letter);
-  }
-
-  private static boolean isDigit(char character) {
-    return character >= '0' && character <= '9';
+    texts.add(text);
   }
 }

@@ -1,44 +1,53 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import obligo.model.Event;
 import obligo.planner.Values;
 
 /**
  * Codes the arguments or the reports of one direction of a session. Values with as many words and
- * texts have one <b>layout</b>, whose places each learn their own odds. Rows about one key are
- * mostly about one event, so they repeat values.
+ * texts have one <b>layout</b>. Rows about one key are mostly about one event, so they repeat
+ * values.
  *
  * <pre>
- * word = [which word of the row before it is, or 0], its sign, the number
- * text = [the same], 0: long | 1: short and new, see {@link TextCodec} | 2 + its number
- * long = 0, its bytes | how many long texts ago this message had it
+ * value = form, and nothing if the form tells how many words or texts ago this key had it; or else
+ *         a learnt number | its complement | 64 bits | a {@linkplain TextCodec text}
  * </pre>
  */
 final class ValuesCodec {
   /** The layout of no values. */
   static final long EMPTY = 0;
 
-  private static final int MOST_TEXTS = 1 << 10;
-  private static final int LONG_TEXT = 0;
-  private static final int NEW_TEXT = 1;
-  private static final int KNOWN_TEXT = 2;
   private static final int MOST_VALUES = 1 << 16;
 
-  /** Layouts and places are told apart up to so many words, and as many texts. */
-  private static final int FEW = 3;
+  /** So many of a key's last words can be repeated, and as many texts. */
+  private static final int KEPT = 4;
 
-  private static final int CONTEXTS = FEW * FEW * 2 * FEW;
+  // The forms. A text that is no repeat is plain.
+  private static final int PLAIN = 0;
+  private static final int NEGATIVE = 1;
+  private static final int WIDE = 2;
+  private static final int REPEAT = 3;
 
-  private final List<String> texts = new ArrayList<>();
-  private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
-  private final Contexts odds = new Contexts(CONTEXTS);
-  private final Odds signs = new Odds();
-  private final TextCodec spellings = new TextCodec(CONTEXTS);
-  private final Odds wordRepeats = new Odds();
-  private final Odds textRepeats = new Odds();
+  /** A word that needs more bits than this is taken for random. */
+  private static final int NARROW_BITS = 56;
+
+  /** Words are told apart by their kind and place, hashed, and by the class of the last there. */
+  private static final int SLOTS = 64;
+
+  private static final int CLASSES = 4;
+
+  private final TextCodec spellings = new TextCodec();
+  private final Odds forms = new Odds(3 * (CLASSES + 1));
+  private final Odds numbers = new Odds(CLASSES);
+  private final long[] words = new long[KEPT];
+  private final String[] texts = new String[KEPT];
+
+  /** By slot, a bit each for whether the last word had over 24 bits, and whether it was wide. */
+  private long wereLong;
+
+  private long wereWide;
+  private int wordCount;
+  private int textCount;
 
   static long layoutOf(Values values) {
     return layoutOf(values.words().length, values.texts().length);
@@ -58,113 +67,117 @@ final class ValuesCodec {
     return words | in.within(in.number(), 0, MOST_VALUES) << Integer.SIZE;
   }
 
-  /** The reader must know the layout, and which values were last sent with this key. */
-  void write(MessageWriter out, Values values, Values before) {
-    long layout = layoutOf(values);
+  /** Both ends call this before the values of another key. */
+  void beginKey() {
+    wordCount = 0;
+    textCount = 0;
+  }
+
+  /** The reader must know the layout, and the kind: any number that like values tend to share. */
+  void write(MessageWriter out, Values values, int kind) {
     for (int i = 0; i < values.words().length; i++) {
-      long word = values.words()[i];
-      int repeat = before.words().length;
-      while (repeat > 0 && before.words()[repeat - 1] != word) {
-        repeat--;
-      }
-      if (before.words().length > 0) {
-        out.number(wordRepeats, repeat);
-      }
-      if (repeat == 0) {
-        out.number(odds.get(contextOf(layout, i, 0)), out.flag(signs, word < 0) ? ~word : word);
-      }
+      write(out, values.words()[i], slotOf(kind, i));
     }
-    for (int i = 0; i < values.texts().length; i++) {
-      String text = values.texts()[i];
-      int repeat = before.texts().length;
-      while (repeat > 0 && !before.texts()[repeat - 1].equals(text)) {
-        repeat--;
+    for (String text : values.texts()) {
+      int ago = 0;
+      int kept = Math.min(textCount, KEPT);
+      while (ago < kept && !texts[(textCount - 1 - ago) % KEPT].equals(text)) {
+        ago++;
       }
-      if (before.texts().length > 0) {
-        out.number(textRepeats, repeat);
+      if (kept > 0) {
+        out.nibble(forms, contextOf(CLASSES, textCount), ago < kept ? REPEAT + ago : PLAIN);
       }
-      if (repeat == 0) {
-        write(out, text, contextOf(layout, i, FEW));
+      if (ago == kept) {
+        spellings.write(out, text);
+        texts[textCount++ % KEPT] = text;
       }
     }
   }
 
-  private void write(MessageWriter out, String text, int context) {
-    int code = text.length() > TextCodec.LONGEST ? LONG_TEXT : numbers.getOrDefault(text, NEW_TEXT);
-    out.number(odds.get(context), code);
-    if (code == LONG_TEXT) {
-      writeLong(out, text);
-    } else if (code == NEW_TEXT) {
-      spellings.write(out, text, context);
-      add(text);
-      numbers.put(text, KNOWN_TEXT + texts.size() - 1);
+  private void write(MessageWriter out, long word, int slot) {
+    int ago = 0;
+    int kept = Math.min(wordCount, KEPT);
+    while (ago < kept && words[(wordCount - 1 - ago) % KEPT] != word) {
+      ago++;
     }
+    int form =
+        ago < kept
+            ? REPEAT + ago
+            : widthOf(word) > NARROW_BITS ? WIDE : word < 0 ? NEGATIVE : PLAIN;
+    out.nibble(forms, contextOf(classAt(slot), wordCount), form);
+    if (form == WIDE) {
+      out.bits(word, Long.SIZE);
+    } else if (form < WIDE) {
+      out.number(numbers, classAt(slot), word < 0 ? ~word : word);
+    }
+    note(word, slot, form);
   }
 
-  private static void writeLong(MessageWriter out, String text) {
-    int known = out.longTexts.size();
-    int number = out.longTexts.getOrDefault(text, known);
-    out.number((long) known - number);
-    if (number == known) {
-      out.longTexts.put(text, number);
-      out.bytes.writeText(text);
-    }
-  }
-
-  private static String readLong(MessageReader in) {
-    int known = in.longTexts.size();
-    int number = known - (int) in.within(in.number(), 0, known);
-    if (number == known) {
-      in.longTexts.add(in.bytes.readText());
-    }
-    return in.longTexts.get(number);
-  }
-
-  Values read(MessageReader in, long layout, Values before) {
+  Values read(MessageReader in, long layout, int kind) {
     if (layout == EMPTY) {
       return Values.NONE;
     }
-    long[] words = new long[wordsOf(layout)];
-    for (int i = 0; i < words.length; i++) {
-      int repeat = readRepeat(in, wordRepeats, before.words().length);
-      words[i] =
-          repeat > 0 ? before.words()[repeat - 1] : readWord(in, odds.get(contextOf(layout, i, 0)));
+    long[] ofRow = wordsOf(layout) == 0 ? Values.NONE.words() : new long[wordsOf(layout)];
+    for (int i = 0; i < ofRow.length; i++) {
+      ofRow[i] = readWord(in, slotOf(kind, i));
     }
-    int count = textsOf(layout);
-    String[] all = count == 0 ? Event.NO_TEXTS : new String[count];
-    for (int i = 0; i < count; i++) {
-      int repeat = readRepeat(in, textRepeats, before.texts().length);
-      all[i] = repeat > 0 ? before.texts()[repeat - 1] : readText(in, contextOf(layout, i, FEW));
+    String[] all = textsOf(layout) == 0 ? Event.NO_TEXTS : new String[textsOf(layout)];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = readText(in);
     }
-    return new Values(words, all);
+    return new Values(ofRow, all);
   }
 
-  private long readWord(MessageReader in, Odds ofPlace) {
-    return in.flag(signs) ? ~in.number(ofPlace) : in.number(ofPlace);
+  private long readWord(MessageReader in, int slot) {
+    int form = in.nibble(forms, contextOf(classAt(slot), wordCount));
+    long word =
+        switch (form) {
+          case PLAIN, NEGATIVE -> in.number(numbers, classAt(slot)) ^ -form;
+          case WIDE -> in.bits(Long.SIZE);
+          default -> words[repeated(in, form, wordCount)];
+        };
+    note(word, slot, form);
+    return word;
   }
 
-  private static int readRepeat(MessageReader in, Odds repeats, int choices) {
-    return choices == 0 ? 0 : (int) in.within(in.number(repeats), 0, choices);
+  private String readText(MessageReader in) {
+    int form = textCount == 0 ? PLAIN : in.nibble(forms, contextOf(CLASSES, textCount));
+    if (form != PLAIN) {
+      return texts[repeated(in, form, textCount)];
+    }
+    String text = spellings.read(in);
+    texts[textCount++ % KEPT] = text;
+    return text;
   }
 
-  private String readText(MessageReader in, int context) {
-    int code = (int) in.within(in.number(odds.get(context)), 0, KNOWN_TEXT + texts.size() - 1L);
-    if (code >= KNOWN_TEXT) {
-      return texts.get(code - KNOWN_TEXT);
-    }
-    if (code == LONG_TEXT) {
-      return readLong(in);
-    }
-    add(spellings.read(in, context));
-    return texts.getLast();
+  private static int repeated(MessageReader in, int form, int count) {
+    int ago = (int) in.within(form, REPEAT, REPEAT + Math.min(count, KEPT) - 1L) - REPEAT;
+    return (count - 1 - ago) % KEPT;
   }
 
-  private void add(String text) {
-    if (texts.size() == MOST_TEXTS) {
-      texts.clear();
-      numbers.clear();
+  private void note(long word, int slot, int form) {
+    if (form < REPEAT) {
+      words[wordCount++ % KEPT] = word;
     }
-    texts.add(text);
+    long bit = 1L << slot;
+    wereLong = widthOf(word) > Integer.SIZE - Byte.SIZE ? wereLong | bit : wereLong & ~bit;
+    wereWide = widthOf(word) > NARROW_BITS ? wereWide | bit : wereWide & ~bit;
+  }
+
+  private int classAt(int slot) {
+    return (int) ((wereLong >>> slot & 1) + 2 * (wereWide >>> slot & 1));
+  }
+
+  private static int slotOf(int kind, int place) {
+    return (3 * kind + place) % SLOTS;
+  }
+
+  private static int contextOf(int ofClass, int earlier) {
+    return 3 * ofClass + Math.min(earlier, 2);
+  }
+
+  private static int widthOf(long word) {
+    return Long.SIZE - Long.numberOfLeadingZeros(word < 0 ? ~word : word);
   }
 
   private static int wordsOf(long layout) {
@@ -173,10 +186,5 @@ final class ValuesCodec {
 
   private static int textsOf(long layout) {
     return (int) (layout >>> Integer.SIZE);
-  }
-
-  private static int contextOf(long layout, int place, int firstPlace) {
-    int kind = Math.min(wordsOf(layout), FEW - 1) * FEW + Math.min(textsOf(layout), FEW - 1);
-    return kind * 2 * FEW + firstPlace + Math.min(place, FEW - 1);
   }
 }

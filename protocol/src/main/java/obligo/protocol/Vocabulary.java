@@ -1,87 +1,88 @@
 package obligo.protocol;
 
-import static obligo.model.Epochs.FOREVER;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.model.Event;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
+import obligo.planner.Parameters;
 import obligo.planner.Plan;
-import obligo.planner.RulePlan;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
 
 /**
- * The {@link Shapes} that the rules of one plan ask, numbered. Most sessions are too thin to earn
- * back the 16 bytes of a question's name, so two monitors that both have a vocabulary use its
- * numbers. They know it by a hash of its content, and never by the version of the rules.
+ * The queries of one plan, numbered from the one that most lookups have. Most sessions are too thin
+ * to earn back the 16 bytes of a question's name, so two monitors that both have a vocabulary use
+ * its numbers. They know it by a hash of its content, and never by the version of the rules.
  */
 public final class Vocabulary {
   private static final int NEEDS = Need.values().length;
 
   static final int ABSENT = -1;
-  static final Vocabulary EMPTY = new Vocabulary(new Question[0], List.of());
+  static final Vocabulary EMPTY = new Vocabulary(List.of(), List.of());
 
-  /** {@code offset} is the window's first epoch, counted from the instance's. */
-  record Entry(Question question, long epochs, boolean isDueAtEnd, long layout, long offset) {}
-
-  private final List<Entry> entries;
-  private final Map<Question, IntList> byQuestion = new HashMap<>();
+  private final Object2IntOpenHashMap<QueryName> byName = new Object2IntOpenHashMap<>();
   private final long id;
 
   /** By query, and then by need. */
   private final Question[] questions;
 
-  private Vocabulary(Question[] questions, List<Entry> entries) {
-    this.questions = questions;
-    this.entries = entries;
+  /** By query. */
+  private final int[] numbers;
+
+  /** By number, the query and the layout of its arguments. */
+  private final int[] queries;
+
+  private final long[] layouts;
+
+  private Vocabulary(List<Query> all, List<Lookup> lookups) {
+    questions = all.stream().flatMap(Vocabulary::questionsOf).toArray(Question[]::new);
+    int[] uses = new int[all.size()];
+    lookups.forEach(lookup -> uses[lookup.query().id()]++);
+    queries = IntStream.range(0, all.size()).toArray();
+    IntArrays.stableSort(queries, (one, other) -> Integer.compare(uses[other], uses[one]));
+    numbers = new int[all.size()];
+    for (int number = 0; number < all.size(); number++) {
+      numbers[queries[number]] = number;
+      byName.put(all.get(queries[number]).name(), number);
+    }
+    layouts = new long[all.size()];
+    for (Lookup lookup : lookups) {
+      layouts[numbers[lookup.query().id()]] = layoutOf(lookup.parameters());
+    }
     var hash = new Check();
-    for (int number = 0; number < entries.size(); number++) {
-      Entry entry = entries.get(number);
-      byQuestion.computeIfAbsent(entry.question, _ -> new IntArrayList(1)).add(number);
-      hash.add(entry.question.query().high());
-      hash.add(entry.question.query().low());
-      hash.add(2L * entry.question.need().ordinal() + (entry.isDueAtEnd ? 1 : 0));
-      hash.add(entry.epochs);
-      hash.add(entry.layout);
-      hash.add(entry.offset);
+    for (int number = 0; number < all.size(); number++) {
+      hash.add(all.get(queries[number]).name().high());
+      hash.add(all.get(queries[number]).name().low());
+      hash.add(layouts[number]);
     }
     id = hash.value();
   }
 
   public static Vocabulary of(Plan plan) {
-    Question[] questions =
-        plan.queries().stream()
+    return new Vocabulary(
+        plan.queries(),
+        plan.rules().stream()
             .flatMap(
-                query ->
-                    Stream.of(Need.values())
-                        .map(need -> new Question(query.name(), need, false, query)))
-            .toArray(Question[]::new);
-    Set<Entry> entries = new LinkedHashSet<>();
-    for (RulePlan rule : plan.rules()) {
-      Stream.concat(rule.lookups().stream(), rule.steps().templates().stream())
-          .filter(lookup -> lookup.first() <= lookup.last() && Math.abs(lookup.first()) < FOREVER)
-          .forEach(lookup -> entries.add(entryOf(lookup, questions)));
-    }
-    return new Vocabulary(questions, new ArrayList<>(entries));
+                rule -> Stream.concat(rule.lookups().stream(), rule.steps().templates().stream()))
+            .toList());
   }
 
-  private static Entry entryOf(Lookup lookup, Question[] questions) {
-    Event arguments = lookup.parameters().fields().packed().blank();
-    return new Entry(
-        questions[lookup.query().id() * NEEDS + lookup.need().ordinal()],
-        lookup.last() == FOREVER ? 0 : lookup.last() - lookup.first() + 1,
-        lookup.isDueAtEnd() || lookup.need() == Need.ANY,
-        ValuesCodec.layoutOf(
-            arguments.words().length + (lookup.parameters().positioned() ? 3 : 0),
-            arguments.texts().length),
-        lookup.first());
+  private static Stream<Question> questionsOf(Query query) {
+    return Stream.of(Need.values()).map(need -> new Question(query.name(), need, false, query));
+  }
+
+  private static long layoutOf(Parameters parameters) {
+    Event arguments = parameters.fields().packed().blank();
+    return ValuesCodec.layoutOf(
+        arguments.words().length + (parameters.positioned() ? 3 : 0), arguments.texts().length);
+  }
+
+  long layoutOf(int number) {
+    return layouts[number];
   }
 
   /**
@@ -97,22 +98,21 @@ public final class Vocabulary {
   }
 
   int size() {
-    return entries.size();
+    return queries.length;
   }
 
-  Entry get(int number) {
-    return entries.get(number);
+  Question numbered(int number, int need) {
+    return questions[queries[number] * NEEDS + need];
   }
 
-  /** An entry with this question, and if possible with this window; or {@link #ABSENT}. */
-  int find(Question question, long epochs, boolean isDueAtEnd) {
-    IntList numbers = byQuestion.getOrDefault(question, IntList.of());
-    for (int i = 0; i < numbers.size(); i++) {
-      Entry entry = entries.get(numbers.getInt(i));
-      if (entry.epochs == epochs && entry.isDueAtEnd == isDueAtEnd) {
-        return numbers.getInt(i);
-      }
-    }
-    return numbers.isEmpty() ? ABSENT : numbers.getInt(0);
+  /** Of a question's query, or {@link #ABSENT}. */
+  @SuppressWarnings("ReferenceEquality") // This plan's own query needs no look at its name.
+  int numberOf(Question question) {
+    Query planned = question.planned();
+    return planned != null
+            && planned.id() < numbers.length
+            && questions[planned.id() * NEEDS + question.need().ordinal()] == question
+        ? numbers[planned.id()]
+        : byName.getOrDefault(question.query(), ABSENT);
   }
 }
