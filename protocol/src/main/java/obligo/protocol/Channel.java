@@ -52,7 +52,13 @@ public final class Channel {
 
   /** Adds a frame to the next message. Any keys in it arrive whole. */
   public void write(Frame frame) {
-    writer.write(frame);
+    if (frame instanceof Frame.Answer(long batch, Answers(var fed, var gaps, var coverage))
+        && fed.isUnordered()) {
+      Matches sorted = fed.inOrder(writer.cheapestOrder(fed));
+      writer.write(new Frame.Answer(batch, new Answers(sorted, gaps, coverage)));
+    } else {
+      writer.write(frame);
+    }
   }
 
   /** The order in which this batch's rows would now take the fewest bits. */

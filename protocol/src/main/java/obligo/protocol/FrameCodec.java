@@ -43,6 +43,7 @@ public final class FrameCodec {
   private final Layout layout;
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
+  private final KeyCodec keys;
   private final LastingCodec lasting;
 
   /** By the kind of the frame before. */
@@ -75,7 +76,7 @@ public final class FrameCodec {
   /** {@code isExchanged} tells whether keys go through a {@link KeyExchange}. */
   FrameCodec(Layout layout, boolean isExchanged, ShapeCodec shapes) {
     this.layout = layout;
-    var keys = new KeyCodec(layout.nodes(), isExchanged);
+    keys = new KeyCodec(layout.nodes(), isExchanged);
     obligations = new ObligationsCodec(layout.capacity(), keys, shapes);
     answers = new AnswersCodec(layout.capacity(), keys);
     lasting = new LastingCodec(obligations, answers);
@@ -88,6 +89,10 @@ public final class FrameCodec {
 
   RowOrder cheapestOrder(Obligations batch) {
     return obligations.cheapestOrder(batch);
+  }
+
+  RowOrder cheapestOrder(Matches fed) {
+    return RowOrder.by(fed.size(), row -> keys.rankOf(fed.keyHigh(row), fed.keyLow(row)));
   }
 
   /** Adds a frame, where so many first bits of an obligation's key will do; 0 for all. */

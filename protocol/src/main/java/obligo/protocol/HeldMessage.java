@@ -24,27 +24,20 @@ final class HeldMessage {
   private boolean isVerified;
 
   /** {@code rest} stands at what {@link #writeKeys} wrote, after the count. */
-  HeldMessage(byte[] bytes, ByteReader rest, int count) {
+  HeldMessage(byte[] bytes, ByteReader rest, int count, FingerprintsCodec fingerprints) {
     this.bytes = bytes;
     this.rest = rest;
     keys = new long[2 * count];
     isVerified = count == 0;
     check = isVerified ? Check.NONE : rest.readLong();
-    for (int key = 0; key < count; key++) {
-      for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-        keys[2 * key] |= (long) rest.readByte() << shift;
-      }
-      unknown.add(key);
+    if (count > 0) {
+      fingerprints.read(rest, keys);
     }
   }
 
-  static void writeKeys(ByteWriter out, long[] keys) {
+  static void writeKeys(ByteWriter out, long[] keys, FingerprintsCodec fingerprints) {
     out.writeLong(checkOf(keys));
-    for (int at = 0; at < keys.length; at += 2) {
-      for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-        out.writeByte(KnownKeys.fingerprintOf(keys[at]) >>> shift);
-      }
-    }
+    fingerprints.write(out, keys);
   }
 
   /** Writes the 64 bits of each wanted key that its fingerprint left out. */
@@ -83,10 +76,16 @@ final class HeldMessage {
     var wanted = new BitSet(0);
     if (patientUntilMs == Long.MIN_VALUE) {
       patientUntilMs = nowMs + KnownKeys.WAIT_MS;
-      unknown.removeIf(
-          key ->
-              guess(key, known)
-                  || (!known.isAwaitedElseAwait(fingerprint(key), nowMs) && want(key, wanted)));
+      known.prefetch(keys);
+      for (int key = 0; key < keys.length / 2; key++) {
+        if (!guess(key, known)) {
+          if (known.isAwaitedElseAwait(fingerprint(key), nowMs)) {
+            unknown.add(key);
+          } else {
+            wanted.set(key);
+          }
+        }
+      }
     }
     // Only one key is looked at while it waits, since this is called at every step.
     while (!unknown.isEmpty() && guess(unknown.topInt(), known)) {

@@ -70,6 +70,7 @@ final class KeyCodec {
   /** Both ends call this before a batch of so many rows. */
   void beginBatch(long rows, int prefixBits) {
     lastPrefix = 0;
+    serials.beginBatch(rows);
     stepBits = Math.max(0, prefixBits - (Long.SIZE - Long.numberOfLeadingZeros(rows)));
   }
 
@@ -79,7 +80,9 @@ final class KeyCodec {
     if (number != SeriesCodec.UNKNOWN) {
       return (number + 1L) << Integer.SIZE | Integer.toUnsignedLong(keyLow);
     }
-    return isExchanged ? 0 : keyHigh >>> Integer.SIZE;
+    return isExchanged
+        ? Integer.toUnsignedLong(KnownKeys.fingerprintOf(keyHigh))
+        : keyHigh >>> Integer.SIZE;
   }
 
   /** Of the last key. */

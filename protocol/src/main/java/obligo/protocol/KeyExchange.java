@@ -46,6 +46,8 @@ final class KeyExchange {
   private final Queue<Want> wants = new ArrayDeque<>();
   private ByteWriter unsent = new ByteWriter();
   private int untold;
+  private final FingerprintsCodec written = new FingerprintsCodec();
+  private final FingerprintsCodec read = new FingerprintsCodec();
 
   /**
    * @param sendsKeys whether the peer is a hub
@@ -75,7 +77,7 @@ final class KeyExchange {
     }
     if (!message.keys.isEmpty()) {
       unread.add(message.keys.toLongArray());
-      HeldMessage.writeKeys(out, unread.getLast());
+      HeldMessage.writeKeys(out, unread.getLast(), written);
     }
     message.finish(out);
   }
@@ -92,7 +94,7 @@ final class KeyExchange {
       unread.subList(0, head / KINDS).clear();
       switch (head % KINDS) {
         case FRAMES -> {
-          held.add(new HeldMessage(message, in, known == null ? 0 : in.readCount()));
+          held.add(new HeldMessage(message, in, known == null ? 0 : in.readCount(), read));
           return;
         }
         case WANT -> spell(in);

@@ -1,7 +1,5 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-
 /**
  * The keys that a hub has lately had spelt to it, by anybody, under their <b>fingerprints</b>. What
  * it finds is only a guess. It is a cache whose sets fill one line each, the newest key first.
@@ -18,17 +16,18 @@ final class KnownKeys {
   /** With 32 bits of fingerprint, one new key in 16,384 is then taken for an old one. */
   private static final int MOST_SETS = 1 << 16;
 
+  /** A key's second word is this and its low; or, while it is awaited, the complement of a time. */
   private static final long PRESENT = 1L << Integer.SIZE;
 
   private final boolean guesses;
   private final int mask;
   private final int mostSets;
 
-  /** By fingerprint, when its key was asked for. */
-  private final Int2LongOpenHashMap awaited = new Int2LongOpenHashMap(0);
-
   private long[] words = new long[SET_WORDS];
   private int added;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private long prefetched;
 
   /** It compares only so many bits of a fingerprint, from 2 to 32, if it guesses at all. */
   KnownKeys(int bits, boolean guesses) {
@@ -41,11 +40,21 @@ final class KnownKeys {
     return (int) keyHigh;
   }
 
+  /** Reads the sets of some keys with no branch, so that their misses in the cache overlap. */
+  void prefetch(long[] keys) {
+    long sum = 0;
+    for (int at = 0; at < keys.length; at += 2) {
+      int set = setOf(fingerprintOf(keys[at]));
+      sum += words[set] + words[set + SET_WORDS - 1];
+    }
+    prefetched = sum;
+  }
+
   /** The place of the one key that fits, or {@link #NOT_FOUND} if none or several do. */
   int find(int fingerprint) {
     int found = NOT_FOUND;
     for (int at = setOf(fingerprint), end = at + SET_WORDS; at < end; at += 2) {
-      if (((fingerprintOf(words[at]) ^ fingerprint) & mask) == 0 && words[at + 1] != 0) {
+      if (((fingerprintOf(words[at]) ^ fingerprint) & mask) == 0 && words[at + 1] > 0) {
         if (found != NOT_FOUND) {
           return NOT_FOUND;
         }
@@ -67,42 +76,56 @@ final class KnownKeys {
   boolean isAwaitedElseAwait(int fingerprint, long nowMs) {
     if (!guesses || isAwaited(fingerprint, nowMs)) {
       return guesses;
-    } else if (awaited.size() > MOST_SETS) {
-      // Those of sessions that have ended would stay for ever.
-      awaited.clear();
     }
-    awaited.put(fingerprint, nowMs);
+    put(Integer.toUnsignedLong(fingerprint), ~Integer.toUnsignedLong((int) nowMs));
     return false;
   }
 
   boolean isAwaited(int fingerprint, long nowMs) {
-    return awaited.getOrDefault(fingerprint, Long.MIN_VALUE) > nowMs - WAIT_MS;
+    for (int at = setOf(fingerprint), end = at + SET_WORDS; at < end; at += 2) {
+      if (awaits(at, fingerprint)) {
+        return Integer.compareUnsigned((int) nowMs - (int) ~words[at + 1], WAIT_MS) < 0;
+      }
+    }
+    return false;
+  }
+
+  private boolean awaits(int at, int fingerprint) {
+    return words[at + 1] < 0 && fingerprintOf(words[at]) == fingerprint;
   }
 
   void add(long high, int low) {
     if (!guesses) {
       return;
     }
-    awaited.remove(fingerprintOf(high));
+    put(high, PRESENT | Integer.toUnsignedLong(low));
+  }
+
+  private void put(long high, long second) {
     if (++added > words.length / SET_WORDS && words.length / SET_WORDS < mostSets) {
       long[] old = words;
       words = new long[2 * old.length];
       for (int at = old.length - 2; at >= 0; at -= 2) {
         if (old[at + 1] != 0) {
-          put(old[at], old[at + 1]);
+          place(old[at], old[at + 1]);
         }
       }
     }
-    put(high, PRESENT | Integer.toUnsignedLong(low));
+    place(high, second);
   }
 
-  private void put(long high, long second) {
+  private void place(long high, long second) {
     int set = setOf(fingerprintOf(high));
     int at = set;
-    while (at < set + SET_WORDS - 2 && (words[at] != high || words[at + 1] != second)) {
+    while (at < set + SET_WORDS - 2
+        && (words[at] != high || words[at + 1] != second)
+        && !awaits(at, fingerprintOf(high))) {
       at += 2;
     }
-    System.arraycopy(words, set, words, set + 2, at - set);
+    for (; at > set; at -= 2) {
+      words[at] = words[at - 2];
+      words[at + 1] = words[at - 1];
+    }
     words[set] = high;
     words[set + 1] = second;
   }

@@ -49,6 +49,7 @@ public final class Matches {
   private @Nullable Values @Nullable [] reports;
   private int size;
   private boolean hasKeys;
+  private boolean isUnordered;
 
   /** The witness of an event or a state with this key. */
   public static long witnessOf(long keyHigh, long keyLow) {
@@ -174,11 +175,34 @@ public final class Matches {
     return sorted;
   }
 
+  /** Lets a session send these rows of a {@link Feed} in whichever order is cheapest. */
+  public void setUnordered() {
+    isUnordered = true;
+  }
+
+  boolean isUnordered() {
+    return isUnordered && hasKeys && reports == null;
+  }
+
+  /** The same rows of a {@link Feed}, in another order. */
+  Matches inOrder(RowOrder order) {
+
+    var sorted = new Matches();
+    sorted.words = new long[size * WIDTH];
+    sorted.size = size;
+    sorted.hasKeys = hasKeys;
+    for (int position = 0; position < size; position++) {
+      System.arraycopy(words, order.rowAt(position) * WIDTH, sorted.words, position * WIDTH, WIDTH);
+    }
+    return sorted;
+  }
+
   /** Empties it, to be filled again. */
   public void clear() {
     Arrays.fill(words, 0, size * WIDTH, 0);
     size = 0;
     hasKeys = false;
+    isUnordered = false;
     reports = null;
   }
 

@@ -73,6 +73,9 @@ final class MatchesCodec {
     out.number(counts, size, matches.size());
     size = classOf(matches.size());
     boolean isFeed = matches.size() > 0 && out.flag(feeds, matches.hasKeys());
+    if (isFeed) {
+      keys.beginBatch(matches.size(), 0);
+    }
     long step = -1;
     for (int row = 0; row < matches.size(); row++) {
       if (isFeed) {
@@ -142,6 +145,9 @@ final class MatchesCodec {
     int count = (int) in.within(in.number(counts, size), 0, Integer.MAX_VALUE);
     size = classOf(count);
     boolean isFeed = count > 0 && in.flag(feeds);
+    if (isFeed) {
+      keys.beginBatch(count, 0);
+    }
     matches.reserve(Math.min(count, MOST_RESERVED));
     long step = -1;
     long obligation = 0;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Odds {
   static final int SYMBOLS = 16;
 
-  private static final int TOTAL_BITS = 15;
+  private static final int TOTAL_BITS = 14;
   private static final int TOTAL = 1 << TOTAL_BITS;
   private static final int WORDS = 4;
   private static final int LANES = 4;
@@ -22,25 +22,27 @@ final class Odds {
   private static final long EACH_LANE = 0x0001_0001_0001_0001L;
   private static final long SIGNS = TOTAL * EACH_LANE;
 
-  /** No symbol's share falls below this. These are the lowest starts of a word's four. */
-  private static final int LEAST = 4;
-
-  private static final long FLOORS = LEAST * 0x0003_0002_0001_0000L;
-  private static final long FLOORS_A_WORD = LEAST * LANES * EACH_LANE;
-  private static final long FREE = (TOTAL - SYMBOLS * LEAST) * EACH_LANE;
+  /** No symbol's share falls below this. */
+  private static final int LEAST = 1;
 
   /** A use moves the odds by about one part in the uses so far, until there have been so many. */
   private static final int MOST_USES = 126;
 
-  /** By symbol and then by word, the lanes of the symbols after it. */
-  private static final long[] AFTER = new long[SYMBOLS * WORDS];
+  /** By rate and symbol, the context that a use moves towards, with what makes a rise round up. */
+  private static final long[] GOALS = new long[(rateOf(MOST_USES) + 1) * SYMBOLS * WORDS];
+
+  private static final long[] EVEN = new long[WORDS];
 
   private static final long[] UNUSED = {};
 
   static {
-    for (int symbol = 0; symbol < SYMBOLS; symbol++) {
-      for (int later = symbol + 1; later < SYMBOLS; later++) {
-        AFTER[symbol * WORDS + later / LANES] |= LANE << (later % LANES * Short.SIZE);
+    for (int lane = 1; lane < SYMBOLS; lane++) {
+      int shift = lane % LANES * Short.SIZE;
+      EVEN[lane / LANES] |= (long) lane * TOTAL / SYMBOLS << shift;
+      for (int goal = 0; goal < GOALS.length / WORDS; goal++) {
+        long rise = TOTAL - SYMBOLS * LEAST + (1L << (goal / SYMBOLS)) - 1;
+        GOALS[goal * WORDS + lane / LANES] |=
+            ((long) lane * LEAST + (lane > goal % SYMBOLS ? rise : 0)) << shift;
       }
     }
   }
@@ -105,7 +107,7 @@ final class Odds {
   private void beginEven() {
     words = new long[contexts * WORDS];
     for (int at = 0; at < words.length; at++) {
-      words[at] = (FLOORS + at % WORDS * FLOORS_A_WORD) * (TOTAL / SYMBOLS / LEAST);
+      words[at] = EVEN[at % WORDS];
     }
   }
 
@@ -120,21 +122,21 @@ final class Odds {
 
   private void learn(int at, int symbol) {
     int uses = (int) (words[at] & LANE);
-    int rate = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(uses + 2);
-    words[at] = moved(words[at] & ~LANE, 0, symbol, rate) | Math.min(uses + 1, MOST_USES);
-    words[at + 1] = moved(words[at + 1], 1, symbol, rate);
-    words[at + 2] = moved(words[at + 2], 2, symbol, rate);
-    words[at + 3] = moved(words[at + 3], 3, symbol, rate);
+    int rate = rateOf(uses);
+    int goal = (rate * SYMBOLS + symbol) * WORDS;
+    long kept = (LANE >>> rate) * EACH_LANE;
+    words[at] = moved(words[at] & ~LANE, GOALS[goal], rate, kept) | Math.min(uses + 1, MOST_USES);
+    words[at + 1] = moved(words[at + 1], GOALS[goal + 1], rate, kept);
+    words[at + 2] = moved(words[at + 2], GOALS[goal + 2], rate, kept);
+    words[at + 3] = moved(words[at + 3], GOALS[goal + 3], rate, kept);
   }
 
-  /** Moves the starts after the symbol towards their highest, and the others the other way. */
-  private static long moved(long starts, int word, int symbol, int rate) {
-    long after = AFTER[symbol * WORDS + word];
-    long kept = (LANE >>> rate) * EACH_LANE;
-    long below = starts - FLOORS - word * FLOORS_A_WORD;
-    long rounding = ((1L << rate) - 1) * EACH_LANE;
-    return starts
-        + ((FREE - below + rounding) >>> rate & kept & after)
-        - ((below + rounding) >>> rate & kept & ~after);
+  private static int rateOf(int uses) {
+    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(uses + 2);
+  }
+
+  /** Moves each lane by its distance from its goal, over 2 to the power of the rate. */
+  private static long moved(long starts, long goals, int rate, long kept) {
+    return starts + ((goals + SIGNS - starts) >>> rate & kept) - (SIGNS >>> rate);
   }
 }

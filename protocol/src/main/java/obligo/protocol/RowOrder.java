@@ -2,7 +2,6 @@ package obligo.protocol;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 
 /**
  * The order in which a batch's rows were sent. Sorted keys are short steps apart, which saves
@@ -55,17 +54,6 @@ public final class RowOrder {
       } while (isLed[row]);
     }
     return new RowOrder(rows);
-  }
-
-  /** Keys of one series come together, in ascending order. */
-  public static RowOrder bySeries(int size, IntToLongFunction highOf, IntUnaryOperator lowOf) {
-    return by(
-        size,
-        row -> {
-          int low = lowOf.applyAsInt(row);
-          long series = KeyDigest.series(highOf.applyAsLong(row), low);
-          return series >>> (Long.SIZE - SERIES_BITS) << Integer.SIZE | Integer.toUnsignedLong(low);
-        });
   }
 
   /** The asker's row. A position beyond the batch gives a row beyond it. */

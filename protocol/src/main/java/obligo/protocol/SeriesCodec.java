@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * when they know too many.
  *
  * <pre>
- * key = 0: the series before | 1 + its number; step of the low 16 bits; step of the others
+ * key = step of its series' number; 1 + a step within 16 bits | 0, steps of the upper and lower 16
  * </pre>
  */
 final class SeriesCodec {
@@ -18,14 +18,17 @@ final class SeriesCodec {
 
   private static final int MOST_SERIES = 1 << 11;
 
+  /** Batches fall into so many classes, by how many series there are for each of their keys. */
+  private static final int SPARSITIES = 6;
+
   /** A step of more bits costs more than a prefix does. */
   private static final int NEAR_BITS = 16;
 
   private final LongArrayList series = new LongArrayList(0);
   private final IntArrayList lastLows = new IntArrayList(0);
   private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap(0);
-  private final Odds whichSeries = new Odds();
-  private final Odds upperSteps = new Odds();
+  private final Odds whichSeries = new Odds(2 * SPARSITIES);
+  private final Odds upperSteps = new Odds(2);
 
   /** For the first key of a stretch of one series, and for the others, by the step before. */
   private final Odds lowerSteps = new Odds(4);
@@ -35,10 +38,23 @@ final class SeriesCodec {
 
   private int current = UNKNOWN;
   private int lastStep;
+  private int sparsity;
+  private int stayed;
 
   /** It can spot about so many new series at a time, which is a power of two. */
   SeriesCodec(int candidates) {
     passedOver = new long[candidates];
+  }
+
+  /** Both ends call this before so many keys, which mostly come in the order of their series. */
+  void beginBatch(long keys) {
+    sparsity =
+        Math.clamp(
+            Long.numberOfLeadingZeros(keys) - Long.numberOfLeadingZeros(series.size()),
+            0,
+            SPARSITIES - 1);
+    current = series.isEmpty() ? UNKNOWN : 0;
+    lastStep = Short.MAX_VALUE;
   }
 
   int numberOf(long ofKey) {
@@ -81,20 +97,37 @@ final class SeriesCodec {
   }
 
   void write(MessageWriter out, int number, int low) {
-    out.number(whichSeries, number == current ? 0 : number + 1L);
+    out.number(
+        whichSeries,
+        2 * sparsity + stayed,
+        number - current + (number < current ? series.size() : 0L));
+    stayed = number == current ? 1 : 0;
     int step = low - lastLows.set(number, low);
-    out.signed(lowerSteps, contextOfLower(number), (short) step);
-    out.signed(upperSteps, upperOf(step));
+    if (upperOf(step) == 0) {
+      out.number(lowerSteps, contextOfLower(number), 1L + ((step << 1) ^ (step >> Short.SIZE)));
+    } else {
+      out.number(lowerSteps, contextOfLower(number), 0);
+      out.signed(upperSteps, 0, upperOf(step));
+      out.signed(upperSteps, 1, (short) step);
+    }
     current = number;
     lastStep = (short) step;
   }
 
   /** Returns the key's low. Its series is then the {@link #current} one. */
   int read(MessageReader in) {
-    long code = in.number(whichSeries);
-    int number = (int) in.within(code == 0 ? current : code - 1, 0, series.size() - 1L);
-    lastStep = (short) in.signed(lowerSteps, contextOfLower(number));
-    int low = lastLows.getInt(number) + lastStep + ((int) in.signed(upperSteps) << Short.SIZE);
+    int number =
+        current
+            + (int) in.within(in.number(whichSeries, 2 * sparsity + stayed), 0, series.size() - 1L);
+    number -= number < series.size() ? 0 : series.size();
+    stayed = number == current ? 1 : 0;
+    int code = (int) in.number(lowerSteps, contextOfLower(number)) - 1;
+    int step =
+        code >= 0
+            ? (code >>> 1) ^ -(code & 1)
+            : ((int) in.signed(upperSteps, 0) << Short.SIZE) + (int) in.signed(upperSteps, 1);
+    lastStep = (short) step;
+    int low = lastLows.getInt(number) + step;
     lastLows.set(number, low);
     current = number;
     return low;

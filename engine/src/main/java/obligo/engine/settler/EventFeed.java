@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import obligo.planner.Values;
 import obligo.protocol.Feed;
 import obligo.protocol.Matches;
-import obligo.protocol.RowOrder;
 
 /** Answers a {@link Feed} of an index. */
 final class EventFeed extends OpenBatch {
@@ -37,16 +36,12 @@ final class EventFeed extends OpenBatch {
     if (groups.isEmpty()) {
       return 1;
     }
-    // In order, the keys of a series take a few bits each.
-    RowOrder order =
-        RowOrder.bySeries(
-            groups.size(),
-            at -> segment.high(groups.getInt(at)),
-            at -> segment.low(groups.getInt(at)));
+
     Matches matches = matches();
+    matches.setUnordered();
     matches.reserve(groups.size());
     for (int at = 0; at < groups.size(); at++) {
-      int group = groups.getInt(order.rowAt(at));
+      int group = groups.getInt(groups.size() - 1 - at);
       matches.addFed(
           segment.high(group),
           segment.low(group),
