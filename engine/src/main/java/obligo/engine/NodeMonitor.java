@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** A node's monitor: the owner of what its events trigger, and the settler of what they prove. */
 public final class NodeMonitor implements Monitor {
 
-  /** Verdicts gather for so long before they are written as a record. */
-  private static final int RECORD_WAIT_MS = 20;
-
   /** It looks so often whether a throttle or a pause has been lifted. */
   private static final int REVIEW_EVERY_MS = 250;
 
@@ -60,6 +57,7 @@ public final class NodeMonitor implements Monitor {
   private final Sessions sessions;
   private final Transport transport;
   private final JournalRelease release;
+  private final RecordTimer records = new RecordTimer();
   private final Durability durability;
   private @Nullable DurablePath durable;
   private @Nullable EventOwner owner;
@@ -150,7 +148,7 @@ public final class NodeMonitor implements Monitor {
     }
     long workAtMs = owner == null || durable == null ? Long.MAX_VALUE : work(owner, durable);
     callTheLog();
-    long sendAtMs = sessions.flush();
+    long sendAtMs = Math.min(sessions.flush(), records.dueMs());
     return Math.min(
         Math.min(sendAtMs, producer.retryAtMs()), Math.min(workAtMs, nowMs + REVIEW_EVERY_MS));
   }
@@ -227,12 +225,16 @@ public final class NodeMonitor implements Monitor {
     var everyReplica = new Address(hub, Address.EVERY_REPLICA);
     Consumer<byte[]> toAnyHub = message -> transport.sendLogMessage(everyReplica, message, nowMs);
     producer.warnOfALeap(toAnyHub);
+    long oldest = Math.min(sessions.takeOldestNews(), records.follow(journal.next(), nowMs));
+    if (!producer.hasNews()) {
+      records.noteWritten();
+    } else {
+      records.noteNews(journal.closed() ? -1 : oldest, nowMs);
+    }
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
       producer.drain(nowMs, toAnyHub);
-    } else if (producer.retryAtMs() <= nowMs) {
+    } else if (Math.min(producer.retryAtMs(), records.dueMs()) <= nowMs) {
       transport.sendBy(hub, nowMs);
-    } else if (producer.hasNews()) {
-      transport.sendBy(hub, nowMs + RECORD_WAIT_MS);
     }
   }
 
@@ -360,7 +362,8 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void enclose(int peer, Consumer<byte[]> logMessages) {
-      if (peer == hub) {
+      if (peer == hub && (producer.retryAtMs() <= nowMs || records.mayRide(nowMs))) {
+        records.noteWritten();
         producer.drain(nowMs, logMessages);
       }
     }

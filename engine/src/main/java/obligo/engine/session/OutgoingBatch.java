@@ -4,6 +4,7 @@ import obligo.model.BadInput;
 import obligo.protocol.Answers;
 import obligo.protocol.AnswersAhead;
 import obligo.protocol.Channel;
+import obligo.protocol.DueEpochs;
 import obligo.protocol.Frame;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A batch that this monitor has asked of a peer. It outlives their sessions. */
 final class OutgoingBatch {
+
   final int peer;
 
   final Obligations obligations;
@@ -31,6 +33,9 @@ final class OutgoingBatch {
 
   private final boolean isOfAHub;
 
+  private final long askedIn;
+  private final DueEpochs dueEpochs;
+  private final boolean isUrgent;
   private long id;
 
   /** It is chosen once, so an answer means the same whichever asking it is to. */
@@ -42,7 +47,15 @@ final class OutgoingBatch {
   private @Nullable AnswersAhead ahead;
 
   OutgoingBatch(
-      long id, int peer, boolean isOfAHub, Obligations obligations, Peers.Listener listener) {
+      long id,
+      int peer,
+      boolean isOfAHub,
+      Obligations obligations,
+      Peers.Listener listener,
+      long present) {
+    askedIn = present;
+    dueEpochs = new DueEpochs(obligations);
+    isUrgent = obligations.isUrgent() || obligations.isOverdue();
     this.id = id;
     this.peer = peer;
     this.isOfAHub = isOfAHub;
@@ -114,6 +127,21 @@ final class OutgoingBatch {
   private boolean wasCovered(Matches matches, int row) {
     long epoch = matches.epoch(row);
     return epoch <= answeredThrough && epoch >= obligations.from(matches.obligation(row));
+  }
+
+  /**
+   * The first epoch by which anything in an answer could have been known, or -1 if it must not
+   * wait.
+   */
+  long oldestNewsIn(Answers answers) {
+    if (isUrgent || !answers.gaps().isEmpty()) {
+      return -1;
+    }
+    long oldest = dueEpochs.after(followers == null ? answeredThrough : followers.through(place));
+    for (int at = 0; at < answers.matches().size(); at++) {
+      oldest = Math.min(oldest, answers.matches().epoch(at));
+    }
+    return Math.max(askedIn, oldest);
   }
 
   void take(Answers answers, SessionMeter meter) {

@@ -65,6 +65,8 @@ final class Session {
   /** When its last message came. */
   long heardAtMs;
 
+  long watermarkHeard = -1;
+
   Session(int peer, boolean isWithAHub, Channel channel, SessionMeter meter) {
     this.isWithAHub = isWithAHub;
     this.meter = meter;

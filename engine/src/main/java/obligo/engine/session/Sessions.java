@@ -63,17 +63,16 @@ public final class Sessions implements Peers {
   /** A cancellation decides nothing, so it waits this long for a packet to ride on. */
   private static final int CANCEL_WAIT_MS = 300;
 
-  /**
-   * Between two nodes, just over an epoch, so that one packet carries the frames of two. An
-   * obligation and its answer each wait once.
-   */
-  private static final int ROUND_MS = 110;
+  /** Between two nodes, a frame waits no longer than this for its {@linkplain Turns turn}. */
+  private static final int ROUND_MS = 130;
 
   /** More than this is a backlog, which gains nothing by waiting for company. */
   private static final int MOST_DEFERRED_ROWS = 50_000;
 
   /** A batch that a settler had no room for is asked again after so long. */
   private static final int HANDED_BACK_MS = 300;
+
+  private static final long NO_NEWS = Long.MAX_VALUE;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
 
@@ -101,6 +100,7 @@ public final class Sessions implements Peers {
   private final Turns turns;
   private final ThinFlows flows;
   private long falseMatches;
+  private long oldestNews = NO_NEWS;
   private long nowMs;
 
   public Sessions(
@@ -117,7 +117,7 @@ public final class Sessions implements Peers {
     this.host = host;
     sessions = new Session[layout.capacity()];
     nextBatch = new long[sessions.length];
-    turns = new Turns(layout);
+    turns = new Turns(layout, self);
     flows = new ThinFlows(layout.capacity());
     transport = new Transport(layout, self, wire, new Streams());
   }
@@ -187,7 +187,7 @@ public final class Sessions implements Peers {
 
   /** Notes that this node has dealt with all epochs before one, which may give it its turn. */
   public void reach(long epoch) {
-    turns.reach(epoch, nowMs);
+    turns.reach(epoch, nowMs, node -> transport.sendBy(node, nowMs));
     var _ = turns.release(nowMs, this::release);
   }
 
@@ -206,7 +206,9 @@ public final class Sessions implements Peers {
       batch.setUrgent();
     }
     long id = nextBatch[participant]++;
-    var asked = new OutgoingBatch(id, participant, layout.isHub(participant), batch, listener);
+    var asked =
+        new OutgoingBatch(
+            id, participant, layout.isHub(participant), batch, listener, turns.present());
     outgoing.put(keyOf(participant, id), asked);
     if (participant == self) {
       asked.hasLeft = true;
@@ -224,6 +226,10 @@ public final class Sessions implements Peers {
 
   private void cancel(OutgoingBatch asked) {
     asked.isCancelled = true;
+    if (asked.peer != self) {
+      // Its instances may have been decidable sooner, by an answer to the last turn.
+      oldestNews = Math.min(oldestNews, (turns.present() - 1) & -2);
+    }
     asked.stopFollowing();
     if (outgoing.remove(keyOf(asked.peer, asked.id())) == null) {
       return;
@@ -235,6 +241,16 @@ public final class Sessions implements Peers {
         with(asked.peer).witnesses.noteCancelled(asked.id(), asked.sent(), nowMs);
       }
     }
+  }
+
+  /**
+   * The first epoch of which peers have told since the last call, by estimate; or the greatest
+   * long.
+   */
+  public long takeOldestNews() {
+    long oldest = oldestNews;
+    oldestNews = NO_NEWS;
+    return oldest;
   }
 
   /** How many messages have had matches for other keys than were asked, or may have had. */
@@ -353,6 +369,9 @@ public final class Sessions implements Peers {
     } else {
       writing.accept(with(peer));
       transport.sendBy(peer, nowMs + (turns.areOver() ? 0 : waitMs));
+      if (waitMs == ROUND_MS) {
+        turns.sendInTurn(peer);
+      }
     }
   }
 
@@ -422,8 +441,15 @@ public final class Sessions implements Peers {
           asked.stopFollowing();
         }
       }
-      case Frame.Watermark watermark -> with(peer).followers.raise(watermark.through());
-      case Lasting lasting -> host.lasting(peer, lasting);
+      case Frame.Watermark watermark -> {
+        oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : with(peer).watermarkHeard + 1);
+        with(peer).watermarkHeard = watermark.through();
+        with(peer).followers.raise(watermark.through());
+      }
+      case Lasting lasting -> {
+        oldestNews = -1;
+        host.lasting(peer, lasting);
+      }
       case Notice notice -> host.notice(peer, notice);
     }
   }
@@ -431,6 +457,7 @@ public final class Sessions implements Peers {
   private void take(int peer, long batch, Answers answers) {
     OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
     if (asked != null && asked.peer == peer) {
+      oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : asked.oldestNewsIn(answers));
       asked.take(answers, meter);
       if (answers.isLast()) {
         asked.stopFollowing();

@@ -1,6 +1,7 @@
 package obligo.engine.session;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import obligo.model.Epochs;
 import obligo.model.Layout;
@@ -9,6 +10,9 @@ import obligo.model.Layout;
  * When a node writes to hubs: once it has dealt with each odd epoch. All nodes do so at about the
  * same time, with no clock in common, so a hub can serve them in one round. Frames do not ride on
  * other packets meanwhile, since a hub that heard of some nodes early would take the rest for late.
+ *
+ * <p>Two nodes write to each other in alternate epochs. So each sends a packet for every two, and
+ * yet an obligation and its answer each wait for one epoch at most.
  */
 final class Turns {
   /** A frame waits no longer than this, as the next epoch may never end. */
@@ -17,6 +21,10 @@ final class Turns {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Layout layout;
+  private final int self;
+
+  /** By the parity of an epoch, the nodes whose frames leave with it. */
+  private final BitSet[] nodesDue = {new BitSet(), new BitSet()};
 
   /** By partition, when what waits for its hub must leave. */
   private final long[] dueMs;
@@ -27,7 +35,8 @@ final class Turns {
   /** When the wait for the odd epoch ends, if the last was even. Nothing waits for it twice. */
   private long turnByMs = NEVER;
 
-  Turns(Layout layout) {
+  Turns(Layout layout, int self) {
+    this.self = self;
     this.layout = layout;
     dueMs = new long[layout.partitions()];
     Arrays.fill(dueMs, NEVER);
@@ -36,6 +45,15 @@ final class Turns {
   void sendBy(int hub, long timeMs) {
     dueMs[layout.partitionOf(hub)] =
         Math.min(dueMs[layout.partitionOf(hub)], Math.min(timeMs, turnByMs));
+  }
+
+  void sendInTurn(int node) {
+    nodesDue[(self + node + (self < node ? 1 : 0)) % 2].set(node);
+  }
+
+  /** The first epoch that the node has yet to deal with. */
+  long present() {
+    return reached;
   }
 
   /** Whether the node has closed, so that there is no later epoch to wait for. */
@@ -48,8 +66,16 @@ final class Turns {
     return 2 * turn - 1;
   }
 
-  /** Notes that the node has dealt with all epochs before this one, which may be for ever. */
-  void reach(long epoch, long nowMs) {
+  /**
+   * Notes that the node has dealt with all epochs before this one, which may be for ever, and gives
+   * each other node whose frames are to leave now.
+   */
+  void reach(long epoch, long nowMs, IntConsumer nodes) {
+    for (long next = Math.max(reached + 1, epoch - 1); next <= epoch; next++) {
+      BitSet due = nodesDue[(int) (next % 2)];
+      due.stream().forEach(nodes);
+      due.clear();
+    }
     if (epoch > reached) {
       reached = epoch;
       turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;

@@ -1,0 +1,58 @@
+package obligo.engine;
+
+/**
+ * When a node writes its next record for the verdict log. Each costs a packet, and a pass over the
+ * open instances at both ends. So verdicts wait for each other, but only while the oldest epoch
+ * that may have proved one is young.
+ */
+final class RecordTimer {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** By this age, an epoch has had its turn and the hubs' rounds. */
+  private static final int AGE_MS = 250;
+
+  private static final int LEAST_WAIT_MS = 10;
+  private static final int EPOCH_MS = 100;
+
+  private long next;
+  private long savedAtMs;
+  private long dueMs = NEVER;
+
+  /** Notes the first epoch that the journal lacks, and returns the first that is new, if any. */
+  long follow(long nextEpoch, long nowMs) {
+    if (nextEpoch <= next) {
+      return NEVER;
+    }
+    long first = next;
+    next = nextEpoch;
+    savedAtMs = nowMs;
+    return first;
+  }
+
+  /**
+   * Notes that something waits to be written.
+   *
+   * @param oldest the first epoch of which this step has had news. The age of one that this node
+   *     has not reached is unknown, so that does not wait
+   */
+  void noteNews(long oldest, long nowMs) {
+    if (oldest != NEVER || dueMs == NEVER) {
+      boolean isYoung = oldest < next && oldest >= next - 1 - AGE_MS / EPOCH_MS;
+      long oldAtMs = isYoung ? savedAtMs - (next - 1 - oldest) * EPOCH_MS + AGE_MS : nowMs;
+      dueMs = Math.min(dueMs, Math.max(oldAtMs, nowMs + LEAST_WAIT_MS));
+    }
+  }
+
+  /** Whether a packet that leaves anyway should take a record along. */
+  boolean mayRide(long nowMs) {
+    return dueMs == NEVER || dueMs <= nowMs + 2 * LEAST_WAIT_MS;
+  }
+
+  long dueMs() {
+    return dueMs;
+  }
+
+  void noteWritten() {
+    dueMs = NEVER;
+  }
+}
