@@ -62,8 +62,8 @@ final class Agenda {
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
 
-  /** To look at so many batches counts as one unit of work. */
-  private static final int ANSWERS_A_UNIT = 2;
+  /** Work is counted in so many parts of a unit. A fed row or a match takes one. */
+  static final int PARTS = 4;
 
   private final Set<Group> groups = new LinkedHashSet<>();
   private final Set<Group> withGaps = new HashSet<>();
@@ -147,12 +147,12 @@ final class Agenda {
     return newestEpoch;
   }
 
-  void charge(long work) {
-    workDone += work;
+  void charge(long parts) {
+    workDone += parts;
   }
 
   long workDone() {
-    return workDone;
+    return workDone / PARTS;
   }
 
   /** When {@link #answer} has something to do. */
@@ -223,6 +223,6 @@ final class Agenda {
         rounds.hurry();
       }
     }
-    workDone += woken.size() / ANSWERS_A_UNIT;
+    workDone += woken.size();
   }
 }

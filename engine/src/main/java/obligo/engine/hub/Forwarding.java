@@ -92,7 +92,7 @@ final class Forwarding {
 
   /** Asks the nodes. Nothing may be added afterwards. */
   void send(Peers peers) {
-    agenda.charge(end / WIDTH);
+    agenda.charge(2L * (end / WIDTH));
     batches = unsent.toArray(RoutedBatch[]::new);
     int[] members =
         IntStream.range(0, ordersByNode.length).filter(node -> ordersByNode[node] > 0).toArray();

@@ -141,7 +141,6 @@ final class Rendezvous implements Legs.Leg {
       readers++;
     }
     watches.add(batch, row, fed.number, readsFields);
-    agenda.charge(1);
     return true;
   }
 

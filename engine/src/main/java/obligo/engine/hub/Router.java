@@ -127,7 +127,7 @@ public final class Router implements Answerer {
     return nowMs;
   }
 
-  /** A running count: about one unit for each obligation, match and answer. */
+  /** A running count: one unit for each obligation, and less for each fed row, match and answer. */
   public long workDone() {
     return agenda.workDone();
   }
@@ -165,6 +165,7 @@ public final class Router implements Answerer {
     var batch = new RoutedBatch(rows, reply);
     reply.onCancel(() -> agenda.drop(batch));
     agenda.add(batch);
+    agenda.charge((long) Agenda.PARTS * rows.size());
     Map<Route, IntList> unserved = new LinkedHashMap<>();
     for (int row = 0; row < rows.size(); row++) {
       int[] nodes = rows.nodesOf(row);
