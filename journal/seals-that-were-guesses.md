@@ -34,6 +34,9 @@ The price: after all its replicas were stopped for an hour, a source of `"any"` 
 
 **Wrong on the way.** At first every old record moved the writers' clock back by the drift that was possible since the last. A backlog then left a lag of 300 ms behind it. Now a time counts only if drift can explain all of it.
 
+Following the guide through a restart found more. The throttle for [a ledger that is ahead](one-ledgers-clock.md) held the till's monitor 19 s back, because the idle bank lagged and was still sealing. Any source with a longer lateness could do that.
+A ledger that only keeps pace now counts as the time of day.
+
 ## What no process can tell
 
 A process acts on its disk, its clocks and its messages. In each pair of runs below all of those are equal, at every process. So no design acts differently in them, and the legal run decides what it must do.

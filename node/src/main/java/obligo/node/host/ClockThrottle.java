@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.engine.Throttle;
+import obligo.model.Epochs;
 
 /**
  * Holds an owner back while the ledger that it follows is far ahead of the other ledgers.
@@ -15,6 +16,9 @@ import obligo.engine.Throttle;
  * count that have come as far as it has, or whose ledgers are still sending: a silent or closed
  * ledger says nothing about the time. If none counts, only the time of day holds it back, and that
  * only where epochs count from 1970. Elsewhere a leap looks just like a history that is fed alone.
+ *
+ * <p>Where epochs are times, a ledger that lags and is not catching up counts as the time of day.
+ * It may be a source that seals late by design.
  */
 final class ClockThrottle implements Throttle {
   /** How far an owner may be ahead of the clock, or of the other ledgers. */
@@ -104,11 +108,13 @@ final class ClockThrottle implements Throttle {
       IntStream.range(0, count)
           .forEach(i -> polls.add(new Poll((self + 1 + i * others / count) % nodes, nowMs)));
     }
+    long today = epochOfTheDay.getAsLong();
     List<Long> counted = new ArrayList<>(self < nodes ? List.of(available) : List.of());
     for (Poll poll : polls) {
       poll.step(nowMs);
       if (poll.reach.next + BURST_EPOCHS / 2 >= available || poll.isSending()) {
-        counted.add(poll.reach.next);
+        boolean lagsForGood = today != Epochs.FOREVER && poll.onlyKeepsPace();
+        counted.add(lagsForGood ? Math.max(poll.reach.next, today) : poll.reach.next);
       }
     }
     counted.sort(null);
@@ -116,9 +122,7 @@ final class ClockThrottle implements Throttle {
     // A hub polls the ledger that it follows too.
     long othersOpen =
         polls.stream().filter(poll -> !poll.reach.closed).count() - (self < nodes ? 0 : 1);
-    return counted.size() <= 1 && othersOpen > 0
-        ? Math.min(median, epochOfTheDay.getAsLong())
-        : median;
+    return counted.size() <= 1 && othersOpen > 0 ? Math.min(median, today) : median;
   }
 
   /** What has been seen of one node since the owner began to go too fast. */
@@ -132,6 +136,8 @@ final class ClockThrottle implements Throttle {
     private Reach reach = new Reach(-BURST_EPOCHS, false);
     private long checkedMs;
     private long advancedMs;
+    private long firstNext;
+    private long firstMs;
 
     Poll(int node, long nowMs) {
       this.node = node;
@@ -149,6 +155,10 @@ final class ClockThrottle implements Throttle {
         if (answer.isCompletedExceptionally()) {
           failures++;
         } else if (answer.resultNow().next > reach.next || answer.resultNow().closed) {
+          if (reach.next < 0) {
+            firstNext = answer.resultNow().next;
+            firstMs = askedMs;
+          }
           reach = answer.resultNow();
           advancedMs = askedMs;
         }
@@ -158,6 +168,13 @@ final class ClockThrottle implements Throttle {
         askedMs = nowMs;
         answer = journals.ask(node, failures);
       }
+    }
+
+    boolean onlyKeepsPace() {
+      long seenMs = checkedMs - firstMs;
+      return reach.next >= 0
+          && seenMs >= MIN_SILENCE_MS
+          && reach.next - firstNext <= 2 * seenMs / epochMs;
     }
 
     /** Only answers show silence, so a pause of this process is not taken for the ledger's. */

@@ -113,6 +113,24 @@ class ClockThrottleTest {
     assertThat(run(throttle(0), 12)).isEqualTo(FAR);
   }
 
+  /** As after an outage, beside sources that seal an hour later than this one. */
+  @Test
+  void ledgersThatStayBehindTheTimeOfDayKeepNobodyFromIt() {
+    epochsAreTimes = true;
+    now = FAR;
+    own = () -> now;
+    others = () -> open(now - 36_000);
+    assertThat(run(throttle(0), 20)).isEqualTo(now);
+  }
+
+  @Test
+  void ledgersThatAreCatchingUpStillSetThePace() {
+    epochsAreTimes = true;
+    now = FAR;
+    others = () -> open((now - FAR) * 10);
+    assertThat(run(throttle(0), 100)).isLessThan(1000 + 3 * BURST_EPOCHS);
+  }
+
   private ClockThrottle throttle(int participant) {
     return new ClockThrottle(
         participant,
