@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import obligo.backtest.VirtualCluster;
+import obligo.engine.store.MemoryStateStore;
 
 /**
  * Weighs what a monitor holds by visiting every object that it can reach, short of the virtual
@@ -128,7 +129,10 @@ public final class Scales {
         }
       }
     }
-    boolean outside = type.getPackageName().equals(VirtualCluster.class.getPackageName());
+    // A store in the heap stands for a disk, as a journal there does.
+    boolean outside =
+        type.getPackageName().equals(VirtualCluster.class.getPackageName())
+            || type == MemoryStateStore.class;
     return new Shape(aligned(bytes), references, outside);
   }
 
