@@ -17,7 +17,6 @@ import obligo.language.Formula.Holds;
 import obligo.language.Formula.Some;
 import obligo.language.Rule;
 import obligo.language.Trigger;
-import obligo.language.Variable;
 import obligo.logic.Formula;
 import obligo.logic.Formulas;
 import obligo.logic.Glossary;
@@ -99,15 +98,19 @@ final class RuleCompiler implements Lowering.Numbering {
         templates.isEmpty() ? Steps.NONE : new Steps(templates, binders(order), nodes, List.of()));
   }
 
-  private Map<Variable, Set<Integer>> binders(List<Integer> order) {
-    Map<Variable, Set<Integer>> binders = new HashMap<>();
+  private Map<Steps.Reference, Set<Integer>> binders(List<Integer> order) {
+    Map<Steps.Reference, Set<Integer>> binders = new HashMap<>();
     for (obligo.language.Formula part : parts) {
       if (part instanceof Some some
           && Mentions.isNamedInBody(some)
           && order.contains(slotOf(some.atom()))) {
-        binders
-            .computeIfAbsent(some.variable(), _ -> new TreeSet<>())
-            .add(order.indexOf(slotOf(some.atom())));
+        for (Atom inside : some.body().atoms().toList()) {
+          var reference =
+              new Steps.Reference(order.indexOf(slotOf(inside)), some.variable().depth());
+          binders
+              .computeIfAbsent(reference, _ -> new TreeSet<>())
+              .add(order.indexOf(slotOf(some.atom())));
+        }
       }
     }
     return binders;

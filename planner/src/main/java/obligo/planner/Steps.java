@@ -24,16 +24,19 @@ import obligo.logic.Occurrence;
  * gives their key or place.
  *
  * @param templates their lookups, with those parts still open
- * @param binders the slots whose matches each inner variable is bound to
+ * @param binders the slots whose matches each inner variable of a template is bound to
  * @param nodes the names of all nodes
  * @param causes for each lookup that one instance has added, an event that called for it
  */
 public record Steps(
     List<Lookup> templates,
-    Map<Variable, Set<Integer>> binders,
+    Map<Reference, Set<Integer>> binders,
     List<String> nodes,
     List<Occurrence> causes) {
   static final Steps NONE = new Steps(List.of(), Map.of(), List.of(), List.of());
+
+  /** A variable as one template sees it. Binders side by side may give theirs the same name. */
+  public record Reference(int template, int depth) {}
 
   public boolean isEmpty() {
     return templates.isEmpty();
@@ -45,7 +48,8 @@ public record Steps(
     List<Lookup> lookups = new ArrayList<>(rule.lookups());
     List<Occurrence> allCauses = new ArrayList<>(causes);
     for (Lookup template : templates) {
-      for (Bindings bindings : choices(old.atoms().get(template.slot()).follows(), facts)) {
+      for (Bindings bindings :
+          choices(template.slot(), old.atoms().get(template.slot()).follows(), facts)) {
         Glossary.Step step = old.step(template.slot(), bindings);
         if (!step.values().contains(Conditions.Missing.ABSENT) && !slots.containsKey(step)) {
           slots.put(step, lookups.size());
@@ -65,7 +69,7 @@ public record Steps(
   }
 
   /** Every way to bind the inner variables of these values to events that have been reported. */
-  private List<Bindings> choices(List<Value> values, Facts facts) {
+  private List<Bindings> choices(int template, List<Value> values, Facts facts) {
     List<Variable> variables =
         Mentions.fields(values.stream().flatMap(Value::leaves))
             .map(Value.BoundField::event)
@@ -75,7 +79,9 @@ public record Steps(
     Stream<Bindings> choices = Stream.of(facts.bindings());
     for (Variable variable : variables) {
       List<Occurrence> events =
-          binders.getOrDefault(variable, Set.of()).stream().flatMap(facts::events).toList();
+          binders.getOrDefault(new Reference(template, variable.depth()), Set.of()).stream()
+              .flatMap(facts::events)
+              .toList();
       choices =
           choices.flatMap(outer -> events.stream().map(each -> outer.with(variable.depth(), each)));
     }

@@ -54,7 +54,10 @@ public record RandomCase(
 
   /** A case that goes beyond the basic forms, with a trace of at least so many epochs. */
   public static RandomCase ofWholeLanguage(long seed, int leastEpochs) {
-    return firstAsLongAs(leastEpochs, seed, other -> of(other, WHOLE_DECLARATIONS));
+    // Each bound event multiplies the oracle's work by the length of the trace.
+    RandomCase drawn =
+        firstOfLength(leastEpochs, leastEpochs + 80, seed, other -> of(other, WHOLE_DECLARATIONS));
+    return drawn.with(drawn.rules.stream().limit(8).toList(), drawn.batches);
   }
 
   private static RandomRules writer(
@@ -179,13 +182,16 @@ public record RandomCase(
 
   /** A case whose trace is long enough for a change of rules to come into force. */
   public static RandomCase lengthy(long seed) {
-    return firstAsLongAs(100, seed, other -> seed % 3 == 0 ? enduring(other) : of(other));
+    return firstOfLength(
+        100, Integer.MAX_VALUE, seed, other -> seed % 3 == 0 ? enduring(other) : of(other));
   }
 
-  private static RandomCase firstAsLongAs(int epochs, long seed, LongFunction<RandomCase> kind) {
+  private static RandomCase firstOfLength(
+      int least, int most, long seed, LongFunction<RandomCase> kind) {
     return LongStream.iterate(seed, other -> other + (seed < 0 ? -1L << 41 : 1L << 41))
         .mapToObj(kind)
-        .filter(each -> new Trace(each.batches).length() >= epochs)
+        .filter(each -> new Trace(each.batches).length() >= least)
+        .filter(each -> new Trace(each.batches).length() <= most)
         .findFirst()
         .orElseThrow();
   }
