@@ -78,7 +78,7 @@ public final class VirtualCluster {
   private final VirtualTime time;
   private final Conditions conditions;
   private final SplittableRandom nonces;
-  private final List<MemoryJournal> journals = new ArrayList<>();
+  private final Map<Integer, MemoryJournal> journals = new HashMap<>();
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final VirtualControlLog control;
   private final VirtualStores stores;
@@ -107,10 +107,11 @@ public final class VirtualCluster {
     this.time = time;
     this.conditions = conditions;
     this.newPlans = new obligo.engine.rules.PlanCache(plan.seed(), offset.pastEpochs());
+    newPlans.compileOn(task -> time.after(COMPILING_MS, task));
     this.nonces = new SplittableRandom(plan.seed());
-    this.seats = new VirtualMonitor[layout.participants()][Address.REPLICAS];
+    this.seats = new VirtualMonitor[layout.capacity()][Address.REPLICAS];
     for (int node = 0; node < layout.nodes(); node++) {
-      journals.add(new MemoryJournal(offset.firstEpoch()));
+      journals.put(node, new MemoryJournal(offset.firstEpoch()));
     }
     Rulebook first = Rulebook.of(plan.ruleSet());
     control = new VirtualControlLog(time, conditions, first, layout);
@@ -153,7 +154,7 @@ public final class VirtualCluster {
   }
 
   public MemoryJournal journal(int node) {
-    return journals.get(node);
+    return Objects.requireNonNull(journals.get(node));
   }
 
   public MemoryPartition partitionOf(int participant) {
@@ -224,7 +225,7 @@ public final class VirtualCluster {
     Optional<VirtualMonitor> leader = leader(participant);
     if (leader.isPresent() && !layout.isHub(participant)) {
       // The deposed monitor keeps the journal as it stood, and its successor goes on with a copy.
-      journals.set(participant, journal(participant).copy());
+      journals.put(participant, journal(participant).copy());
       stores.replace(participant, stores.of(participant).copy());
     }
     leader.ifPresent(VirtualMonitor::loseLead);
@@ -233,7 +234,7 @@ public final class VirtualCluster {
   /** Stops a node, and leaves it an empty journal. */
   public void loseDisk(int node) {
     leader(node).ifPresent(VirtualMonitor::stop);
-    journals.set(node, new MemoryJournal(offset.firstEpoch()));
+    journals.put(node, new MemoryJournal(offset.firstEpoch()));
     stores.replace(node, new MemoryStateStore());
   }
 
@@ -243,7 +244,7 @@ public final class VirtualCluster {
     MemoryStateStore store = stores.of(node).copy();
     return () -> {
       leader(node).ifPresent(VirtualMonitor::stop);
-      journals.set(node, journal);
+      journals.put(node, journal);
       stores.replace(node, store);
     };
   }
@@ -324,10 +325,16 @@ public final class VirtualCluster {
   public String nameOf(int participant) {
     return layout.isHub(participant)
         ? "hub " + layout.partitionOf(participant)
-        : plan.ruleSet().topology().nodes().get(participant);
+        : plan.ruleSet().topology().name(participant);
   }
 
   /** Monitors that run side by side may wait for a core. A thread's own time is dearer to read. */
+  /** Starts a node that is new, with an empty journal. */
+  public void add(int node) {
+    journals.put(node, new MemoryJournal(offset.firstEpoch()));
+    lead(new Address(node, 0), 0);
+  }
+
   private LongSupplier stopwatch() {
     return plan.parallel() ? ThreadTime::nanos : System::nanoTime;
   }

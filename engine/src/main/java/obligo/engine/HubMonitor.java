@@ -11,6 +11,7 @@ import obligo.engine.global.GlobalOwner;
 import obligo.engine.hub.Router;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
+import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Notice;
@@ -93,12 +94,12 @@ public final class HubMonitor implements Hub {
         new Plans(
             context.rulebook(),
             context.planCache(),
-            plan -> {
+            (version, plan) -> {
               int[] nodes = layout.nodesOf(self, plan.ruleSet().topology());
               membership.admit(nodes);
               IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
-              sessions.add(context.planCache().vocabularyOf(plan));
+              sessions.add(() -> context.planCache().vocabularyOf(version));
             });
     checkpoints =
         new HubCheckpoints(context, producer, epoch -> membership.setLowWatermark(self, epoch));
@@ -122,7 +123,9 @@ public final class HubMonitor implements Hub {
     }
     Producers.requireStanding(producer);
     logServer.requireSound();
-    plans.follow(producer.rulebook());
+    var _ =
+        plans.followWhenCompiled(
+            producer.rulebook(), owner == null ? Epochs.FOREVER : membership.ended().epoch() + 1);
     if (owner == null && producer.leased()) {
       owner = recover();
     }

@@ -63,7 +63,7 @@ public final class NodeMonitor implements Monitor {
   private @Nullable EventOwner owner;
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
-  private int versionsPlanned;
+  private long plannedBefore = Epochs.FOREVER;
   private long nowMs;
   private Consumer<Standing> watcher = _ -> {};
 
@@ -97,14 +97,13 @@ public final class NodeMonitor implements Monitor {
         new Plans(
             context.rulebook(),
             cache,
-            plan -> {
-              if (++versionsPlanned > 1) {
-                settler.addStates(
-                    plan.ruleSet().states(), producer.rulebook().version(versionsPlanned).start());
+            (version, plan) -> {
+              if (version.number() > 1) {
+                settler.addStates(plan.ruleSet().states(), version.start());
               }
               settler.addPlan(plan);
               urgent.addPlan(plan);
-              sessions.add(cache.vocabularyOf(plan));
+              sessions.add(() -> cache.vocabularyOf(version));
             });
     transport = sessions.transport();
     release = new JournalRelease(context, journal, producer, settler);
@@ -122,7 +121,10 @@ public final class NodeMonitor implements Monitor {
     Producers.requireStanding(producer);
     // The log fences only in reply to records, which an idle node does not write.
     producer.noteAddressedAs(transport.addressedAs());
-    plans.follow(producer.rulebook());
+    plannedBefore =
+        plans.followWhenCompiled(
+            producer.rulebook(),
+            owner == null || journal.closed() ? Epochs.FOREVER : journal.next());
     if (producer.leased()) {
       watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook()));
     }
@@ -176,7 +178,7 @@ public final class NodeMonitor implements Monitor {
     long end =
         transport.lacksCredit(nowMs) || lasting.holdsUpABacklog()
             ? started
-            : context.throttle().allow(started, journal.next());
+            : context.throttle().allow(started, Math.min(journal.next(), plannedBefore));
     // A node that falls behind should make only its own instances late.
     int budget = context.limits().workAStep();
     isLeft |= leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);

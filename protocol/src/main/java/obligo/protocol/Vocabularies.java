@@ -2,15 +2,17 @@ package obligo.protocol;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Supplier;
 
 /** The vocabularies that one monitor has. A peer may use any that it has ever been told of. */
 public final class Vocabularies {
-  private final Long2ObjectMap<Vocabulary> byId = new Long2ObjectOpenHashMap<>(1);
+  private final Long2ObjectMap<Supplier<Vocabulary>> byId = new Long2ObjectOpenHashMap<>(1);
   private Vocabulary newest = Vocabulary.EMPTY;
 
-  public void add(Vocabulary vocabulary) {
-    byId.put(vocabulary.id(), vocabulary);
-    newest = vocabulary;
+  /** Only the newest is kept. An earlier one is asked for again if a peer still uses it. */
+  public void add(Supplier<Vocabulary> vocabulary) {
+    newest = vocabulary.get();
+    byId.put(newest.id(), vocabulary);
   }
 
   long newestId() {
@@ -19,6 +21,6 @@ public final class Vocabularies {
 
   /** It is empty if this monitor lacks it. */
   Vocabulary get(long id) {
-    return id == newest.id() ? newest : byId.getOrDefault(id, Vocabulary.EMPTY);
+    return id == newest.id() ? newest : byId.getOrDefault(id, () -> Vocabulary.EMPTY).get();
   }
 }

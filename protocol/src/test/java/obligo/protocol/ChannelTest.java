@@ -202,9 +202,10 @@ class ChannelTest {
     List<Integer> sizes = new ArrayList<>();
     for (int version = 0; version < 4; version++) {
       Plan plan = planOf(version);
-      link.nearHas.add(Vocabulary.of(plan));
+      link.nearHas.add(() -> Vocabulary.of(plan));
       // The far end is a version behind in the third turn.
-      link.farHas.add(Vocabulary.of(planOf(version == 2 ? 1 : version)));
+      Plan far = planOf(version == 2 ? 1 : version);
+      link.farHas.add(() -> Vocabulary.of(far));
       link.far.write(new Notice.LowWatermark(0));
       link.settle();
       var batch = new Obligations(new int[] {1});

@@ -1,19 +1,31 @@
 package obligo.engine.rules;
 
-import java.util.HashMap;
-import java.util.IdentityHashMap;
+import static java.util.Collections.synchronizedMap;
+
+import java.lang.ref.SoftReference;
 import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import obligo.engine.shapes.Shapes;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.model.Reclaimable;
 import obligo.planner.Plan;
 import obligo.protocol.Vocabulary;
+import obligo.verdicts.VerdictStateMachine;
 
-/** Compiles each version of a cluster's rules once, for all the monitors of a process. */
+/**
+ * Compiles each version of a cluster's rules for all the monitors of a process. The collector takes
+ * a plan that none of them holds. No thread waits while another compiles a different version.
+ */
 public final class PlanCache {
-  private final Map<Long, Plan> byVersionId = new HashMap<>();
-  private final IdentityHashMap<Plan, Vocabulary> vocabularies = new IdentityHashMap<>();
-  private final IdentityHashMap<Plan, Shapes> shapes = new IdentityHashMap<>();
+  private final Map<Long, Reclaimable<Plan>> byVersionId = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<?>> preparations = new ConcurrentHashMap<>();
+  private final Map<Plan, Vocabulary> vocabularies = synchronizedMap(new WeakHashMap<>());
+  private final Map<Plan, SoftReference<Shapes>> shapes = synchronizedMap(new WeakHashMap<>());
+  private volatile Executor spare = Runnable::run;
   private final long digestSecret;
   private final long pastEpochs;
 
@@ -40,20 +52,49 @@ public final class PlanCache {
     return pastEpochs;
   }
 
+  /** Has new versions compiled there, and not by the monitor that hears of them. */
+  public void compileOn(Executor executor) {
+    spare = executor;
+  }
+
   /** Compiles a version before a monitor needs it. */
   public void prepare(Rulebook.Version version) {
     var _ = shapesOf(of(version));
+    VerdictStateMachine.prepareFor(version);
   }
 
-  public synchronized Vocabulary vocabularyOf(Plan plan) {
-    return vocabularies.computeIfAbsent(plan, Vocabulary::of);
+  /** Sets about that, and says whether it is over. If it failed, so will the monitor that asks. */
+  boolean isPrepared(Rulebook.Version version) {
+    return preparations
+        .computeIfAbsent(
+            version.id(), _ -> CompletableFuture.runAsync(() -> prepare(version), spare))
+        .isDone();
   }
 
-  public synchronized Shapes shapesOf(Plan plan) {
-    return shapes.computeIfAbsent(plan, _ -> new Shapes(plan, vocabularyOf(plan)));
+  public Vocabulary vocabularyOf(Plan plan) {
+    Vocabulary known = vocabularies.get(plan);
+    return known != null
+        ? known
+        : vocabularies.merge(plan, Vocabulary.of(plan), (first, _) -> first);
   }
 
-  synchronized Plan of(Rulebook.Version version) {
-    return byVersionId.computeIfAbsent(version.id(), _ -> compile(version.ruleSet()));
+  public Vocabulary vocabularyOf(Rulebook.Version version) {
+    return vocabularyOf(of(version));
+  }
+
+  public Shapes shapesOf(Plan plan) {
+    SoftReference<Shapes> kept = shapes.get(plan);
+    Shapes known = kept == null ? null : kept.get();
+    if (known == null) {
+      known = new Shapes(plan, vocabularyOf(plan));
+      shapes.put(plan, new SoftReference<>(known));
+    }
+    return known;
+  }
+
+  Plan of(Rulebook.Version version) {
+    return byVersionId
+        .computeIfAbsent(version.id(), _ -> new Reclaimable<>(() -> compile(version.ruleSet())))
+        .get();
   }
 }

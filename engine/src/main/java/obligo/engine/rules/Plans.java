@@ -1,10 +1,10 @@
 package obligo.engine.rules;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import obligo.control.Proposal;
 import obligo.language.Abandonments;
@@ -23,15 +23,18 @@ public final class Plans {
   public static final String RULE_ENDED = "the rule was changed or removed";
 
   private final PlanCache cache;
-  private final Consumer<Plan> listener;
+  private final BiConsumer<Rulebook.Version, Plan> listener;
   private final Abandonments abandonments;
-  private final List<Plan> plans = new ArrayList<>();
+
+  /** Keeps the last two from the collector. Earlier ones are held by their open instances. */
+  private final Deque<Plan> newest = new ArrayDeque<>();
+
   private final LongArrayList lookBacks = new LongArrayList();
   private Rulebook rulebook;
   private OldInstances inherited;
 
   /** The listener gets the plan of each version, beginning with those of this rulebook. */
-  public Plans(Rulebook rulebook, PlanCache cache, Consumer<Plan> listener) {
+  public Plans(Rulebook rulebook, PlanCache cache, BiConsumer<Rulebook.Version, Plan> listener) {
     this.rulebook = rulebook;
     this.cache = cache;
     this.listener = listener;
@@ -60,12 +63,30 @@ public final class Plans {
       rulebook = longer;
       abandonments.follow(longer);
     }
-    while (plans.size() < rulebook.version()) {
-      Plan plan = cache.of(rulebook.version(plans.size() + 1));
-      plans.add(plan);
+    while (lookBacks.size() < rulebook.version()) {
+      Plan plan = cache.of(rulebook.version(lookBacks.size() + 1));
+      newest.add(plan);
+      if (newest.size() > 2) {
+        newest.remove();
+      }
       lookBacks.add(Arrays.stream(lookBacksOf(plan)).max().orElse(0));
-      listener.accept(plan);
+      listener.accept(rulebook.version(lookBacks.size()), plan);
     }
+  }
+
+  /**
+   * The same, but leaves a version to the spare thread for as long as the epochs before {@code
+   * reached} do not need it. Returns the first epoch that must wait for one, or {@code FOREVER}.
+   */
+  public long followWhenCompiled(Rulebook longer, long reached) {
+    while (rulebook.version() < longer.version()) {
+      Rulebook.Version next = longer.version(rulebook.version() + 1);
+      if (reached <= next.notice() && next.abandoned().isEmpty() && !cache.isPrepared(next)) {
+        return next.notice();
+      }
+      follow(new Rulebook(longer.versions().subList(0, next.number())));
+    }
+    return Epochs.FOREVER;
   }
 
   /** Takes the instances that the old core left, each of which has a plan of its own. */
@@ -90,13 +111,13 @@ public final class Plans {
   }
 
   public Plan version(int number) {
-    return plans.get(number - 1);
+    return cache.of(rulebook.version(number));
   }
 
   /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
   public long firstReadFrom(long epoch) {
     long first = epoch;
-    for (int number = rulebook.inForceAt(epoch).number(); number <= plans.size(); number++) {
+    for (int number = rulebook.inForceAt(epoch).number(); number <= lookBacks.size(); number++) {
       long keptFrom = rulebook.version(number).starts().keptFrom();
       long start = Math.max(epoch, rulebook.version(number).start());
       first = Math.min(first, Math.max(keptFrom, start - lookBacks.getLong(number - 1)));
@@ -110,7 +131,7 @@ public final class Plans {
    */
   public long lastChance(int version, int rule) {
     boolean mayEnd =
-        version < plans.size()
+        version < lookBacks.size()
             && allLookups(version(version).rule(rule))
                 .anyMatch(each -> each.last() == Epochs.FOREVER);
     return mayEnd ? abandonments.lastEpochOf(rulebook.version(version), rule) : Epochs.FOREVER;

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.protocol.Answerer;
@@ -123,7 +124,7 @@ public final class Sessions implements Peers {
   }
 
   /** Learns that of a version of the rules, which makes obligations cheaper to send. */
-  public void add(Vocabulary vocabulary) {
+  public void add(Supplier<Vocabulary> vocabulary) {
     vocabularies.add(vocabulary);
   }
 

@@ -40,7 +40,8 @@ class GlobalOwnerTest {
               Rules.compile("event tick()\n" + rules, new Topology(List.of("a"), Map.of())));
       var cache = new PlanCache(0, 0);
       pending = new PendingInstances(LAYOUT, HUB, book);
-      owner = new GlobalOwner(LAYOUT, HUB, new Plans(book, cache, _ -> {}), cache, pending, this);
+      owner =
+          new GlobalOwner(LAYOUT, HUB, new Plans(book, cache, (_, _) -> {}), cache, pending, this);
       owner.declare(99, false, () -> true);
     }
 

@@ -52,7 +52,7 @@ class LivePathTest {
       }
       var topology = new Topology(List.of("a", "b", "c"), Map.of("both", List.of("b", "c")));
       var book = Rulebook.of(Rules.compile(text.toString(), topology));
-      var plans = new Plans(book, new PlanCache(0, UNSEEN_EPOCHS), _ -> {});
+      var plans = new Plans(book, new PlanCache(0, UNSEEN_EPOCHS), (_, _) -> {});
       pending = new PendingInstances(LAYOUT, 0, book);
       var lanes = new SlowLanes(1_000);
       var facts = new Facts(UNSEEN_EPOCHS);
