@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
+import obligo.engine.hub.HubLimits;
 import obligo.engine.hub.Router;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
@@ -82,13 +83,8 @@ public final class HubMonitor implements Hub {
         new Sessions(
             layout, self, wire, host, new Fingerprints(context.fingerprintBits()), context.meter());
 
-    // It keeps as much of its members' keys as a settler would of its own.
     router =
-        new Router(
-            sessions,
-            layout.partitionOf(self),
-            layout.partitions(),
-            () -> context.limits().ofSettler().get().indexBytes());
+        new Router(sessions, layout.partitionOf(self), layout.partitions(), this::routerLimits);
     membership = new Membership(layout, self, sessions);
     plans =
         new Plans(
@@ -142,6 +138,13 @@ public final class HubMonitor implements Hub {
     nextMs = Math.min(nextMs, logServer.step(nowMs));
     nextMs = Math.min(nextMs, sessions.flush());
     return fromLogServer.isEmpty() ? nextMs : nowMs;
+  }
+
+  /** A hub has no journal to index and few instances, so its router has the room of those. */
+  private HubLimits routerLimits() {
+    return new HubLimits(
+        context.limits().ofSettler().get().indexBytes() / 2,
+        context.limits().instanceBytes().getAsLong());
   }
 
   private GlobalOwner recover() {

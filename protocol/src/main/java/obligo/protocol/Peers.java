@@ -35,6 +35,16 @@ public interface Peers {
     return node;
   }
 
+  /** Whether a message has come from every node, at this time or later. */
+  default boolean haveAllSpokenSince(long timeMs) {
+    return false;
+  }
+
+  /** Whether some peer is seconds behind, but has lately answered and so is not absent. */
+  default boolean isAnyBehind() {
+    return false;
+  }
+
   /** Whether messages have come that can be read only after a round trip, for their keys. */
   default boolean isMoreComing() {
     return false;

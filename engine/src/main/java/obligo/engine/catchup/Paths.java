@@ -19,6 +19,7 @@ import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
+import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
 
 /**
@@ -35,6 +36,7 @@ final class Paths {
   private final LivePath live;
   private final List<Chosen> chosen = new ArrayList<>();
   private final SlowLanes lanes;
+  private final Peers peers;
   private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
@@ -57,6 +59,7 @@ final class Paths {
     pending = owner.pending();
     limits = owner.limits();
     lanes = owner.lanes();
+    peers = owner.peers();
     jobs = new Jobs(owner);
     parked = new ParkedInstances(owner.peers(), limits.instancesASlice());
     room = owner.room();
@@ -95,9 +98,10 @@ final class Paths {
     turn = nextEpoch / 2;
     if (nowMs >= reviewAtMs + (beginsATurn ? 0 : limits.reviewEveryMs())) {
       reviewAtMs = nowMs + limits.reviewEveryMs();
-      // To ask again costs more than to go on waiting, so a mere pause parks nothing if there is
-      // room.
-      long absentBefore = overdueBefore - (room.needsReview() ? 0 : limits.absentEpochs());
+      // To ask again costs more than to go on waiting. So while there is room, a mere pause parks
+      // nothing, and nor does a peer that is working off a backlog.
+      long patientBefore = peers.isAnyBehind() ? -1 : overdueBefore - limits.absentEpochs();
+      long absentBefore = room.needsReview() ? overdueBefore : patientBefore;
       live.park(nowMs - jobs.patienceMs(), absentBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
       jobs.review(absentBefore, parked);

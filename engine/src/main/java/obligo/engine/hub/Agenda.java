@@ -59,6 +59,7 @@ final class Agenda {
   }
 
   private static final int BUNCH = 32;
+  private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
   private static final long CREDIT_MS = 150;
 
@@ -74,6 +75,9 @@ final class Agenda {
   private long dueMs = Long.MAX_VALUE;
   private long newestEpoch = -1;
   private long workDone;
+  private long batchBytes;
+  private long matchesHeld;
+  private long mostMatches;
 
   Rounds rounds() {
     return rounds;
@@ -93,6 +97,8 @@ final class Agenda {
             ? batch.reader.forwarding()
             : unsent.computeIfAbsent(batch.era(), era -> new Forwarding(this, era));
     forwarding.add(batch, row, node, from, to);
+    batch.bytes += FORWARDED_BYTES;
+    batchBytes += FORWARDED_BYTES;
   }
 
   /** It is an error to {@link #answer} while anything is left for this to send. */
@@ -113,7 +119,26 @@ final class Agenda {
 
   void add(RoutedBatch batch) {
     open.add(batch);
+    batchBytes += batch.bytes;
     wake(batch);
+  }
+
+  void setMostMatches(long most) {
+    mostMatches = most;
+  }
+
+  /** Notes that a batch has another match. If too many wait, all leave ahead of their coverage. */
+  void noteMatch(RoutedBatch batch) {
+    wake(batch);
+    if (++matchesHeld > mostMatches) {
+      matchesHeld = 0;
+      awake.forEach(RoutedBatch::answerAhead);
+    }
+  }
+
+  /** The heap that open batches take, by estimate. */
+  long batchBytes() {
+    return batchBytes;
   }
 
   void noteGap(Group group) {
@@ -211,6 +236,7 @@ final class Agenda {
   private void answerBatches() {
     List<RoutedBatch> woken = List.copyOf(awake);
     awake.clear();
+    matchesHeld = 0;
     for (int i = 0; i < woken.size(); i++) {
       if (i % BUNCH == 0) {
         prefetch(woken.subList(i, Math.min(woken.size(), i + BUNCH)));
@@ -218,6 +244,10 @@ final class Agenda {
       RoutedBatch batch = woken.get(i);
       if (!batch.answer()) {
         list(batch);
+      }
+      if (batch.hasEnded()) {
+        batchBytes -= batch.bytes;
+        batch.bytes = 0;
       }
       if (batch.isUrgent() && !batch.hasEnded()) {
         rounds.hurry();

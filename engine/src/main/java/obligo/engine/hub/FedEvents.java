@@ -125,10 +125,10 @@ final class FedEvents implements Rendezvous.Store {
     } else if (watches.needsAny(watch)) {
       batch.addOnlyMatch(row, node, epoch);
       watches.end(watch);
-      agenda.wake(batch);
+      agenda.noteMatch(batch);
     } else {
       batch.addFed(row, node, epoch, keys.count(entry));
-      agenda.wake(batch);
+      agenda.noteMatch(batch);
     }
   }
 

@@ -176,7 +176,7 @@ final class FedStates implements Rendezvous.Store {
         && watches.isAbout(watch, change.node)
         && !watches.batch(watch).hasEnded()) {
       watches.batch(watch).addFed(watches.row(watch), change.node, change.epoch, change.value);
-      agenda.wake(watches.batch(watch));
+      agenda.noteMatch(watches.batch(watch));
     }
   }
 

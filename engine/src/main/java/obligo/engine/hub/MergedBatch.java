@@ -127,7 +127,7 @@ final class MergedBatch implements NodeListener {
         RoutedBatch reader = readers[uses[use * WIDTH]];
         if (reader != null) {
           reader.add(uses[use * WIDTH + ROW], matches, match, isLast);
-          agenda.wake(reader);
+          agenda.noteMatch(reader);
         }
       }
     }

@@ -1,6 +1,7 @@
 package obligo.engine.hub;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import obligo.protocol.Peers;
 
 /**
  * When a router acts. Nodes write to it every other epoch, at about the same time, so a round
@@ -9,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  * <pre>
  * phase      lasts                                         and ends with
  * idle       until there is news
- * gathering  a fixed time, for the news of the others      asking the nodes
+ * gathering  until all nodes have spoken, or a fixed time  asking the nodes
  * asking     until those have replied, or for a fixed time answering the owners
  * </pre>
  *
@@ -43,6 +44,7 @@ final class Rounds {
 
   private final Int2LongOpenHashMap lateUntilMs = new Int2LongOpenHashMap();
   private long nowMs;
+  private long sinceMs;
   private long askAtMs = NEVER;
   private long askByMs = NEVER;
   private long answerAtMs = NEVER;
@@ -62,9 +64,8 @@ final class Rounds {
    *
    * @param newsAtMs since when there has been something to pass on, or will be; the least long if
    *     that is not known
-   * @param isMoreComing whether messages have come that cannot be read yet
    */
-  Act advance(long timeMs, long newsAtMs, boolean isMoreComing) {
+  Act advance(long timeMs, long newsAtMs, Peers peers) {
     nowMs = timeMs;
     if (answerAtMs != NEVER) {
       if (awaitedReplies > 0 && nowMs < answerAtMs) {
@@ -74,9 +75,10 @@ final class Rounds {
       hasLateReply = false;
       return Act.ANSWER;
     }
+    boolean isMoreComing = peers.isMoreComing();
     if (askAtMs == NEVER && (newsAtMs <= nowMs || isMoreComing)) {
       // News that came while the last round was asking has had that time to gather.
-      long sinceMs = newsAtMs == Long.MIN_VALUE ? nowMs : Math.min(newsAtMs, nowMs);
+      sinceMs = newsAtMs == Long.MIN_VALUE ? nowMs : Math.min(newsAtMs, nowMs);
       askAtMs = sinceMs + GATHER_MS;
       askByMs = sinceMs + SPELLING_MS;
     }
@@ -84,6 +86,9 @@ final class Rounds {
       askAtMs = Math.min(askAtMs, nowMs + HURRIED_MS);
       askByMs = askAtMs;
       hasLateReply = false;
+    }
+    if (askAtMs != NEVER && nowMs < askAtMs && peers.haveAllSpokenSince(sinceMs)) {
+      askAtMs = nowMs;
     }
     if (askAtMs == NEVER || nowMs < (isMoreComing ? askByMs : askAtMs)) {
       return Act.WAIT;

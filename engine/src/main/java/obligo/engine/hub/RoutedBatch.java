@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's batch at a hub. */
 final class RoutedBatch {
+  /** With its arguments and its watch. */
+  static final int ROW_BYTES = 160;
+
+  private static final int EMPTY_BYTES = 800;
+
+  /** The heap that it is counted for, until it ends. */
+  long bytes;
+
   /** Its part of the forwarding that has yet to be sent. */
   Forwarding.@Nullable Reader reader;
 
@@ -47,6 +55,7 @@ final class RoutedBatch {
     this.reply = reply;
     satisfied = new long[Math.ceilDiv(rows.size(), Long.SIZE)];
     unsatisfied = rows.size();
+    bytes = EMPTY_BYTES + (long) ROW_BYTES * rows.size();
     isUrgent = rows.isUrgent();
     dueEpochs = new DueEpochs(rows);
     due = dueEpochs.after(-1);
@@ -150,6 +159,14 @@ final class RoutedBatch {
     }
     gaps = gaps == null ? new BatchGaps(rows) : gaps;
     gaps.add(gap);
+  }
+
+  /** Sends its matches, with the coverage of its last answer. */
+  void answerAhead() {
+    if (findings != null && !ended && reply.hasCredit()) {
+      reply.send(new Answers(findings.toMatches(rows), List.of(), told));
+      findings = null;
+    }
   }
 
   /**

@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import obligo.planner.Plan;
 import obligo.planner.Query;
 import obligo.protocol.Answerer;
+import obligo.protocol.Answers;
+import obligo.protocol.Coverage;
 import obligo.protocol.Feed;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
@@ -24,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * Rendezvous}. It works in {@link Rounds}, so that what arrives close together shares its messages.
  */
 public final class Router implements Answerer {
-  private static final long DEFAULT_FED_BYTES = 256L << 20;
 
   private static final int MOST_ARRIVED_ROWS = 1 << 19;
 
@@ -39,7 +40,7 @@ public final class Router implements Answerer {
   private final Peers peers;
   private final int partition;
   private final int partitions;
-  private final LongSupplier room;
+  private final Supplier<HubLimits> room;
   private final FeedCatalogue feeds;
   private final Agenda agenda = new Agenda();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
@@ -47,6 +48,7 @@ public final class Router implements Answerer {
 
   private final Map<Question, Way> ways = new Object2ObjectOpenHashMap<>();
   private final Members.Directory places = new Members.Directory();
+  private HubLimits limits;
   private long arrivedRows;
 
   /** The first step that found the oldest of the arrivals. */
@@ -57,15 +59,17 @@ public final class Router implements Answerer {
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
-    this(peers, partition, partitions, () -> DEFAULT_FED_BYTES);
+    this(peers, partition, partitions, () -> HubLimits.USUAL);
   }
 
   /** The same, with a bound on the heap that it takes to keep what members have fed. */
-  public Router(Peers peers, int partition, int partitions, LongSupplier room) {
+  public Router(Peers peers, int partition, int partitions, Supplier<HubLimits> room) {
     this.peers = peers;
     this.partition = partition;
     this.partitions = partitions;
     this.room = room;
+    limits = room.get();
+    agenda.setMostMatches(limits.matches());
     feeds = new FeedCatalogue(partition, partitions);
   }
 
@@ -77,6 +81,11 @@ public final class Router implements Answerer {
   /** A hub's answers do not outlive its session, so nothing has been answered before. */
   @Override
   public void accept(Obligations batch, long answeredThrough, Reply reply) {
+    long held = agenda.batchBytes() + arrivedRows * RoutedBatch.ROW_BYTES;
+    boolean isFull = held > limits.batchBytes() / (Agenda.Era.of(batch).lastsLong() ? 2 : 1);
+    if (isFull && reply.handBack(() -> Answers.silence(Coverage.NOTHING))) {
+      return;
+    }
     arrivedRows += batch.size();
     arrivals.add(new Arrival(batch, reply));
     if (batch.isUrgent()) {
@@ -106,7 +115,7 @@ public final class Router implements Answerer {
       routeSome(budget);
     }
     while (leftInRound == 0) {
-      switch (rounds.advance(nowMs, newsAtMs(), peers.isMoreComing())) {
+      switch (rounds.advance(nowMs, newsAtMs(), peers)) {
         case ASK -> {
           tendFlows();
           leftInRound = arrivals.size();
@@ -138,7 +147,9 @@ public final class Router implements Answerer {
 
   /** If they are too large together, the largest gives way. */
   private void tendFlows() {
-    long fedBytes = room.getAsLong();
+    limits = room.get();
+    agenda.setMostMatches(limits.matches());
+    long fedBytes = limits.fedBytes();
     long excess = flowsByFeed.values().stream().mapToLong(Flow::bytes).sum() - fedBytes;
     long largest = flowsByFeed.values().stream().mapToLong(Flow::bytes).max().orElse(0);
     long mostBytes = excess > 0 ? Math.max(largest / 2, largest - excess) : fedBytes;

@@ -73,6 +73,11 @@ public final class Sessions implements Peers {
   /** A batch that a settler had no room for is asked again after so long. */
   private static final int HANDED_BACK_MS = 300;
 
+  /** A peer whose answer is so many epochs old counts as behind, for so long. */
+  private static final int BEHIND_EPOCHS = 32;
+
+  private static final int BEHIND_MS = 30_000;
+
   private static final long NO_NEWS = Long.MAX_VALUE;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
@@ -101,6 +106,7 @@ public final class Sessions implements Peers {
   private final Turns turns;
   private final ThinFlows flows;
   private long falseMatches;
+  private long behindUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
   private long nowMs;
 
@@ -257,6 +263,24 @@ public final class Sessions implements Peers {
   /** How many messages have had matches for other keys than were asked, or may have had. */
   public long falseMatches() {
     return falseMatches;
+  }
+
+  @Override
+  public boolean haveAllSpokenSince(long timeMs) {
+    for (int peer = 0; peer < sessions.length; peer++) {
+      Session session = sessions[peer];
+      if (session == null
+          ? peer < layout.nodes()
+          : session.heardAtMs < timeMs && !layout.isHub(peer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isAnyBehind() {
+    return nowMs < behindUntilMs;
   }
 
   @Override
@@ -459,6 +483,10 @@ public final class Sessions implements Peers {
     OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
     if (asked != null && asked.peer == peer) {
       oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : asked.oldestNewsIn(answers));
+      long through = answers.coverage().through();
+      if (through > asked.answeredThrough && through < turns.present() - BEHIND_EPOCHS) {
+        behindUntilMs = nowMs + BEHIND_MS;
+      }
       asked.take(answers, meter);
       if (answers.isLast()) {
         asked.stopFollowing();

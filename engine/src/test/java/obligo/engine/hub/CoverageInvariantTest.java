@@ -104,8 +104,8 @@ class CoverageInvariantTest {
       cluster = new TestCluster(PLAN, journals, hasPast ? 9 : 0, room());
       int partitions = random.nextBoolean() ? 1 : 1 + random.nextInt(3);
       int partition = random.nextInt(partitions);
-      long fedBytes = room();
-      router = new Router(cluster, partition, partitions, () -> fedBytes);
+      var limits = new HubLimits(room(), HubLimits.USUAL.batchBytes());
+      router = new Router(cluster, partition, partitions, () -> limits);
       router.addPlan(PLAN);
     }
 
