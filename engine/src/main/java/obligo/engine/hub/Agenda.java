@@ -73,7 +73,7 @@ final class Agenda {
   private final Map<Era, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
   private long dueMs = Long.MAX_VALUE;
-  private long newestEpoch = -1;
+  private final Present present = new Present();
   private long workDone;
   private long batchBytes;
   private long matchesHeld;
@@ -109,7 +109,7 @@ final class Agenda {
 
   /** Has the round wait if the node can reply at once. Returns what is to run when it does. */
   Runnable expectReply(int node, long firstEpoch) {
-    return firstEpoch > newestEpoch || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
+    return firstEpoch > present.newest() || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
   }
 
   void wake(Group group) {
@@ -162,14 +162,14 @@ final class Agenda {
     }
   }
 
-  /** Notes that some node has reached an epoch. */
-  void noteEpoch(long epoch) {
-    newestEpoch = Math.max(newestEpoch, epoch);
+  /** Notes that a node has reached an epoch. */
+  void noteEpoch(int node, long epoch) {
+    present.note(node, epoch);
   }
 
   /** The newest epoch that some node has told of, or -1. No answer rests on it. */
   long newestEpoch() {
-    return newestEpoch;
+    return present.newest();
   }
 
   void charge(long parts) {
@@ -192,7 +192,7 @@ final class Agenda {
       boolean mayHaveMoved = !groups.isEmpty() || !withGaps.isEmpty();
       publish(nowMs);
       if (mayHaveMoved) {
-        wakeDueBatches(withGaps.isEmpty() ? newestEpoch : Epochs.FOREVER);
+        wakeDueBatches(withGaps.isEmpty() ? present.newest() : Epochs.FOREVER);
       }
       answerBatches();
       withGaps.forEach(Group::forgetGaps);
@@ -202,10 +202,11 @@ final class Agenda {
   }
 
   private void publish(long nowMs) {
+    long expected = present.at(nowMs);
     long nextMs = Long.MAX_VALUE;
     for (var each = groups.iterator(); each.hasNext(); ) {
       Group group = each.next();
-      long deadlineMs = group.publish(nowMs);
+      long deadlineMs = Math.min(group.publish(nowMs, expected), present.movesAtMs(nowMs));
       if (group.isUnsettled()) {
         nextMs = Math.min(nextMs, deadlineMs);
       } else {

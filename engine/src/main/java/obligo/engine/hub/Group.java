@@ -156,9 +156,9 @@ final class Group {
   }
 
   /** Brings the coverage up to date, and returns when to be called again. */
-  long publish(long nowMs) {
+  long publish(long nowMs, long present) {
     isAwake = false;
-    coverage.publish(nowMs, agenda.newestEpoch());
+    coverage.publish(nowMs, present);
     through = coverage.published().through();
     isInStep = late().isEmpty();
     return coverage.deadlineMs();

@@ -27,6 +27,7 @@ final class MergedBatch implements NodeListener {
   private final Agenda agenda;
   private final Obligations merged;
   private final @Nullable RoutedBatch[] readers;
+  private final int node;
   private final int[] uses;
   private int lastFreeUse;
 
@@ -46,6 +47,7 @@ final class MergedBatch implements NodeListener {
     this.agenda = agenda;
     this.readers = readers;
     merged = empty;
+    node = empty.nodes()[0];
     merged.reserve(count);
     uses = new int[count * WIDTH];
     lastFreeUse = count - 1;
@@ -111,7 +113,7 @@ final class MergedBatch implements NodeListener {
     }
     // A batch that has ended by its matches says nothing of how far the node is.
     boolean isTelling = through < Epochs.FOREVER || satisfied.cardinality() < merged.size();
-    agenda.noteEpoch(isTelling ? Math.min(reach, lastEpoch) : -1);
+    agenda.noteEpoch(node, isTelling ? Math.min(reach, lastEpoch) : -1);
     requireNonNull(group).advance(member, through, isTelling ? Math.min(through, lastEpoch) : -1);
   }
 

@@ -116,7 +116,7 @@ final class MergedCoverage {
     }
     if (hasChanged || isOverdue || (awaited == 0 && present > common)) {
       hasChanged = false;
-      published = merge(present);
+      published = merge(present, horizon);
     }
     if (common >= leadAtDeadline) {
       deadlineMs = Long.MAX_VALUE;
@@ -139,7 +139,7 @@ final class MergedCoverage {
     return least;
   }
 
-  private Coverage merge(long present) {
+  private Coverage merge(long present, long horizon) {
     long least = leastAwaited();
     // Members that have ended must not make all the others late for ever.
     common =
@@ -156,7 +156,7 @@ final class MergedCoverage {
     }
     // If most are late then a few are early, and the rest are still worth waiting for.
     for (Coverage.Late each : 2 * late.size() <= members.length ? late : List.<Coverage.Late>of()) {
-      if (each.through() < agenda.newestEpoch()) {
+      if (each.through() < horizon) {
         agenda.rounds().noteLate(each.node());
       }
     }

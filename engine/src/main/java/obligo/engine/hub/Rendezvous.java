@@ -171,6 +171,7 @@ final class Rendezvous implements Legs.Leg {
 
   /** One node's feed. */
   private final class Feeder implements NodeListener {
+    private final int node;
     private final long from;
     private final Peers.Inquiry inquiry;
     private final List<Group> ownGroups = new ArrayList<>();
@@ -182,6 +183,7 @@ final class Rendezvous implements Legs.Leg {
     private long reach;
 
     Feeder(int node, long from) {
+      this.node = node;
       this.from = from;
       through = from - 1;
       reach = through;
@@ -214,7 +216,7 @@ final class Rendezvous implements Legs.Leg {
       epochsFed += reached - reach;
       through = covered;
       reach = reached;
-      agenda.noteEpoch(reach);
+      agenda.noteEpoch(node, reach);
       for (int i = 0; i < ownGroups.size(); i++) {
         ownGroups.get(i).advance(places.getInt(i), through, reach);
       }
