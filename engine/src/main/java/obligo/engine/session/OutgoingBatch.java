@@ -144,6 +144,14 @@ final class OutgoingBatch {
     return Math.max(askedIn, oldest);
   }
 
+  /** Whether an answer makes progress, but could have been given in this epoch already. */
+  boolean getsNoFurtherThan(Answers answers, long epoch) {
+    long through = answers.coverage().through();
+    return askedIn < epoch
+        && through > answeredThrough
+        && Math.min(through, obligations.lastEpoch()) < epoch;
+  }
+
   void take(Answers answers, SessionMeter meter) {
     long through = answers.coverage().least();
     answeredThrough = followers == null ? answeredThrough : followers.through(place);

@@ -483,8 +483,7 @@ public final class Sessions implements Peers {
     OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
     if (asked != null && asked.peer == peer) {
       oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : asked.oldestNewsIn(answers));
-      long through = answers.coverage().through();
-      if (through > asked.answeredThrough && through < turns.present() - BEHIND_EPOCHS) {
+      if (asked.getsNoFurtherThan(answers, turns.present() - BEHIND_EPOCHS)) {
         behindUntilMs = nowMs + BEHIND_MS;
       }
       asked.take(answers, meter);
