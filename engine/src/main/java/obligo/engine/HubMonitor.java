@@ -79,9 +79,10 @@ public final class HubMonitor implements Hub {
             partition,
             control,
             host);
-    sessions =
-        new Sessions(
-            layout, self, wire, host, new Fingerprints(context.fingerprintBits()), context.meter());
+    var fingerprints =
+        new Fingerprints(
+            context.fingerprintBits(), () -> context.limits().ofSettler().get().indexBytes() / 4);
+    sessions = new Sessions(layout, self, wire, host, fingerprints, context.meter());
 
     router =
         new Router(sessions, layout.partitionOf(self), layout.partitions(), this::routerLimits);

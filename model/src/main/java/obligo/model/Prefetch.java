@@ -31,13 +31,9 @@ public final class Prefetch {
   /** A whole table, if that costs less than so many looks into it would wait. */
   public static void table(long[] table, int looks) {
     int step = LINE_BYTES / Long.BYTES;
-    long sum = 0;
-    for (int i = table.length / step / LINES_A_MISS < looks ? 0 : table.length;
-        i < table.length;
-        i += step) {
-      sum += table[i];
+    if (table.length / step / LINES_A_MISS < looks) {
+      keep(lines(table));
     }
-    keep(sum);
   }
 
   /** The same. */
@@ -50,6 +46,15 @@ public final class Prefetch {
       sum += table[i];
     }
     keep(sum);
+  }
+
+  /** Reads a word of each line of a table, and returns their sum to {@link #keep}. */
+  public static long lines(long[] table) {
+    long sum = 0;
+    for (int at = table.length - 1; at >= 0; at -= LINE_BYTES / Long.BYTES) {
+      sum += table[at];
+    }
+    return sum;
   }
 
   /** The events of one bunch, from this place on. */

@@ -47,7 +47,10 @@ public final class Channel {
     boolean isHub = layout.isHub(self);
     writer = new FrameCodec(layout, peerIsHub, shapesSent);
     reader = new FrameCodec(layout, isHub, new ShapeCodec(vocabularies));
-    exchange = peerIsHub || isHub ? new KeyExchange(peerIsHub, isHub ? own.known : null) : null;
+    exchange =
+        peerIsHub || isHub
+            ? new KeyExchange(peerIsHub, own.mostSpelt(), isHub ? own.known : null)
+            : null;
   }
 
   /** Adds a frame to the next message. Any keys in it arrive whole. */

@@ -1,6 +1,7 @@
 package obligo.protocol;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import obligo.model.Prefetch;
 
 /**
  * The four values that have lately come most in each of many situations. Situations are hashed and
@@ -22,6 +23,11 @@ final class Favourites {
   /** It has so many lists, which is a power of two. */
   Favourites(int size) {
     this.size = size;
+  }
+
+  /** See {@link Prefetch}. */
+  long prefetch() {
+    return Prefetch.lines(lists);
   }
 
   int listOf(int situation) {

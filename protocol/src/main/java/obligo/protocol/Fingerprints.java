@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import java.util.function.LongSupplier;
+
 /** What all the sessions of one monitor share in order to send and take keys short. */
 public final class Fingerprints {
   /** The usual setting: a prefix is as long as its node's {@link Crowd} calls for. */
@@ -8,19 +10,32 @@ public final class Fingerprints {
   /** No key is ever guessed. Any higher setting is a fixed length, which forces false matches. */
   public static final int WHOLE_KEYS = 0;
 
+  /** To spell so many keys costs about as much as the two packets in which a hub asks for them. */
+  static final int FEW_KEYS = 16;
+
   private final int setting;
   final KnownKeys known;
   private Crowd crowd = Crowd.UNKNOWN;
 
   public Fingerprints(int setting) {
+    this(setting, () -> Long.MAX_VALUE);
+  }
+
+  /** A hub remembers keys in no more than so many bytes. */
+  public Fingerprints(int setting, LongSupplier knownBytes) {
     this.setting = setting;
     int compared = setting == ADAPTIVE ? Integer.SIZE : Math.min(setting + 2, Integer.SIZE);
-    known = new KnownKeys(compared, setting != WHOLE_KEYS);
+    known = new KnownKeys(compared, setting != WHOLE_KEYS, knownBytes);
   }
 
   /** What this node tells its peers from now on. */
   public void setCrowd(Crowd own) {
     crowd = own;
+  }
+
+  /** A message to a hub with no more keys than this has them whole, which saves a round trip. */
+  int mostSpelt() {
+    return setting == ADAPTIVE ? FEW_KEYS : setting == WHOLE_KEYS ? Integer.MAX_VALUE : 0;
   }
 
   Crowd crowd() {

@@ -26,6 +26,9 @@ public final class FrameCodec {
 
   private static final int REPLICAS = 3;
 
+  /** Nothing is ever written to it. */
+  private static final MessageWriter NO_MESSAGE = new MessageWriter();
+
   private static final int ANSWER = 0;
   private static final int ASK = 1;
   private static final int CANCEL = 2;
@@ -58,7 +61,11 @@ public final class FrameCodec {
   private final Odds firstSilentSteps = new Odds();
   private final Odds silentSteps = new Odds(3);
   private final Odds endedSteps = new Odds();
-  private MessageWriter out = new MessageWriter();
+
+  /** A message is made for its first frame, so that it is still in the cache for the others. */
+  private MessageWriter out = NO_MESSAGE;
+
+  private boolean hasFrames;
   private boolean hasBegun;
   private long asked = -1;
   private long answered = -1;
@@ -97,6 +104,10 @@ public final class FrameCodec {
 
   /** Adds a frame, where so many first bits of an obligation's key will do; 0 for all. */
   void write(Frame frame, int prefixBits, RowOrder order) {
+    if (!hasFrames) {
+      hasFrames = true;
+      out = new MessageWriter();
+    }
     if (!hasBegun) {
       hasBegun = true;
       Format.MONITOR_FRAMES.writeHeader(out.bytes);
@@ -189,7 +200,7 @@ public final class FrameCodec {
 
   /** About the size of the next message; 0 if it has no frame. */
   public int unsentBytes() {
-    return out.size();
+    return hasFrames ? out.size() : 0;
   }
 
   /** It is an error to take a message that has no frame. */
@@ -198,9 +209,13 @@ public final class FrameCodec {
   }
 
   MessageWriter endMessage() {
+    if (!hasFrames) {
+      throw new IllegalStateException("A message needs a frame");
+    }
     writeKind(END);
     MessageWriter message = out;
-    out = new MessageWriter();
+    out = NO_MESSAGE;
+    hasFrames = false;
     return message;
   }
 

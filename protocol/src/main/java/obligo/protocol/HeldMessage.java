@@ -22,17 +22,44 @@ final class HeldMessage {
   private long patientUntilMs = Long.MIN_VALUE;
   private int unanswered;
   private boolean isVerified;
+  private boolean hasGuesses;
 
-  /** {@code rest} stands at what {@link #writeKeys} wrote, after the count. */
-  HeldMessage(byte[] bytes, ByteReader rest, int count, FingerprintsCodec fingerprints) {
+  private HeldMessage(
+      byte[] bytes, ByteReader rest, int count, long check, FingerprintsCodec fingerprints) {
     this.bytes = bytes;
     this.rest = rest;
+    this.check = check;
     keys = new long[2 * count];
-    isVerified = count == 0;
-    check = isVerified ? Check.NONE : rest.readLong();
     if (count > 0) {
       fingerprints.read(rest, keys);
     }
+  }
+
+  /** {@code rest} stands at what {@link #writeKeys} wrote, after the count. */
+  static HeldMessage guessed(
+      byte[] bytes, ByteReader rest, int count, FingerprintsCodec fingerprints) {
+    var message =
+        new HeldMessage(
+            bytes, rest, count, count == 0 ? Check.NONE : rest.readLong(), fingerprints);
+    message.hasGuesses = count > 0;
+    message.isVerified = count == 0;
+    return message;
+  }
+
+  /** One whose keys come whole. {@code rest} stands at their count. */
+  static HeldMessage spelt(
+      byte[] bytes, ByteReader rest, FingerprintsCodec fingerprints, KnownKeys known) {
+    int count = rest.readCount();
+    var message = new HeldMessage(bytes, rest, count, Check.NONE, fingerprints);
+    message.readSpelling(rest, all(count), known);
+    message.isVerified = true;
+    return message;
+  }
+
+  static BitSet all(int count) {
+    var all = new BitSet(count);
+    all.set(0, count);
+    return all;
   }
 
   static void writeKeys(ByteWriter out, long[] keys, FingerprintsCodec fingerprints) {
@@ -49,17 +76,22 @@ final class HeldMessage {
   }
 
   void takeSpelling(ByteReader in, BitSet wanted, KnownKeys known) {
+    readSpelling(in, wanted, known);
+    unanswered--;
+  }
+
+  private void readSpelling(ByteReader in, BitSet wanted, KnownKeys known) {
     for (int key = wanted.nextSetBit(0); key >= 0; key = wanted.nextSetBit(key + 1)) {
       long spelling = in.readLong();
       keys[2 * key] = (spelling & -1L << Integer.SIZE) | Integer.toUnsignedLong(fingerprint(key));
       keys[2 * key + 1] = (int) spelling;
       known.add(keys[2 * key], (int) spelling);
     }
-    unanswered--;
   }
 
-  boolean hasKeys() {
-    return keys.length > 0;
+  /** Whether its sender keeps its keys, in case they are wanted. */
+  boolean hasGuesses() {
+    return hasGuesses;
   }
 
   boolean isVerified() {

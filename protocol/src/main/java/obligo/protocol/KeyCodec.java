@@ -67,11 +67,19 @@ final class KeyCodec {
         Integer.highestOneBit(Math.clamp(isExchanged ? RECENT_AT_A_HUB / nodes : 0, 256, 4096));
   }
 
+  long prefetch() {
+    return forms.prefetch() + prefixSteps.prefetch() + lastForms[0] + serials.prefetch();
+  }
+
   /** Both ends call this before a batch of so many rows. */
   void beginBatch(long rows, int prefixBits) {
     lastPrefix = 0;
     serials.beginBatch(rows);
-    stepBits = Math.max(0, prefixBits - (Long.SIZE - Long.numberOfLeadingZeros(rows)));
+    stepBits =
+        Math.max(
+            0,
+            (isExchanged ? Integer.SIZE : prefixBits)
+                - (Long.SIZE - Long.numberOfLeadingZeros(rows)));
   }
 
   /** Keys are cheapest in the order of their ranks: all others first, and then series by series. */
@@ -110,7 +118,7 @@ final class KeyCodec {
     out.nibble(forms, lastForms[kind & (lastForms.length - 1)], form);
     lastForms[kind & (lastForms.length - 1)] = (byte) form;
     switch (form) {
-      case PREFIX -> writePrefix(out, prefixBits);
+      case PREFIX -> writeStep(out, high >>> -prefixBits, prefixBits);
       case SERIAL -> serials.write(out, number, low);
       case RECENT -> out.number(distances, distance);
       case SPELT -> spell(out, isExchanged);
@@ -128,9 +136,9 @@ final class KeyCodec {
   }
 
   /** A step back goes round the ring of all prefixes. */
-  private void writePrefix(MessageWriter out, int prefixBits) {
-    long step = ((high >>> -prefixBits) - lastPrefix) & (-1L >>> -prefixBits);
-    lastPrefix = high >>> -prefixBits;
+  private void writeStep(MessageWriter out, long prefix, int bits) {
+    long step = (prefix - lastPrefix) & (-1L >>> -bits);
+    lastPrefix = prefix;
     out.number(prefixSteps, step >>> stepBits);
     out.bits(step, stepBits);
   }
@@ -151,6 +159,10 @@ final class KeyCodec {
     if (inExchange) {
       out.keys.add(high);
       out.keys.add(low);
+    } else if (isExchanged) {
+      writeStep(out, KnownKeys.fingerprintOf(high), Integer.SIZE);
+      out.bits(high >>> Integer.SIZE, Integer.SIZE);
+      out.bits(low, Integer.SIZE);
     } else {
       out.bits(high, Long.SIZE);
       out.bits(low, Integer.SIZE);
@@ -161,10 +173,7 @@ final class KeyCodec {
   int read(MessageReader in, int kind, int prefixBits) {
     int form = in.nibble(forms, lastForms[kind & (lastForms.length - 1)]);
     switch (form) {
-      case PREFIX -> {
-        lastPrefix += in.number(prefixSteps) << stepBits | in.bits(stepBits);
-        set(lastPrefix << -in.within(prefixBits, 1, Long.SIZE), 0);
-      }
+      case PREFIX -> set(readStep(in) << -in.within(prefixBits, 1, Long.SIZE), 0);
       case SERIAL -> {
         low = serials.read(in);
         high = KeyDigest.highOf(serials.current(), low);
@@ -173,11 +182,7 @@ final class KeyCodec {
         int at = placeAgo((int) in.within(in.number(distances), 0, recentHighs.length - 1L));
         set(recentHighs[at], recentLows[at]);
       }
-      case SPELT, OPENING, OUTRIGHT -> {
-        boolean inExchange = isExchanged && form == SPELT;
-        high = inExchange ? in.keyWord() : in.bits(Long.SIZE);
-        low = (int) (inExchange ? in.keyWord() : in.bits(Integer.SIZE));
-      }
+      case SPELT, OPENING, OUTRIGHT -> readSpelling(in, isExchanged && form == SPELT);
       case NONE -> set(0, 0);
       default -> throw in.bytes.bad("a key has an unknown form");
     }
@@ -188,6 +193,22 @@ final class KeyCodec {
       remember();
     }
     return form;
+  }
+
+  private long readStep(MessageReader in) {
+    lastPrefix += in.number(prefixSteps) << stepBits | in.bits(stepBits);
+    return lastPrefix;
+  }
+
+  private void readSpelling(MessageReader in, boolean inExchange) {
+    if (inExchange) {
+      set(in.keyWord(), (int) in.keyWord());
+    } else if (isExchanged) {
+      long fingerprint = Integer.toUnsignedLong((int) readStep(in));
+      set(in.bits(Integer.SIZE) << Integer.SIZE | fingerprint, (int) in.bits(Integer.SIZE));
+    } else {
+      set(in.bits(Long.SIZE), (int) in.bits(Integer.SIZE));
+    }
   }
 
   private void set(long keyHigh, int keyLow) {

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * message  = envelopes, of which only the last may have frames
- * envelope = kind + 4 * messages with keys that have been read since the last envelope, and:
+ * envelope = kind + 5 * messages with keys that have been read since the last envelope, and:
  * frames   = [count of keys, check, fingerprints], message
+ * spelt    = count of keys, fingerprints, the other 64 bits of each, message
  * want     = which of the unread messages with keys, a bitmap of its keys
  * spelling = the other 64 bits of each key of the oldest want
  * receipt  = nothing
@@ -29,7 +30,8 @@ final class KeyExchange {
   private static final int WANT = 1;
   private static final int SPELLING = 2;
   private static final int RECEIPT = 3;
-  private static final int KINDS = 4;
+  private static final int SPELT = 4;
+  private static final int KINDS = 5;
 
   /** A hub that has nothing else to say lets the sender forget its keys after so many messages. */
   private static final int MOST_UNTOLD = 32;
@@ -37,6 +39,7 @@ final class KeyExchange {
   private record Want(HeldMessage message, BitSet keys) {}
 
   private final boolean sendsKeys;
+  private final int mostSpelt;
   private final @Nullable KnownKeys known;
 
   /** The keys of each message that the hub may still ask about. */
@@ -51,10 +54,12 @@ final class KeyExchange {
 
   /**
    * @param sendsKeys whether the peer is a hub
+   * @param mostSpelt a message with no more keys than this has them whole
    * @param known null unless this monitor is one
    */
-  KeyExchange(boolean sendsKeys, @Nullable KnownKeys known) {
+  KeyExchange(boolean sendsKeys, int mostSpelt, @Nullable KnownKeys known) {
     this.sendsKeys = sendsKeys;
+    this.mostSpelt = mostSpelt;
     this.known = known;
   }
 
@@ -71,11 +76,17 @@ final class KeyExchange {
 
   /** Adds the last envelope of the next message. */
   void enclose(MessageWriter message) {
-    ByteWriter out = begin(FRAMES);
+    int count = message.keys.size() / 2;
+    boolean isSpelt = count > 0 && count <= mostSpelt;
+    ByteWriter out = begin(isSpelt ? SPELT : FRAMES);
     if (sendsKeys) {
-      out.writeVarint(message.keys.size() / 2);
+      out.writeVarint(count);
     }
-    if (!message.keys.isEmpty()) {
+    if (isSpelt) {
+      long[] keys = message.keys.toLongArray();
+      written.write(out, keys);
+      HeldMessage.spell(out, keys, HeldMessage.all(count));
+    } else if (count > 0) {
       unread.add(message.keys.toLongArray());
       HeldMessage.writeKeys(out, unread.getLast(), written);
     }
@@ -94,7 +105,14 @@ final class KeyExchange {
       unread.subList(0, head / KINDS).clear();
       switch (head % KINDS) {
         case FRAMES -> {
-          held.add(new HeldMessage(message, in, known == null ? 0 : in.readCount(), read));
+          held.add(HeldMessage.guessed(message, in, known == null ? 0 : in.readCount(), read));
+          return;
+        }
+        case SPELT -> {
+          if (known == null) {
+            throw in.bad("keys are spelt to a node as to a hub");
+          }
+          held.add(HeldMessage.spelt(message, in, read, known));
           return;
         }
         case WANT -> spell(in);
@@ -131,7 +149,7 @@ final class KeyExchange {
           ask(number, new Want(message, wanted));
         }
       }
-      number += message.hasKeys() ? 1 : 0;
+      number += message.hasGuesses() ? 1 : 0;
     }
   }
 
@@ -147,7 +165,7 @@ final class KeyExchange {
       return null;
     }
     HeldMessage message = held.remove();
-    if (message.hasKeys() && ++untold == MOST_UNTOLD) {
+    if (message.hasGuesses() && ++untold == MOST_UNTOLD) {
       var _ = begin(RECEIPT);
     }
     return message.reader();

@@ -1,5 +1,8 @@
 package obligo.protocol;
 
+import java.util.function.LongSupplier;
+import obligo.model.Prefetch;
+
 /**
  * The keys that a hub has lately had spelt to it, by anybody, under their <b>fingerprints</b>. What
  * it finds is only a guess. It is a cache whose sets fill one line each, the newest key first.
@@ -22,15 +25,14 @@ final class KnownKeys {
   private final boolean guesses;
   private final int mask;
   private final int mostSets;
+  private final LongSupplier mostBytes;
 
   private long[] words = new long[SET_WORDS];
   private int added;
 
-  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
-  private long prefetched;
-
   /** It compares only so many bits of a fingerprint, from 2 to 32, if it guesses at all. */
-  KnownKeys(int bits, boolean guesses) {
+  KnownKeys(int bits, boolean guesses, LongSupplier mostBytes) {
+    this.mostBytes = mostBytes;
     this.guesses = guesses;
     mask = -1 >>> (Integer.SIZE - bits);
     mostSets = (int) Math.min(MOST_SETS, (1L << bits) / WAYS);
@@ -47,7 +49,7 @@ final class KnownKeys {
       int set = setOf(fingerprintOf(keys[at]));
       sum += words[set] + words[set + SET_WORDS - 1];
     }
-    prefetched = sum;
+    Prefetch.keep(sum);
   }
 
   /** The place of the one key that fits, or {@link #NOT_FOUND} if none or several do. */
@@ -102,7 +104,9 @@ final class KnownKeys {
   }
 
   private void put(long high, long second) {
-    if (++added > words.length / SET_WORDS && words.length / SET_WORDS < mostSets) {
+    if (++added > words.length / SET_WORDS
+        && words.length / SET_WORDS < mostSets
+        && hasRoomToGrow()) {
       long[] old = words;
       words = new long[2 * old.length];
       for (int at = old.length - 2; at >= 0; at -= 2) {
@@ -112,6 +116,12 @@ final class KnownKeys {
       }
     }
     place(high, second);
+  }
+
+  private boolean hasRoomToGrow() {
+    boolean hasRoom = 2L * words.length * Long.BYTES <= mostBytes.getAsLong();
+    added = hasRoom ? added : 0;
+    return hasRoom;
   }
 
   private void place(long high, long second) {

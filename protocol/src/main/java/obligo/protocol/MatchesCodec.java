@@ -3,6 +3,7 @@ package obligo.protocol;
 import static obligo.model.Epochs.FOREVER;
 
 import obligo.logic.Facts;
+import obligo.model.Prefetch;
 import obligo.planner.Values;
 
 /**
@@ -62,6 +63,7 @@ final class MatchesCodec {
   private long layout = ValuesCodec.EMPTY;
   private int movedOn;
   private int lastTraits;
+
   private int size;
 
   MatchesCodec(int nodes, KeyCodec keys) {
@@ -70,6 +72,7 @@ final class MatchesCodec {
   }
 
   void write(MessageWriter out, Matches matches) {
+    prefetch(matches.size());
     out.number(counts, size, matches.size());
     size = classOf(matches.size());
     boolean isFeed = matches.size() > 0 && out.flag(feeds, matches.hasKeys());
@@ -89,6 +92,17 @@ final class MatchesCodec {
         out.number(steps, context, Integer.toUnsignedLong((int) step));
       }
       writeFacts(out, matches, row, contextOfMoves(isFeed, step));
+    }
+  }
+
+  private void prefetch(int rows) {
+    if (rows >= Odds.ROWS_WORTH_A_PREFETCH) {
+      Prefetch.keep(
+          steps.prefetch()
+              + moves.prefetch()
+              + epochSteps.prefetch()
+              + traits.prefetch()
+              + movesAfterTraits.prefetch());
     }
   }
 
@@ -143,6 +157,7 @@ final class MatchesCodec {
   Matches read(MessageReader in) {
     var matches = new Matches();
     int count = (int) in.within(in.number(counts, size), 0, Integer.MAX_VALUE);
+    prefetch(count);
     size = classOf(count);
     boolean isFeed = count > 0 && in.flag(feeds);
     if (isFeed) {

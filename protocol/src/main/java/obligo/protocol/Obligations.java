@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import obligo.model.Epochs;
+import obligo.model.Prefetch;
 import obligo.planner.Need;
 import obligo.planner.Values;
 import org.jspecify.annotations.Nullable;
@@ -309,6 +310,16 @@ public final class Obligations {
   public Values arguments(int row) {
     Values values = arguments == null || row >= arguments.length ? null : arguments[row];
     return values == null ? Values.NONE : values;
+  }
+
+  /** See {@link Prefetch}. A batch may have waited for its turn, and is sent in another order. */
+  long prefetch() {
+    long sum = Prefetch.lines(words);
+    for (int row = 0; arguments != null && row < size; row++) {
+      Values values = arguments(row);
+      sum += values.words().length + values.texts().length;
+    }
+    return sum;
   }
 
   long layoutOf(int row) {

@@ -5,6 +5,7 @@ import static obligo.protocol.ShapeCodec.OTHER_PLACE;
 import static obligo.protocol.ShapeCodec.SAME_BUNDLE;
 
 import java.util.Arrays;
+import obligo.model.Prefetch;
 import obligo.planner.Need;
 import obligo.planner.Values;
 
@@ -66,6 +67,10 @@ final class ObligationsCodec {
 
   /** With no bits for a prefix, the reader gets every key whole. */
   void write(MessageWriter out, Obligations batch, int bitsOfAPrefix, RowOrder order) {
+    prefetch(batch.size(), batch.isMixed());
+    if (batch.size() <= MOST_RESERVED) {
+      Prefetch.keep(batch.prefetch());
+    }
     writeHead(out, batch);
     out.signed(heads, PREFIX_BITS, bitsOfAPrefix - (long) prefixBits);
     prefixBits = bitsOfAPrefix;
@@ -95,6 +100,16 @@ final class ObligationsCodec {
       if (shapes.layout() != ValuesCodec.EMPTY) {
         arguments.write(out, batch.arguments(row), shapes.query());
       }
+    }
+  }
+
+  private void prefetch(long rows, boolean isMixed) {
+    if (rows >= Odds.ROWS_WORTH_A_PREFETCH) {
+      Prefetch.keep(
+          shapes.prefetch()
+              + keys.prefetch()
+              + arguments.prefetch()
+              + (isMixed ? places.prefetch() : 0));
     }
   }
 
@@ -135,6 +150,7 @@ final class ObligationsCodec {
     Obligations batch = readHead(in);
     prefixBits = (int) in.within(prefixBits + in.signed(heads, PREFIX_BITS), 0, Long.SIZE - 1);
     long count = in.within(in.number(heads, COUNT), 0, Integer.MAX_VALUE);
+    prefetch(count, batch.isMixed());
     batch.reserve((int) Math.min(count, MOST_RESERVED));
     keys.beginBatch(count, prefixBits);
     shapes.beginBatch();

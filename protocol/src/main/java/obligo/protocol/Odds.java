@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import obligo.model.Prefetch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Odds {
   static final int SYMBOLS = 16;
+
+  /** Fewer rows than this need too few of a codec's odds. */
+  static final int ROWS_WORTH_A_PREFETCH = 8;
 
   private static final int TOTAL_BITS = 14;
   private static final int TOTAL = 1 << TOTAL_BITS;
@@ -74,6 +78,13 @@ final class Odds {
       finer = new Odds(contexts * SYMBOLS);
     }
     return finer;
+  }
+
+  /** See {@link Prefetch}. */
+  long prefetch() {
+    return Prefetch.lines(words)
+        + (finer == null ? 0 : Prefetch.lines(finer.words))
+        + (beyond == null ? 0 : Prefetch.lines(beyond.words));
   }
 
   void write(RangeEncoder out, int context, int symbol) {

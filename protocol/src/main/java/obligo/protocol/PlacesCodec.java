@@ -39,6 +39,10 @@ final class PlacesCodec {
     this.nodes = nodes;
   }
 
+  long prefetch() {
+    return byQuery.prefetch() + ranks.prefetch() + others.prefetch();
+  }
+
   /** Whether this is the place that was last written. */
   boolean isLast(int[] place) {
     return Arrays.equals(place, last);

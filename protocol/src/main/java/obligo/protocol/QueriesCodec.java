@@ -43,6 +43,10 @@ final class QueriesCodec {
     offered = vocabularies.get(id);
   }
 
+  long prefetch() {
+    return odds.prefetch();
+  }
+
   boolean mustBeginAfresh() {
     return offered.id() != vocabulary.id() || spelt.size() > MOST_SPELT;
   }

@@ -3,6 +3,7 @@ package obligo.protocol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import obligo.model.Prefetch;
 
 /**
  * Codes keys exactly, each as a step from the last one of its {@linkplain KeyDigest series}. A
@@ -34,7 +35,9 @@ final class SeriesCodec {
   private final Odds lowerSteps = new Odds(4);
 
   /** By hash, keys that were not coded here: half of the series, and the low. */
-  private final long[] passedOver;
+  private long[] passedOver = {};
+
+  private final int candidates;
 
   private int current = UNKNOWN;
   private int lastStep;
@@ -43,7 +46,16 @@ final class SeriesCodec {
 
   /** It can spot about so many new series at a time, which is a power of two. */
   SeriesCodec(int candidates) {
-    passedOver = new long[candidates];
+    this.candidates = candidates;
+  }
+
+  long prefetch() {
+    return whichSeries.prefetch()
+        + lowerSteps.prefetch()
+        + series.size()
+        + lastLows.size()
+        + numbers.size()
+        + Prefetch.lines(passedOver);
   }
 
   /** Both ends call this before so many keys, which mostly come in the order of their series. */
@@ -69,6 +81,9 @@ final class SeriesCodec {
 
   /** Notes a key, and tells whether it is a neighbour of the last of its series that was noted. */
   boolean followsAnother(long ofKey, int low) {
+    if (passedOver.length == 0) {
+      passedOver = new long[candidates];
+    }
     int at = (int) ofKey & (passedOver.length - 1);
     long before = passedOver[at];
     passedOver[at] = (ofKey & -1L << Integer.SIZE) | Integer.toUnsignedLong(low);

@@ -78,6 +78,18 @@ final class ShapeCodec {
     queries = new QueriesCodec(vocabularies);
   }
 
+  long prefetch() {
+    return followers.prefetch()
+        + usualTerms.prefetch()
+        + heads.prefetch()
+        + ranks.prefetch()
+        + rarities.prefetch()
+        + needs.prefetch()
+        + windows.prefetch()
+        + steps.prefetch()
+        + queries.prefetch();
+  }
+
   void beginBatch() {
     rowsOfKey = 0;
   }

@@ -1,8 +1,7 @@
 package obligo.protocol;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Codes the texts of one direction of a session. A short one is spelt once and then has a number.
@@ -30,7 +29,8 @@ final class TextCodec {
   /** The most useful first. */
   private final String[] patterns = {"", "", "", ""};
 
-  private final List<String> texts = new ArrayList<>();
+  private String[] texts = {};
+  private int size;
   private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
   private final Odds codes = new Odds();
   private final Odds choices = new Odds();
@@ -40,6 +40,10 @@ final class TextCodec {
   /** By whether the text is of a pattern's kind, after whose stem there are mostly digits. */
   private final Odds characters = new Odds(2);
 
+  long prefetch() {
+    return codes.prefetch() + numbers.size() + texts.length;
+  }
+
   void write(MessageWriter out, String text) {
     int code = text.length() > LONGEST_SHORT ? LONG : numbers.getOrDefault(text, SHORT);
     out.rank(codes, 0, code);
@@ -47,13 +51,13 @@ final class TextCodec {
       writeLong(out, text);
     } else if (code == SHORT) {
       writeShort(out, text);
-      numbers.put(text, KNOWN + texts.size() - 1);
+      numbers.put(text, KNOWN + size - 1);
     }
   }
 
   String read(MessageReader in) {
-    int code = (int) in.within(in.rank(codes, 0), 0, KNOWN + texts.size() - 1L);
-    return code >= KNOWN ? texts.get(code - KNOWN) : code == LONG ? readLong(in) : readShort(in);
+    int code = (int) in.within(in.rank(codes, 0), 0, KNOWN + size - 1L);
+    return code >= KNOWN ? texts[code - KNOWN] : code == LONG ? readLong(in) : readShort(in);
   }
 
   private static void writeLong(MessageWriter out, String text) {
@@ -106,7 +110,7 @@ final class TextCodec {
       text[at] = (char) (octet == WIDE_CHARACTER ? in.bits(Character.SIZE) : octet);
     }
     add(new String(text), pattern, stem);
-    return texts.getLast();
+    return texts[size - 1];
   }
 
   private static int stemOf(String text, String pattern) {
@@ -122,10 +126,12 @@ final class TextCodec {
     int place = stem < LEAST_STEM ? patterns.length - 1 : Math.max(pattern - 1, 0);
     patterns[Math.max(pattern, place)] = patterns[place];
     patterns[place] = text;
-    if (texts.size() == MOST_TEXTS) {
-      texts.clear();
+    if (size == MOST_TEXTS) {
+      size = 0;
       numbers.clear();
+    } else if (size == texts.length) {
+      texts = Arrays.copyOf(texts, Math.max(4, 2 * size));
     }
-    texts.add(text);
+    texts[size++] = text;
   }
 }

@@ -67,6 +67,10 @@ final class ValuesCodec {
     return words | in.within(in.number(), 0, MOST_VALUES) << Integer.SIZE;
   }
 
+  long prefetch() {
+    return forms.prefetch() + numbers.prefetch() + words[0] + texts.length + spellings.prefetch();
+  }
+
   /** Both ends call this before the values of another key. */
   void beginKey() {
     wordCount = 0;

@@ -76,7 +76,7 @@ class ChannelTest {
     var silent = new Link(0, HUB, hub);
     var other = new Link(1, HUB, hub);
     for (Link link : List.of(silent, other)) {
-      link.ask(batchOf(30, LongStream.of(scattered(1))));
+      link.ask(batchOf(30, LongStream.range(0, KEYS).map(this::scattered)));
       link.carry();
     }
     other.settle();
@@ -86,6 +86,41 @@ class ChannelTest {
     other.settle();
     assertThat(nowMs).isEqualTo(KnownKeys.WAIT_MS);
     assertThat(other.arrived).hasSize(1);
+  }
+
+  @Test
+  void aHubReadsAFewNewKeysWithoutARoundTrip() {
+    var link = new Link(0, HUB, new Fingerprints(Fingerprints.ADAPTIVE));
+    link.ask(batchOf(30, LongStream.range(0, Fingerprints.FEW_KEYS).map(this::scattered)));
+    link.carry();
+
+    assertThat(link.arrived)
+        .map(FrameCodecTest::contents)
+        .containsExactly(FrameCodecTest.contents(link.sent.getFirst()));
+    assertThat(link.far.hasMessage()).isFalse();
+  }
+
+  @Test
+  void anUnorderedFeedOfKnownKeysArrivesWholeInAboutThreeBytesEach() {
+    var hub = new Fingerprints(Fingerprints.ADAPTIVE);
+    var asker = new Link(0, HUB, hub);
+    Obligations batch = batchOf(30, LongStream.range(0, KEYS).map(this::scattered));
+    asker.ask(batch);
+    asker.settle();
+    var fed = new Matches();
+    fed.setUnordered();
+    for (int row = 0; row < KEYS; row++) {
+      fed.addFed(
+          batch.keyHigh(row), (int) batch.keyLow(row), 1, 7, 1 + row / (KEYS - 1), Values.NONE);
+    }
+    var answer = new Frame.Answer(0, new Answers(fed, List.of(), Coverage.of(7)));
+    var feeder = new Link(1, HUB, hub);
+    feeder.near.write(answer);
+    feeder.settle();
+
+    assertThat(FrameCodecTest.contents(feeder.arrived.getFirst()))
+        .containsExactlyInAnyOrderElementsOf(FrameCodecTest.contents(answer));
+    assertThat(feeder.bytes).isLessThan(13 * KEYS / 4);
   }
 
   @Test
@@ -239,7 +274,12 @@ class ChannelTest {
   @Test
   void damagedMessagesToAHubAreHeldOrReadOrRefusedAsBadInput() {
     var link = new Link(0, HUB, new Fingerprints(Fingerprints.ADAPTIVE));
-    link.ask(batchOf(30, LongStream.of(scattered(1), 5, 6, 7, scattered(1))));
+    link.ask(
+        batchOf(
+            30,
+            LongStream.concat(
+                LongStream.of(scattered(1), 5, 6, 7, scattered(1)),
+                LongStream.rangeClosed(0, Fingerprints.FEW_KEYS).map(this::scattered))));
     byte[] frames = link.near.takeMessage();
     link.far.receive(frames);
     var _ = link.far.next(0);

@@ -57,6 +57,10 @@ public final class Transport {
   private final Queue<Connection> senders = new ArrayDeque<>();
 
   private final Set<Connection> undelivered = new LinkedHashSet<>();
+
+  /** Those that are blocked, and some that no longer are. */
+  private final Set<Connection> blocked = new LinkedHashSet<>();
+
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
   private long fencingToken;
@@ -164,10 +168,9 @@ public final class Transport {
 
   /** Whether a peer that is in touch cannot take messages as fast as they come. */
   public boolean lacksCredit(long nowMs) {
-    for (Connection each : connections) {
-      if (each.isBlocked()
-          && each.replica() != Address.EVERY_REPLICA
-          && each.silenceMs(nowMs) == 0) {
+    blocked.removeIf(each -> !each.isBlocked());
+    for (Connection each : blocked) {
+      if (each.replica() != Address.EVERY_REPLICA && each.silenceMs(nowMs) == 0) {
         return true;
       }
     }
@@ -233,6 +236,10 @@ public final class Transport {
   /** A later token than this monitor's that a peer knows, and so will not listen to it; or 0. */
   public long addressedAs() {
     return addressedAs;
+  }
+
+  void noteBlocked(Connection connection) {
+    blocked.add(connection);
   }
 
   void noteAddressedAs(long token) {

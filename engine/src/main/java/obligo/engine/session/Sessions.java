@@ -502,6 +502,9 @@ public final class Sessions implements Peers {
     if (!isForThis || with(peer).incoming.putIfAbsent(ask.batch(), reply) != null) {
       throw new BadInput("A batch of obligations is repeated, or is about another place");
     }
+    if (!layout.isHub(self) && !layout.isHub(peer)) {
+      flows.countAskedBy(peer, ask.obligations());
+    }
     host.accept(ask.obligations(), ask.answeredThrough(), reply);
   }
 

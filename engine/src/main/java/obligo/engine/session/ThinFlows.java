@@ -11,11 +11,11 @@ import obligo.protocol.Obligations;
 final class ThinFlows {
   private static final long PERIOD_MS = 2_000;
 
-  /** A flow is heavy as soon as it has had so many keys in one period. */
-  private static final int HEAVY_KEYS = 160;
+  /** A flow is heavy as soon as it has had so many keys in one period, both ways together. */
+  private static final int HEAVY_KEYS = 116;
 
-  /** It is thin again after a period with fewer than this. */
-  private static final int THIN_KEYS = HEAVY_KEYS * 2 / 3;
+  /** It is thin again after a period with fewer, at which packets near a tenth of its events. */
+  private static final int THIN_KEYS = 106;
 
   private final int[] keysAsked;
   private final BitSet heavy = new BitSet();
@@ -27,6 +27,21 @@ final class ThinFlows {
 
   boolean isThin(int node) {
     return !heavy.get(node);
+  }
+
+  /**
+   * Counts what a node asks directly. Its answers need packets, on which the other way can ride.
+   */
+  void countAskedBy(int node, Obligations batch) {
+
+    for (int row = 0;
+        row < batch.size() && keysAsked[node] < HEAVY_KEYS;
+        row = batch.bundleEnd(row)) {
+      keysAsked[node]++;
+    }
+    if (keysAsked[node] >= HEAVY_KEYS) {
+      heavy.set(node);
+    }
   }
 
   /**
