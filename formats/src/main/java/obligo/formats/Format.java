@@ -57,7 +57,7 @@ public enum Format {
   /** The states that a node's settler saves, in the new core. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
   /** The rows of a node's state store, and the commits that change them. */
-  STATE_STORE(Scope.STORED, 'Q', 1),
+  STATE_STORE(Scope.STORED, 'Q', 1, 2),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

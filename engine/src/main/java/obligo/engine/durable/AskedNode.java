@@ -19,11 +19,13 @@ final class AskedNode {
 
   private static final int MOST_UNANSWERED_BATCHES = 64;
 
+  private record Unanswered(List<Tag> tags, int weight) {}
+
   private final DurableContext context;
   private final int node;
   private final Heard heard;
   private final Releases releases;
-  private final Deque<List<Tag>> unanswered = new ArrayDeque<>();
+  private final Deque<Unanswered> unanswered = new ArrayDeque<>();
   private final Deque<Lasting.News> inbox = new ArrayDeque<>();
 
   /** The first instance that this session has not asked about. Null until the node has resumed. */
@@ -76,7 +78,7 @@ final class AskedNode {
   @Nullable InstanceId asksFrom() {
     boolean hasCredit =
         unanswered.size() < MOST_UNANSWERED_BATCHES
-            && unanswered.stream().mapToInt(List::size).sum() < MOST_UNANSWERED_ROWS;
+            && unanswered.stream().mapToInt(Unanswered::weight).sum() < MOST_UNANSWERED_ROWS;
     return hasCredit ? firstUnasked : null;
   }
 
@@ -84,7 +86,11 @@ final class AskedNode {
   void ask(Lasting.@Nullable Keep batch, InstanceId end) {
     firstUnasked = end;
     if (batch != null) {
-      unanswered.add(batch.tags());
+      var weight = new Weight();
+      for (int row = 0; row < batch.tags().size(); row++) {
+        weight.add(batch.obligations().arguments(row));
+      }
+      unanswered.add(new Unanswered(batch.tags(), weight.rows()));
       send(batch);
     }
     skipThoseThatAskNothing();
@@ -113,7 +119,7 @@ final class AskedNode {
 
   /** Moves the cursor by this news, and returns the batch that it now includes, if any. */
   List<Tag> follow(Lasting.News news) {
-    matchesSinceWritten += news.answers().matches().size();
+    matchesSinceWritten += Weight.of(news.answers().matches());
     Cursor was = heard.cursor();
     long through = news.answers().coverage().through();
     if (through < was.through() || (news.mark() != Cursor.NO_MARK && unanswered.isEmpty())) {
@@ -122,7 +128,7 @@ final class AskedNode {
       heard.moveTo(new Cursor(was.mark(), was.end(), through));
       return List.of();
     }
-    List<Tag> batch = unanswered.remove();
+    List<Tag> batch = unanswered.remove().tags();
     heard.moveTo(new Cursor(news.mark(), batch.getLast().instance().next(), through));
     skipThoseThatAskNothing();
     return batch;

@@ -23,10 +23,15 @@ final class AskedNodes {
   /** A batch is made from at most so many instances. */
   private static final int INSTANCES_A_BATCH = 4096;
 
+  private static final int WEIGHT_A_BATCH = 1 << 15;
+
   private final DurableContext context;
   private final InstanceTable instances;
   private final KeyDigest key;
   private final Map<Integer, AskedNode> byNode = new TreeMap<>();
+
+  /** That of the batches which are being made. */
+  private Weight weight = new Weight();
 
   AskedNodes(DurableContext context, InstanceTable instances) {
     this.context = context;
@@ -91,8 +96,12 @@ final class AskedNodes {
       var together = byFirst.pollLastEntry();
       List<StoredInstance> rows = instances.scan(together.getKey(), end, INSTANCES_A_BATCH);
       Map<Integer, Lasting.Keep> batches = new HashMap<>();
-      rows.forEach(row -> addWhatItLacks(row, batches));
-      InstanceId reached = rows.size() < INSTANCES_A_BATCH ? end : rows.getLast().id.next();
+      int taken = 0;
+      for (weight = new Weight(); taken < rows.size() && weight.rows() < WEIGHT_A_BATCH; ) {
+        addWhatItLacks(rows.get(taken++), batches);
+      }
+      boolean isAll = taken == rows.size() && taken < INSTANCES_A_BATCH;
+      InstanceId reached = isAll ? end : rows.get(taken - 1).id.next();
       together.getValue().forEach(asked -> asked.ask(batches.get(asked.node()), reached));
       work += 1 + rows.size();
     }
@@ -118,6 +127,7 @@ final class AskedNodes {
     for (AskedNode asked : all()) {
       List<StoredInstance> decided = work < budget ? asked.takeReleased() : List.of();
       Map<Integer, Lasting.Keep> batches = new HashMap<>(0);
+      weight = new Weight();
       for (StoredInstance instance : decided) {
         for (Lookup lookup : instance.rule.lookups()) {
           if (lookup.last() == Epochs.FOREVER
@@ -190,6 +200,7 @@ final class AskedNodes {
         lookup.arguments(instance.trigger(), context.node(), instance.id.epoch(), instance.index),
         from,
         instance.to(lookup));
+    weight.add(rows.arguments(rows.size() - 1));
     batch.tags().add(new Lasting.Tag(instance.id, instances.storedNumberOf(lookup)));
   }
 }

@@ -51,7 +51,7 @@ final class DurableOwner {
     this.instances = instances;
     this.nodes = nodes;
     deadlines = new Deadlines(context.tables());
-    judge = new Judge(context, nodes, deadlines);
+    judge = new Judge(context, instances, nodes, deadlines);
     review = new Review(context.tables(), instances);
   }
 
@@ -190,8 +190,15 @@ final class DurableOwner {
     for (int row = 0; row < news.size(); row++) {
       Lookup lookup = instances.lookupOf(instance.rule, news.obligation(row));
       if (!instance.isSatisfied(lookup, news.epoch(row))) {
-        instance.matches.add(
-            lookup.slot(), news.node(row), news.epoch(row), news.value(row), news.report(row));
+        instances
+            .reports()
+            .addMatch(
+                instance,
+                lookup.slot(),
+                news.node(row),
+                news.epoch(row),
+                news.value(row),
+                news.report(row));
       }
     }
   }

@@ -28,7 +28,6 @@ final class EventFiler {
   /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
   private static final long MOST_LAG_EPOCHS = 30;
 
-  private static final byte[] NO_EVENT = {};
   private static final int ROWS_A_SWEEP = 512;
   private static final int SWEPT_FOR_A_ROW = 2;
 
@@ -167,8 +166,12 @@ final class EventFiler {
       Event event = epochs.events().get(position);
       if (event.type() == index.type().id() && index.key(event, digest)) {
         digest.finish();
-        byte[] value = wish.filing().keepsEvents() ? bytesOf(event) : NO_EVENT;
-        table.add(index, state.number, digest, epochs.epoch(), position, value);
+        byte[] key = EventTable.keyOf(index, state.number, digest, epochs.epoch(), position);
+        if (wish.filing().keepsEvents()) {
+          table.add(key, event, codec());
+        } else {
+          table.add(key);
+        }
         rows++;
       }
     }
@@ -177,12 +180,6 @@ final class EventFiler {
     }
     state.next = epochs.through() + 1;
     return rows;
-  }
-
-  private byte[] bytesOf(Event event) {
-    var out = new ByteWriter();
-    codec().writeEvent(event, out);
-    return out.toByteArray();
   }
 
   /** Rows go once the journal has dropped their epochs, since nobody can ask about those. */

@@ -8,7 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.formats.ByteReader;
+import obligo.engine.store.Row;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.planner.Plan;
@@ -127,6 +127,9 @@ final class EventHistory implements Answerer {
     /** By question, the first epoch that a row of it has searched. */
     private final Map<Integer, Long> searchedFrom = new HashMap<>();
 
+    /** Each is in the heap once, however many rows find it. */
+    private final Map<Values, Values> largeReports = new HashMap<>();
+
     private int row;
     private boolean endsAWindow;
 
@@ -173,15 +176,18 @@ final class EventHistory implements Answerer {
     }
 
     /** Returns whether the row needs more. */
-    private boolean add(Query.Events query, byte[] stored, long epoch, int position) {
+    private boolean add(Query.Events query, Row stored, long epoch, int position) {
       int node = context.node();
       Values report = Values.NONE;
       if (EventFiler.readsEvents(query)) {
-        Event event = filer.codec().readEvent(new ByteReader(stored));
+        Event event = table.eventOf(stored, filer.codec());
         if (!query.matches(event, node, epoch, position, batch.arguments(row))) {
           return true;
         }
         report = query.reportsEvents() ? query.report(event) : report;
+        if (SharedValues.areLarge(report.texts())) {
+          report = largeReports.computeIfAbsent(report, same -> same);
+        }
       }
       int last = matches.size() - 1;
       boolean isOfTheSameEpoch =

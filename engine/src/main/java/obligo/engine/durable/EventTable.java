@@ -5,8 +5,10 @@ import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
+import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.Event;
 import obligo.planner.Index;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Obligations;
@@ -16,29 +18,62 @@ import obligo.protocol.Obligations;
  *
  * <pre>
  * key   = digest (12 bytes) index epoch position
- * value = [event]
+ * value = [event]      none if no rule reads its fields, or if it is among the {@link SharedValues}
  * </pre>
  */
 final class EventTable {
   private static final int ROWS_A_READ = 256;
+  private static final byte[] NO_EVENT = {};
 
   /** Takes the events of a key in their order, and returns whether it wants more. */
   interface Visitor {
-    boolean accept(byte[] event, long epoch, int position);
+    boolean accept(Row row, long epoch, int position);
   }
 
   private final Tables tables;
+  private final SharedValues<Event> large;
   private byte[] sweepFrom = Keys.first();
 
   EventTable(Tables tables) {
     this.tables = tables;
+    large = new SharedValues<>(tables, Progress.EVENT);
   }
 
   /** The digest has been given the event's key. */
-  void add(Index index, int number, KeyDigest digest, long epoch, int position, byte[] event) {
+  static byte[] keyOf(Index index, int number, KeyDigest digest, long epoch, int position) {
     ByteWriter key = keyOf(maskOf(index) ^ digest.high(), digest.low(), number, epoch);
     Keys.writeNumber(key, position);
-    tables.put(Table.EVENTS, key.toByteArray(), event);
+    return key.toByteArray();
+  }
+
+  /** Adds a row that says only that there was an event. */
+  void add(byte[] key) {
+    tables.put(Table.EVENTS, key, NO_EVENT);
+  }
+
+  void add(byte[] key, Event event, BatchBytes codec) {
+    if (SharedValues.areLarge(event.texts())) {
+      large.addUser(nameIn(key), out -> codec.writeEvent(event, out), Table.EVENTS, key);
+      add(key);
+    } else {
+      var out = new ByteWriter();
+      codec.writeEvent(event, out);
+      tables.put(Table.EVENTS, key, out.toByteArray());
+    }
+  }
+
+  /** For a row that was added with its event. */
+  Event eventOf(Row row, BatchBytes codec) {
+    return row.value().length == 0
+        ? large.get(nameIn(row.key()), codec::readEvent)
+        : codec.readEvent(new ByteReader(row.value()));
+  }
+
+  private static byte[] nameIn(byte[] key) {
+    var in = new ByteReader(key);
+    in.skip(Keys.DIGEST_BYTES);
+    var _ = Keys.readNumber(in);
+    return in.readRaw(in.remaining());
   }
 
   /** Visits the events of an obligation's key in these epochs. Returns the work done. */
@@ -57,7 +92,7 @@ final class EventTable {
       for (Row each : found) {
         ByteReader key = afterDigest(each);
         var _ = Keys.readNumber(key);
-        if (!visitor.accept(each.value(), Keys.readNumber(key), (int) Keys.readNumber(key))) {
+        if (!visitor.accept(each, Keys.readNumber(key), (int) Keys.readNumber(key))) {
           return work;
         }
       }
@@ -71,11 +106,15 @@ final class EventTable {
   /** Reads the next rows in turn, and deletes those before an epoch. Returns how many it read. */
   int sweep(long before, int limit) {
     List<Row> rows = tables.scanSaved(Table.EVENTS, sweepFrom, Keys.end(), limit);
+    boolean mayBeLarge = !large.isEmpty();
     for (Row row : rows) {
       ByteReader key = afterDigest(row);
       var _ = Keys.readNumber(key);
       if (Keys.readNumber(key) < before) {
         tables.delete(Table.EVENTS, row.key());
+        if (mayBeLarge && row.value().length == 0) {
+          large.removeUser(nameIn(row.key()), Table.EVENTS, row.key());
+        }
       }
     }
     sweepFrom = rows.size() < limit ? Keys.first() : Keys.after(rows.getLast().key());

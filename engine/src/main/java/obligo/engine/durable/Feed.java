@@ -40,6 +40,7 @@ final class Feed {
   private int unsavedWeight;
 
   private Matches matches = new Matches();
+  private Weight weight = new Weight();
   private final List<Tag> tags = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<byte[]> satisfied = new ArrayList<>();
@@ -69,6 +70,7 @@ final class Feed {
       tags.add(tag);
     }
     matches.add(tags.size() - 1, node, epoch, value, report);
+    weight.add(report);
   }
 
   void addSatisfied(byte[] key) {
@@ -147,16 +149,17 @@ final class Feed {
   }
 
   private boolean hasCredit() {
-    return unsavedWeight + matches.size() < MOST_UNSAVED;
+    return unsavedWeight + weight.rows() < MOST_UNSAVED;
   }
 
   private void send(long mark) {
     var answers = new Answers(matches, List.copyOf(gaps), Coverage.of(through));
     toOwner.accept(new Lasting.News(mark, answers, List.copyOf(tags)));
-    unsaved.add(new Unsaved(through, 1 + matches.size(), List.copyOf(satisfied)));
+    unsaved.add(new Unsaved(through, 1 + weight.rows(), List.copyOf(satisfied)));
     unsavedWeight += unsaved.getLast().weight();
     toldThrough = through;
     matches = new Matches();
+    weight = new Weight();
     tags.clear();
     gaps.clear();
     satisfied.clear();

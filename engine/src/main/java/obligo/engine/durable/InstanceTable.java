@@ -2,7 +2,6 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import obligo.engine.rules.Plans;
@@ -20,6 +19,7 @@ import obligo.planner.ResidualCodec;
 import obligo.planner.RulePlan;
 import obligo.planner.Values;
 import obligo.protocol.InstanceId;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,7 @@ final class InstanceTable {
   private final Plans plans;
   private final Names<QueryName> slots;
   private final SharedValues<Event> largeTriggers;
+  private final LargeReports reports;
   private final Int2ObjectMap<BatchBytes> codecs = new Int2ObjectOpenHashMap<>();
 
   InstanceTable(Tables tables, Plans plans) {
@@ -49,6 +50,11 @@ final class InstanceTable {
     this.plans = plans;
     slots = new Names<>(tables, Progress.SLOT, QueryName::write, QueryName::read);
     largeTriggers = new SharedValues<>(tables, Progress.TRIGGER);
+    reports = new LargeReports(tables, new KeyDigest(plans.cache().digestSecret()));
+  }
+
+  LargeReports reports() {
+    return reports;
   }
 
   int storedNumberOf(Lookup lookup) {
@@ -89,7 +95,9 @@ final class InstanceTable {
 
   /** A large trigger may go with it, so that must not be asked for afterwards. */
   void delete(StoredInstance instance) {
-    delete(Table.INSTANCES, InstanceKeys.of(instance.id), instance.id, instance.isLarge);
+    byte[] key = InstanceKeys.of(instance.id);
+    reports.keepOnly(new Matches(), instance, key);
+    delete(Table.INSTANCES, key, instance.id, instance.isLarge);
   }
 
   /** The same for a row of any table that holds an instance. */
@@ -117,7 +125,9 @@ final class InstanceTable {
       out.writeVarint(matches.value(row));
       matches.report(row).write(out);
     }
-    put(Table.INSTANCES, InstanceKeys.of(instance.id), instance, out);
+    byte[] key = InstanceKeys.of(instance.id);
+    reports.keepOnly(matches, instance, key);
+    put(Table.INSTANCES, key, instance, out);
   }
 
   /** Puts it in another table, as it was before any answer. */
@@ -147,9 +157,7 @@ final class InstanceTable {
     var out = new ByteWriter(USUAL_BYTES);
     Event trigger = instance.trigger();
     if (instance.isLarge) {
-      String[] empty = new String[trigger.texts().length];
-      Arrays.fill(empty, "");
-      trigger = new Event(trigger.type(), trigger.words(), empty);
+      trigger = new Event(trigger.type(), trigger.words(), SharedValues.emptied(trigger.texts()));
     }
     codecOf(instance.version).writeEvent(trigger, out);
     out.writeVarint(instance.index + (instance.isLarge ? IS_LARGE : 0));
@@ -174,8 +182,13 @@ final class InstanceTable {
     }
     while (in.hasMore()) {
       int slot = lookupOf(instance.rule, in.readInt()).slot();
-      instance.matches.add(
-          slot, in.readInt(), id.epoch() + in.readZigzag(), in.readVarint(), Values.read(in));
+      reports.addMatch(
+          instance,
+          slot,
+          in.readInt(),
+          id.epoch() + in.readZigzag(),
+          in.readVarint(),
+          Values.read(in));
     }
     return instance;
   }

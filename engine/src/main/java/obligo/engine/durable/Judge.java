@@ -16,6 +16,7 @@ import obligo.logic.Forecast;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
 import obligo.model.Epochs;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
@@ -34,6 +35,7 @@ final class Judge {
 
   private final int owner;
   private final Plans plans;
+  private final LargeReports reports;
   private final AskedNodes nodes;
   private final Deadlines deadlines;
   private final Evaluator evaluator = new Evaluator();
@@ -45,7 +47,8 @@ final class Judge {
   /** By slot and node, the last value of its states, which are off at first. */
   private final Long2IntMap states = new Long2IntArrayMap();
 
-  Judge(DurableContext context, AskedNodes nodes, Deadlines deadlines) {
+  Judge(DurableContext context, InstanceTable instances, AskedNodes nodes, Deadlines deadlines) {
+    reports = instances.reports();
     owner = context.node();
     plans = context.plans();
     this.nodes = nodes;
@@ -141,12 +144,22 @@ final class Judge {
         continue;
       }
       if (instance.rule.lookups().get(slot).query() instanceof Query.Events query) {
-        AskedBatch.copyMatch(facts, slot, query, matches, row);
+        addEvents(instance, row, slot, query);
       } else {
         int value = (int) matches.value(row);
         int was = states.put(slotAndNode(matches, row), value);
         AskedBatch.copyChange(facts, slot, matches.node(row), matches.epoch(row), was, value);
       }
+    }
+  }
+
+  private void addEvents(StoredInstance instance, int row, int slot, Query.Events query) {
+    Matches matches = instance.matches;
+    if (query.reportsEvents()) {
+      Event event = query.eventOf(reports.reportOf(instance, row, query));
+      facts.event(slot, matches.node(row), matches.epoch(row), (int) matches.value(row), event);
+    } else {
+      facts.match(slot, matches.node(row), matches.epoch(row), matches.value(row));
     }
   }
 

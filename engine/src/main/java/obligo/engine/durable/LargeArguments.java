@@ -1,6 +1,5 @@
 package obligo.engine.durable;
 
-import obligo.engine.store.Keys;
 import obligo.engine.store.Row;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
@@ -10,36 +9,26 @@ import obligo.protocol.KeyDigest;
 /** Keeps the arguments of stored obligations that are {@link SharedValues}, by their digests. */
 final class LargeArguments {
   private final Tables tables;
-  private final KeyDigest digest;
-  private final SharedValues<Values> shared;
+  private final NamedValues shared;
 
   /** While false, a row can be deleted without being read. */
   private boolean mayHaveAny;
 
-  private Values lastNamed = Values.NONE;
-  private byte[] lastName = StoredObligation.NO_NAME;
-
   LargeArguments(Tables tables, KeyDigest digest) {
     this.tables = tables;
-    this.digest = digest;
-    shared = new SharedValues<>(tables, Progress.ARGUMENTS);
+    shared = new NamedValues(tables, Progress.ARGUMENTS, digest);
     mayHaveAny = !shared.isEmpty();
   }
 
   /** Keeps the arguments for a row, and returns their name. */
   byte[] add(Values arguments, Table table, byte[] key) {
-    if (!arguments.equals(lastNamed)) {
-      lastNamed = arguments;
-      lastName = nameOf(arguments);
-    }
-    shared.addUser(lastName, arguments::write, table, key);
     mayHaveAny = true;
-    return lastName;
+    return shared.addUser(arguments, table, key);
   }
 
   Values of(StoredObligation obligation) {
     return obligation.sharesArguments()
-        ? shared.get(obligation.nameOfArguments(), Values::read)
+        ? shared.get(obligation.nameOfArguments())
         : obligation.arguments();
   }
 
@@ -50,19 +39,5 @@ final class LargeArguments {
     if (obligation != null && obligation.sharesArguments()) {
       shared.removeUser(obligation.nameOfArguments(), table, key);
     }
-  }
-
-  private byte[] nameOf(Values arguments) {
-    digest.beginKeyOfState(); // Such a key is hashed whole.
-    digest.word(arguments.words().length);
-    digest.word(arguments.texts().length);
-    for (long word : arguments.words()) {
-      digest.word(word);
-    }
-    for (String text : arguments.texts()) {
-      digest.text(text);
-    }
-    digest.finish();
-    return Keys.ofDigest(digest.high(), (int) digest.low());
   }
 }

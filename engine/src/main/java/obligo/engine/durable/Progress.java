@@ -37,7 +37,11 @@ enum Progress {
   TRIGGER('t'),
 
   /** {@link LargeArguments}. */
-  ARGUMENTS('g');
+  ARGUMENTS('g'),
+  /** {@link LargeReports}. */
+  REPORT('p'),
+  /** Events of the {@link EventTable} that are {@link SharedValues}, by epoch and position. */
+  EVENT('e');
 
   private final byte letter;
 

@@ -25,7 +25,7 @@ record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes)
     if (instance == null) {
       return Optional.empty();
     }
-    return new Judge(context, nodes, new Deadlines(context.tables()))
+    return new Judge(context, instances, nodes, new Deadlines(context.tables()))
         .leftOf(instance)
         .map(left -> rowOf(version.ruleSet(), instance, left));
   }

@@ -11,6 +11,8 @@ import obligo.engine.store.Tables;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.planner.Values;
 import obligo.protocol.InstanceId;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Releases {
   private static final int ROWS_A_BATCH = 1024;
-  private static final int MOST_UNANSWERED_BATCHES = 128;
+  private static final int MOST_UNANSWERED_ROWS = 1 << 17;
 
   private record Sent(InstanceId id, boolean isLarge) {}
 
@@ -35,6 +37,9 @@ final class Releases {
 
   /** Where the pass over the rows goes on, while there is one. */
   private byte @Nullable [] next;
+
+  /** Of all that has been sent since nothing was unanswered. */
+  private Weight weight = new Weight();
 
   private boolean isPassOwed = true;
   private boolean awaitsSaving;
@@ -82,8 +87,11 @@ final class Releases {
       isPassOwed = false;
       next = prefix;
     }
+    if (unanswered.isEmpty() && weight.rows() > 0) {
+      weight = new Weight();
+    }
     List<StoredInstance> batch = new ArrayList<>();
-    while (next != null && batch.isEmpty() && unanswered.size() < MOST_UNANSWERED_BATCHES) {
+    while (next != null && batch.isEmpty() && weight.rows() < MOST_UNANSWERED_ROWS) {
       List<Row> rows = tables.scanSaved(Table.RELEASES, next, Keys.endOf(prefix), ROWS_A_BATCH);
       next = rows.size() < ROWS_A_BATCH ? null : Keys.after(rows.getLast().key());
       for (Row row : rows) {
@@ -91,6 +99,12 @@ final class Releases {
           var key = new ByteReader(row.key());
           key.skip(prefix.length);
           batch.add(instances.read(InstanceKeys.read(key), new ByteReader(row.value())));
+          Event trigger = batch.getLast().trigger();
+          weight.add(new Values(trigger.words(), trigger.texts()));
+        }
+        if (weight.rows() >= MOST_UNANSWERED_ROWS) {
+          next = Keys.after(row.key());
+          break;
         }
       }
     }

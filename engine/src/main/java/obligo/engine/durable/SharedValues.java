@@ -2,6 +2,7 @@ package obligo.engine.durable;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -10,7 +11,6 @@ import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Values whose texts are too long to be copied into a row for every rule. Each is kept once in
@@ -22,15 +22,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SharedValues<T> {
-  private static final int LEAST_CHARS = 2048;
+  static final int LEAST_CHARS = 2048;
 
   private final Tables tables;
   private final Progress kind;
 
-  /** The users of one value are mostly neighbours, so the last that was read is kept. */
-  private byte @Nullable [] lastName;
-
-  private @Nullable T last;
+  private final Recent<ByteBuffer, T> recent = new Recent<>();
 
   /** No name may begin with another. */
   SharedValues(Tables tables, Progress kind) {
@@ -39,11 +36,22 @@ final class SharedValues<T> {
   }
 
   static boolean areLarge(String[] texts) {
+    return charsOf(texts) >= LEAST_CHARS;
+  }
+
+  /** What stays in a row in place of these. */
+  static String[] emptied(String[] texts) {
+    String[] empty = new String[texts.length];
+    Arrays.fill(empty, "");
+    return empty;
+  }
+
+  static long charsOf(String[] texts) {
     long chars = 0;
     for (String text : texts) {
       chars += text.length();
     }
-    return chars >= LEAST_CHARS;
+    return chars;
   }
 
   boolean isEmpty() {
@@ -52,12 +60,13 @@ final class SharedValues<T> {
 
   /** It is an error if it has no user. */
   T get(byte[] name, Function<ByteReader, T> reader) {
-    if (last == null || !Arrays.equals(name, lastName)) {
-      byte[] value = tables.get(Table.PROGRESS, keyOf(name).toByteArray());
-      last = reader.apply(new ByteReader(requireNonNull(value)));
-      lastName = name;
+    T value = recent.get(ByteBuffer.wrap(name));
+    if (value == null) {
+      byte[] bytes = requireNonNull(tables.get(Table.PROGRESS, keyOf(name).toByteArray()));
+      value = reader.apply(new ByteReader(bytes));
+      recent.put(ByteBuffer.wrap(name), value, bytes.length);
     }
-    return last;
+    return value;
   }
 
   void addUser(byte[] name, Consumer<ByteWriter> writer, Table table, byte[] user) {

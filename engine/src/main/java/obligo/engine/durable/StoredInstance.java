@@ -1,6 +1,10 @@
 package obligo.engine.durable;
 
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import obligo.language.Place;
 import obligo.logic.Formula;
@@ -10,6 +14,7 @@ import obligo.model.Event;
 import obligo.planner.Lookup;
 import obligo.planner.Need;
 import obligo.planner.RulePlan;
+import obligo.planner.Values;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,12 @@ final class StoredInstance {
 
   /** Each names its slot in place of an obligation. */
   Matches matches = new Matches();
+
+  /** The {@link LargeReports} that its row is a user of. */
+  final Set<Values> keptReports = new ObjectArraySet<>();
+
+  /** Those that have come since it was read, by what its matches have in their place. */
+  final Map<Values, Values> newReports = new HashMap<>(0);
 
   /** Null until it has been folded. */
   @Nullable Residual residual;

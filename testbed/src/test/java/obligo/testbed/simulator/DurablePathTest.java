@@ -29,7 +29,6 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.formats.Format;
 import obligo.golden.Golden;
-import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -103,6 +102,7 @@ class DurablePathTest {
   private long bytesBetweenNodes;
   private long bytesFromTheLog;
   private long term;
+  private String rulesText = "";
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 8));
@@ -473,15 +473,48 @@ class DurablePathTest {
     closeAndCheck(cluster);
   }
 
-  @Test
-  @KnownBug("H70")
-  void soAreLargeTextsThatMatchesReport() {
-    VirtualCluster cluster = startManyRules("distinct[0,150](memo of note(id >= %2$d) at b) <= 1");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "distinct[0,150](memo of note(id >= %2$d) at b) <= 2",
+        "every[0,150] m: note(id >= %2$d) at b then not m.memo like \"z*\""
+      })
+  void soAreLargeTextsThatMatchesReport(String formula) {
+    VirtualCluster cluster = startManyRules(formula);
     seal(cluster, 0, 0, List.of(note(0, "")));
     seal(cluster, 1, 1, List.of(note(99, "x")));
-    IntStream.range(2, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
-
+    IntStream.range(2, 50)
+        .forEach(epoch -> seal(cluster, epoch, 1, epoch < 30 ? List.of(note(99, "y")) : List.of()));
+    assertThat(log).isEmpty();
     assertThat(storedBytes(cluster, 0)).isLessThan(300_000);
+
+    restart(cluster, 0);
+    seal(cluster, 50, 1, List.of(note(99, "x"), note(19, "z")));
+    IntStream.range(51, 70).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(log).hasSize(20);
+    closeAndCompare(cluster);
+    assertThat(storedBytes(cluster, 0)).isLessThan(10_000);
+  }
+
+  @Test
+  void soIsALargeEventThatLookBacksRead() {
+    VirtualCluster cluster =
+        start(
+            """
+  event note(id: int, memo: text)
+  rule r on h: hold at a expect not once[1,150] note(id == h.id, memo like "x*") at b
+  rule s on h: hold at a expect distinct[-150,0](memo of note() at b) <= h.id
+  """,
+            0);
+    seal(cluster, 0, 1, List.of(note(0, "x"), note(1, "y")));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(storedBytes(cluster, 1)).isBetween(200_000L, 300_000L);
+
+    restart(cluster, 1);
+    seal(cluster, 50, 0, events(HOLD, 3));
+
+    closeAndCompare(cluster);
   }
 
   @Test
@@ -532,6 +565,7 @@ class DurablePathTest {
 
   private VirtualCluster start(String rules, int seed) {
     random.setSeed(seed);
+    rulesText = rules;
     var conditions =
         new Conditions() {
           @Override
@@ -640,11 +674,33 @@ class DurablePathTest {
     cluster.lead(new Address(participant, random.nextInt(Address.REPLICAS)), ++term);
   }
 
-  private Oracle closeAndCheck(VirtualCluster cluster) {
+  /** The oracle knows only the basic forms, so the others are held against a run with no store. */
+  private void closeAndCompare(VirtualCluster cluster) {
+    close(cluster);
+    var inTheHeap = new DurablePathTest();
+    inTheHeap.ageEpochs = Integer.MAX_VALUE;
+    VirtualCluster other = inTheHeap.start(rulesText, 0);
+    IntStream.range(0, NODES)
+        .forEach(node -> saved.get(node).forEach(batch -> other.save(node, batch)));
+    other.runFor(60_000);
+    assertThat(log.keySet()).isNotEmpty().isEqualTo(inTheHeap.log.keySet());
+    inTheHeap.log.forEach(
+        (instance, right) ->
+            assertThat(log.get(instance))
+                .as("%s", instance)
+                .extracting(Logged::verdict)
+                .isEqualTo(right.verdict()));
+  }
+
+  private void close(VirtualCluster cluster) {
     IntStream.range(0, NODES)
         .forEach(node -> save(cluster, node, Batch.closing(cluster.journal(node).position())));
     cluster.runFor(60_000);
     assertThat(new Completion(cluster).whatIsLeft()).isEmpty();
+  }
+
+  private Oracle closeAndCheck(VirtualCluster cluster) {
+    close(cluster);
     var oracle = new Oracle(cluster.plan().ruleSet(), new Trace(saved), Knowledge.BY_EPOCH);
     assertThat(log.keySet()).hasSameSizeAs(oracle.instances());
     log.forEach(
