@@ -71,6 +71,11 @@ public interface Conditions {
     return Durability.USUAL_AGE_EPOCHS;
   }
 
+  /** Likewise. */
+  default int fewNodes() {
+    return Durability.USUAL_FEW_NODES;
+  }
+
   default CatchUpLimits catchUpLimits() {
     return CatchUpLimits.USUAL;
   }

@@ -31,7 +31,8 @@ public final class VirtualStores {
         conditions.storeOf(
             node, of(node), commit -> replica.afterTurn(() -> save(replica, commit))),
         isReplicated,
-        conditions.durableAgeEpochs());
+        conditions.durableAgeEpochs(),
+        conditions.fewNodes());
   }
 
   private void save(VirtualMonitor replica, Runnable commit) {

@@ -9,10 +9,14 @@ import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs a hub's residuals now and then. Its low watermark is announced only once the log has them,
- * and every verdict that was given before them: until then a successor could need older epochs.
+ * Logs a hub's residuals and facts now and then. Its low watermark is announced only once the log
+ * has them, and every verdict that was given before them: until then a successor could need older
+ * epochs.
  */
 final class HubCheckpoints {
+  /** A large checkpoint is logged less often. */
+  private static final int MOST_BYTES_AN_EPOCH = 1024;
+
   private record Saving(long newsStamp, long lowWatermark) {}
 
   private final MonitorContext context;
@@ -42,9 +46,10 @@ final class HubCheckpoints {
   void step(GlobalOwner owner, long nowMs) {
     long epoch = producer.pending().next();
     if (saving == null && (epoch >= dueEpoch || nowMs >= dueMs)) {
-      dueEpoch = epoch + context.checkpointEpochs();
-      dueMs = nowMs + 2 * context.checkpointEpochs() * context.epochMs();
       saving = save(owner);
+      long epochs = Math.max(context.checkpointEpochs(), last.length / MOST_BYTES_AN_EPOCH);
+      dueEpoch = epoch + epochs;
+      dueMs = nowMs + 2 * epochs * context.epochMs();
     }
     if (saving != null && producer.logged(saving.newsStamp())) {
       announceLowWatermark.accept(saving.lowWatermark());
@@ -55,7 +60,7 @@ final class HubCheckpoints {
   private Saving save(GlobalOwner owner) {
     ByteWriter out = new ByteWriter();
     Format.HUB_CHECKPOINT.writeHeader(out);
-    long lowWatermark = owner.save(out);
+    long lowWatermark = owner.save(out, context.checkpointEpochs());
     if (!Arrays.equals(last, out.toByteArray())) {
       last = out.toByteArray();
       producer.saveCheckpoint(last);

@@ -158,11 +158,13 @@ public final class NodeMonitor implements Monitor {
   private DurablePath newDurablePath() {
     var shared =
         new DurableContext(
+            context.layout(),
             context.self().participant(),
             journal,
             plans,
             new Tables(durability.store()),
             durability,
+            sessions,
             (frame, node) -> sessions.send(node, frame));
     return new DurablePath(shared, producer, settler, context.nonce(), context.epochMs());
   }

@@ -52,7 +52,7 @@ public enum Format {
   CHECKPOINT(Scope.STORED, 'C', 11),
 
   /** The residuals that a hub of the new core logs. */
-  HUB_CHECKPOINT(Scope.STORED, 'H', 1),
+  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 2),
 
   /** The states that a node's settler saves, in the new core. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
@@ -69,7 +69,7 @@ public enum Format {
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 17),
 
   /** What the new core's monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 3),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 4),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -180,6 +180,10 @@ final class SlotFacts {
     rows.add(epoch, node, deltaOn, deltaUnknown);
   }
 
+  boolean hasEvents() {
+    return !events.isEmpty();
+  }
+
   boolean isOfState() {
     return ofState;
   }

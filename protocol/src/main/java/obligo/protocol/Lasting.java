@@ -1,6 +1,12 @@
 package obligo.protocol;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What two nodes say about <b>lasting obligations</b>, which both keep in their state stores. They
@@ -9,18 +15,80 @@ import java.util.List;
  */
 public sealed interface Lasting extends Frame {
   /**
-   * How far one node has answered: for every instance before {@code end}, the owner has each match
-   * that it needs and each gap, through an epoch.
+   * How far one node, or each member of a {@link Share}, has answered: for every instance before
+   * {@code end}, the owner has each match that it needs and each gap, through an epoch.
    *
    * @param mark the settler's number for the last batch that this includes, or {@link #NO_MARK}. A
    *     store that is lost or old does not know it
+   * @param leftOut members that were away. Nothing is known of each for the instances from this one
+   *     on
    */
-  record Cursor(long mark, InstanceId end, long through) {
+  record Cursor(long mark, InstanceId end, Frontier through, Map<Integer, InstanceId> leftOut) {
     public static final long NO_MARK = 0;
+
+    public Cursor(long mark, InstanceId end, Frontier through) {
+      this(mark, end, through, Map.of());
+    }
+
+    /** No member is left out for the instances before this one. */
+    public InstanceId endOfTheWhole() {
+      return leftOut.isEmpty() ? end : Collections.min(leftOut.values());
+    }
   }
 
   /** Says whose an obligation is. The slot is the owner's stored number for its name. */
   record Tag(InstanceId instance, int slot) {}
+
+  /**
+   * One part of the keys of a large group, as a {@link Feed} divides them. Two members are its
+   * <b>keepers</b>. Each stores its obligations and answers for all, so that either may be away.
+   *
+   * @param members in ascending order
+   * @param copy which of the keepers is meant
+   */
+  record Share(List<Integer> members, int part, int copy) {
+    public static final int COPIES = 2;
+
+    /** Stores hold the numbers of parts and rely on their keepers, so neither may ever change. */
+    public static final int PARTS = 8;
+
+    public int keeper() {
+      long first = members.hashCode() + (long) part * members.size() / PARTS;
+      return members.get(
+          Math.floorMod(first + (long) copy * members.size() / COPIES, members.size()));
+    }
+
+    public int[] nodes() {
+      return members.stream().mapToInt(node -> node).toArray();
+    }
+
+    public void write(ByteWriter out) {
+      out.writeVarint(members.size());
+      members.forEach(out::writeVarint);
+      out.writeVarint(part);
+      out.writeVarint(copy);
+    }
+
+    public static Share read(ByteReader in) {
+      List<Integer> members = new ArrayList<>();
+      for (int left = in.readCount(); left > 0; left--) {
+        members.add(in.readInt());
+      }
+      if (members.size() < 2 || !members.stream().distinct().sorted().toList().equals(members)) {
+        throw in.bad("a share's members are too few, or out of order");
+      }
+      return new Share(List.copyOf(members), in.readBelow(PARTS), in.readBelow(COPIES));
+    }
+  }
+
+  /** A frame about the share that has this number at the owner. Any other is about the settler. */
+  record OfShare(int number, Lasting frame) implements Lasting {}
+
+  /** A keeper asks a member where a new cursor can begin. */
+  record HowFar() implements Lasting {}
+
+  /** The reply: the last epoch that the member has ended. */
+  record SoFar(long epoch) implements Lasting {}
 
   /** From an owner, and only after {@link Resumed} unless it is {@link Resume}. */
   sealed interface ToSettler extends Lasting {}
@@ -28,28 +96,41 @@ public sealed interface Lasting extends Frame {
   sealed interface ToOwner extends Lasting {}
 
   /** Asks for answers to go on from the owner's cursor. */
-  record Resume(Cursor cursor) implements ToSettler {}
+  record Resume(Cursor cursor, @Nullable Share share) implements ToSettler {}
+
+  /** The owner has no stored instance left. It wants no answer, and no row kept. */
+  record Rest() implements ToSettler {}
 
   /** If the settler has not {@code kept} what the cursor rests on, all must be asked again. */
   record Resumed(boolean kept, long mark) implements ToOwner {}
 
-  /** The obligations of the next instances, with a tag for each row. */
-  record Keep(Obligations obligations, List<Tag> tags) implements ToSettler {}
+  /**
+   * The obligations of the next instances, with a tag for each row.
+   *
+   * @param isRepeated whether some have had answers, from a store that has since been lost
+   */
+  record Keep(Obligations obligations, List<Tag> tags, boolean isRepeated) implements ToSettler {}
 
   /** Ends obligations that have no last epoch, since the log has their instances' verdicts. */
   record Release(Obligations obligations, List<Tag> tags) implements ToSettler {}
 
+  /** The next batch, and all later ones, will be included without this member, which is away. */
+  record LeftOut(int member) implements ToOwner {}
+
+  /** All that are left out can be reached again, so the owner should ask again what they missed. */
+  record Back() implements ToOwner {}
+
   /** The settler has saved the oldest {@link Release} that it has not answered. */
   record Released() implements ToOwner {}
 
-  /** The owner's store has all answers through this epoch, so no successor will need them. */
-  record Saved(long through) implements ToSettler {}
+  /** The owner's store has all answers this far, so no successor will need them. */
+  record Saved(InstanceId end, Frontier through) implements ToSettler {}
 
   /**
-   * Moves the cursor to the answers' coverage. Their matches name places in {@code tags}.
+   * Moves the cursor. The matches name places in {@code tags}.
    *
    * @param mark unless it is {@link Cursor#NO_MARK}, the cursor now includes the next {@link Keep},
    *     whose past these answers hold
    */
-  record News(long mark, Answers answers, List<Tag> tags) implements ToOwner {}
+  record News(long mark, Frontier through, Answers answers, List<Tag> tags) implements ToOwner {}
 }

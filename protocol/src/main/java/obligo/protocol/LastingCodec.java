@@ -2,6 +2,8 @@ package obligo.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.protocol.Lasting.Tag;
@@ -21,6 +23,14 @@ final class LastingCodec {
   private static final int SAVED = 4;
   private static final int NEWS = 5;
   private static final int RELEASED = 6;
+  private static final int OF_SHARE = 7;
+  private static final int REST = 8;
+  private static final int NEWS_OF_SEVERAL = 9;
+  private static final int KEEP_AGAIN = 10;
+  private static final int HOW_FAR = 11;
+  private static final int SO_FAR = 12;
+  private static final int LEFT_OUT = 13;
+  private static final int BACK = 14;
 
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
@@ -33,28 +43,59 @@ final class LastingCodec {
   void write(MessageWriter message, Lasting frame) {
     ByteWriter out = message.bytes;
     switch (frame) {
-      case Lasting.Resume(var cursor) -> {
+      case Lasting.OfShare(int number, var inner) -> {
+        out.writeByte(OF_SHARE);
+        out.writeVarint(number);
+        write(message, inner);
+      }
+      case Lasting.HowFar _ -> out.writeByte(HOW_FAR);
+      case Lasting.SoFar(long epoch) -> {
+        out.writeByte(SO_FAR);
+        EpochCoding.write(out, epoch);
+      }
+      case Lasting.Back _ -> out.writeByte(BACK);
+      case Lasting.LeftOut(int member) -> {
+        out.writeByte(LEFT_OUT);
+        out.writeVarint(member);
+      }
+      case Lasting.Rest _ -> out.writeByte(REST);
+      case Lasting.Resume(var cursor, var share) -> {
         out.writeByte(RESUME);
         out.writeVarint(cursor.mark());
         write(out, cursor.end(), 0);
-        EpochCoding.write(out, cursor.through());
+        cursor.through().write(out);
+        if (share != null) {
+          share.write(out);
+          out.writeVarint(cursor.leftOut().size());
+          new TreeMap<>(cursor.leftOut())
+              .forEach(
+                  (member, from) -> {
+                    out.writeVarint(member);
+                    write(out, from, 0);
+                  });
+        }
       }
       case Lasting.Resumed(boolean kept, long mark) -> {
         out.writeByte(RESUMED);
         out.writeBool(kept);
         out.writeVarint(mark);
       }
-      case Lasting.Keep(var batch, var tags) -> write(message, KEEP, batch, tags);
+      case Lasting.Keep(var batch, var tags, boolean isRepeated) ->
+          write(message, isRepeated ? KEEP_AGAIN : KEEP, batch, tags);
       case Lasting.Release(var batch, var tags) -> write(message, RELEASE, batch, tags);
       case Lasting.Released _ -> out.writeByte(RELEASED);
-      case Lasting.Saved(long through) -> {
+      case Lasting.Saved(var end, var through) -> {
         out.writeByte(SAVED);
-        EpochCoding.write(out, through);
+        write(out, end, 0);
+        through.write(out);
       }
-      case Lasting.News(long mark, var news, var tags) -> {
-        out.writeByte(NEWS);
+      case Lasting.News(long mark, var through, var news, var tags) -> {
+        out.writeByte(through.nodes() == 1 ? NEWS : NEWS_OF_SEVERAL);
         out.writeVarint(mark);
         answers.write(message, news);
+        if (through.nodes() > 1) {
+          through.write(out);
+        }
         write(out, tags);
       }
     }
@@ -63,29 +104,54 @@ final class LastingCodec {
   Lasting read(MessageReader message) {
     ByteReader in = message.bytes;
     int kind = in.readByte();
+    return kind == OF_SHARE
+        ? new Lasting.OfShare(in.readInt(), read(message, in.readByte()))
+        : read(message, kind);
+  }
+
+  private Lasting read(MessageReader message, int kind) {
+    ByteReader in = message.bytes;
     return switch (kind) {
-      case RESUME ->
-          new Lasting.Resume(
-              new Lasting.Cursor(in.readVarint(), readId(in, 0), EpochCoding.read(in)));
+      case RESUME -> readResume(in);
+      case HOW_FAR -> new Lasting.HowFar();
+      case SO_FAR -> new Lasting.SoFar(EpochCoding.read(in));
+      case BACK -> new Lasting.Back();
+      case LEFT_OUT -> new Lasting.LeftOut(in.readInt());
+      case REST -> new Lasting.Rest();
       case RESUMED -> new Lasting.Resumed(in.readBool(), in.readVarint());
-      case KEEP, RELEASE -> {
+      case KEEP, KEEP_AGAIN, RELEASE -> {
         Obligations batch = obligations.read(message);
         List<Tag> tags = readTags(in);
         if (tags.isEmpty() || tags.size() != batch.size()) {
           throw in.bad("a batch of lasting obligations is empty, or lacks a tag for each");
         }
-        yield kind == KEEP ? new Lasting.Keep(batch, tags) : new Lasting.Release(batch, tags);
+        yield kind == RELEASE
+            ? new Lasting.Release(batch, tags)
+            : new Lasting.Keep(batch, tags, kind == KEEP_AGAIN);
       }
       case RELEASED -> new Lasting.Released();
-      case SAVED -> new Lasting.Saved(EpochCoding.read(in));
-      case NEWS -> readNews(message);
+      case SAVED -> new Lasting.Saved(readId(in, 0), Frontier.read(in));
+      case NEWS, NEWS_OF_SEVERAL -> readNews(message, kind);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
     };
   }
 
-  private Lasting.News readNews(MessageReader message) {
+  private static Lasting.Resume readResume(ByteReader in) {
+    Map<Integer, InstanceId> leftOut = new TreeMap<>();
+    var cursor = new Lasting.Cursor(in.readVarint(), readId(in, 0), Frontier.read(in), leftOut);
+    Lasting.Share share = cursor.through().nodes() == 1 ? null : Lasting.Share.read(in);
+    for (int left = share == null ? 0 : in.readCount(); left > 0; left--) {
+      leftOut.put(in.readInt(), readId(in, 0));
+    }
+    return new Lasting.Resume(cursor, share);
+  }
+
+  private Lasting.News readNews(MessageReader message, int kind) {
     ByteReader in = message.bytes;
-    var news = new Lasting.News(in.readVarint(), answers.read(message), readTags(in));
+    long mark = in.readVarint();
+    Answers found = answers.read(message);
+    Frontier through = kind == NEWS ? Frontier.of(found.coverage().through()) : Frontier.read(in);
+    var news = new Lasting.News(mark, through, found, readTags(in));
     for (int row = 0; row < news.answers().matches().size(); row++) {
       if (news.answers().matches().obligation(row) >= news.tags().size()) {
         throw in.bad("a match has no tag");

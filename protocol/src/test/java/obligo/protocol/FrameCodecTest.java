@@ -143,12 +143,13 @@ class FrameCodecTest {
           all.addAll(List.of(rows.node(i), rows.epoch(i), rows.value(i), rows.report(i)));
         }
       }
-      case Lasting.Keep(var rows, var tags) ->
-          all.addAll(List.of("keep", contents(new Frame.Ask(0, 0, rows)), tags));
+      case Lasting.Keep(var rows, var tags, boolean isRepeated) ->
+          all.addAll(List.of("keep", isRepeated, contents(new Frame.Ask(0, 0, rows)), tags));
       case Lasting.Release(var rows, var tags) ->
           all.addAll(List.of("release", contents(new Frame.Ask(0, 0, rows)), tags));
-      case Lasting.News(long mark, var news, var tags) ->
-          all.addAll(List.of("news", contents(new Frame.Answer(mark, news)), tags));
+      case Lasting.News(long mark, var through, var news, var tags) ->
+          all.addAll(List.of("news", through, contents(new Frame.Answer(mark, news)), tags));
+      case Lasting.OfShare(int number, var inner) -> all.addAll(List.of(number, contents(inner)));
       default -> all.add(frame);
     }
     return all;

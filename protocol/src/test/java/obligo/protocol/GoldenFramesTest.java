@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.golden.Mutations;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class GoldenFramesTest {
   private static final Layout LAYOUT = new Layout(List.of(0, 0, 1, 1), 2);
+  private static final Frontier UNEVEN =
+      Frontier.of(new int[] {0, 1, 3}, new long[] {-1, FOREVER, 40});
 
   @Test
   void framesKeepTheirBytes() {
@@ -73,11 +76,29 @@ class GoldenFramesTest {
         new Notice.Lease(5, 9, 2),
         new Notice.Ended(-1, true),
         new Notice.LowWatermark(FOREVER),
-        new Lasting.Resume(new Lasting.Cursor(77, new InstanceId(17, 2, 1), -1)),
+        new Lasting.Resume(
+            new Lasting.Cursor(77, new InstanceId(17, 2, 1), Frontier.NOTHING), null),
         new Lasting.Resumed(false, 78),
-        new Lasting.Keep(batch, tags),
-        new Lasting.News(79, new Answers(matches, List.of(), Coverage.of(40)), tags),
-        new Lasting.Saved(40),
+        new Lasting.Keep(batch, tags, false),
+        new Lasting.News(
+            79, Frontier.of(40), new Answers(matches, List.of(), Coverage.of(40)), tags),
+        new Lasting.Saved(new InstanceId(18, 0, 0), Frontier.of(40)),
+        new Lasting.Rest(),
+        new Lasting.Back(),
+        new Lasting.LeftOut(1),
+        new Lasting.HowFar(),
+        new Lasting.SoFar(-1),
+        new Lasting.OfShare(
+            3,
+            new Lasting.Resume(
+                new Lasting.Cursor(
+                    77, new InstanceId(17, 2, 1), UNEVEN, Map.of(1, InstanceId.firstOf(9))),
+                new Lasting.Share(List.of(0, 1, 3), 5, 1))),
+        new Lasting.OfShare(3, new Lasting.Keep(batch, tags, true)),
+        new Lasting.OfShare(
+            3,
+            new Lasting.News(
+                79, UNEVEN, new Answers(matches, List.of(), Coverage.EVERYTHING), tags)),
         new Lasting.Release(batch, tags));
   }
 

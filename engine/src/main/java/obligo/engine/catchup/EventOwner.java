@@ -336,7 +336,7 @@ public final class EventOwner {
   }
 
   private boolean isDurable(long epoch, int rule) {
-    return epoch < durable.before() && durable.takes(plans.inForceAt(epoch).rule(rule));
+    return epoch < durable.before() && durable.has(epoch, plans.inForceAt(epoch).rule(rule));
   }
 
   /** A journal that was lost lacks an epoch until its ledger sends that again, or closes it. */

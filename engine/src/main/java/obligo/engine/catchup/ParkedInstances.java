@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
@@ -35,8 +36,25 @@ final class ParkedInstances {
     final IntArrayList entriesAndRules = new IntArrayList();
     private long from = Epochs.FOREVER;
 
+    /** The durable path has left the first so many numbers here for good. */
+    private int offered;
+
     private Epoch(long epoch) {
       this.epoch = epoch;
+    }
+
+    /** Returns whether none is left. */
+    private boolean handOver(Handover durable, Plans plans) {
+      int kept = offered;
+      for (int i = offered; i < entriesAndRules.size(); i += 2) {
+        if (!durable.has(epoch, plans.inForceAt(epoch).rule(entriesAndRules.getInt(i + 1)))) {
+          entriesAndRules.set(kept++, entriesAndRules.getInt(i));
+          entriesAndRules.set(kept++, entriesAndRules.getInt(i + 1));
+        }
+      }
+      entriesAndRules.size(kept);
+      offered = kept;
+      return kept == 0;
     }
   }
 
@@ -70,6 +88,19 @@ final class ParkedInstances {
   /** Call this after offering instances. */
   void probe() {
     bySources.values().forEach(Waiting::probe);
+  }
+
+  /** Forgets those that the durable path has taken. */
+  void handOver(Handover durable, Plans plans) {
+    for (Waiting waiting : List.copyOf(bySources.values())) {
+      if (waiting
+          .epochs
+          .headMap(durable.before())
+          .values()
+          .removeIf(parked -> parked.handOver(durable, plans))) {
+        waiting.review();
+      }
+    }
   }
 
   /** Resumes all, as when the rules change. */
@@ -159,8 +190,13 @@ final class ParkedInstances {
         resumed.add(first);
         taken += first.entriesAndRules.size() / 2;
       }
-      from = epochs.values().stream().mapToLong(each -> each.from).min().orElse(Epochs.FOREVER);
       probed = -1;
+      review();
+    }
+
+    /** Comes after epochs have been removed. */
+    void review() {
+      from = epochs.values().stream().mapToLong(each -> each.from).min().orElse(Epochs.FOREVER);
       probe();
       if (epochs.isEmpty()) {
         bySources.remove(absence.sources());

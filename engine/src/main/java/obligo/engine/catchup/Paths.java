@@ -105,6 +105,8 @@ final class Paths {
       live.park(nowMs - jobs.patienceMs(), absentBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
       jobs.review(absentBefore, parked);
+      parked.handOver(durable, plans);
+      durable.noteParked(parked.firstEpoch());
       endTurns();
     }
     if (versionSeen < plans.rulebook().version()) {

@@ -1,6 +1,7 @@
 package obligo.engine.durable;
 
 import java.util.List;
+import obligo.engine.store.Tables;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -11,29 +12,45 @@ import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the open instances of lasting rules to the store, epoch by epoch, from the journal. */
+/**
+ * Copies the open instances that the {@link Intake} chooses to the store, epoch by epoch, from the
+ * journal.
+ */
 final class Copier {
   private final DurableContext context;
   private final PendingInstances pending;
-  private final LastingRules rules;
+  private final Intake intake;
   private final DurableOwner owner;
   private final long firstOwnEpoch;
   private long next;
   private int nextEntry;
+  private boolean isWaiting;
   private @Nullable List<Event> events;
 
-  Copier(DurableContext context, PendingInstances pending, LastingRules rules, DurableOwner owner) {
+  Copier(DurableContext context, PendingInstances pending, Intake intake, DurableOwner owner) {
     this.owner = owner;
     this.context = context;
     this.pending = pending;
-    this.rules = rules;
+    this.intake = intake;
     firstOwnEpoch = pending.next();
-    Progress.COPIED.forEach(context.tables(), (in, _) -> next = in.readVarint());
+    next = saved(context.tables());
+  }
+
+  /** Where a successor goes on. */
+  static long saved(Tables tables) {
+    long[] next = {0};
+    Progress.COPIED.forEach(tables, (in, _) -> next[0] = in.readVarint());
+    return next[0];
   }
 
   /** The first epoch that has not been copied whole. */
   long next() {
     return next;
+  }
+
+  /** Whether it has stopped for instances that may yet be decided without it. */
+  boolean isWaiting() {
+    return isWaiting;
   }
 
   void write() {
@@ -43,8 +60,13 @@ final class Copier {
   /** Copies some of the epochs before this one, and returns the work done. */
   int copyUpTo(long end, int budget) {
     int work = 0;
+    isWaiting = false;
     while (work < budget && next < end && context.tables().hasRoom()) {
-      EpochInstances open = rules.isAnyLastingAt(next) ? pending.epochInstances(next) : null;
+      if (nextEntry == 0 && !intake.choose(next, pending)) {
+        isWaiting = true;
+        break;
+      }
+      EpochInstances open = intake.takesAny(next) ? pending.epochInstances(next) : null;
       if (open != null && next >= context.journal().next() && !context.journal().closed()) {
         break; // The journal was lost, and its ledger has yet to send this epoch again.
       } else if (open != null && nextEntry < open.size()) {
@@ -63,7 +85,7 @@ final class Copier {
   private int copy(EpochInstances open, int entry) {
     int copied = 0;
     for (int slot = 0; slot < open.slots(entry); slot++) {
-      if (open.isOpen(entry, slot) && rules.isLasting(next, open.rule(entry, slot))) {
+      if (open.isOpen(entry, slot) && intake.takes(next, open.rule(entry, slot))) {
         int index = open.index(entry);
         int rule = open.rule(entry, slot);
         Event trigger = context.plans().inherited().trigger(next, index);

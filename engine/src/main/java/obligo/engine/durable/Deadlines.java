@@ -1,122 +1,91 @@
 package obligo.engine.durable;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import obligo.engine.store.Keys;
-import obligo.engine.store.Row;
-import obligo.engine.store.Table;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.LongUnaryOperator;
 import obligo.engine.store.Tables;
-import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 
 /**
- * The instances to judge again once a node has answered through an epoch. Neighbours of one rule
- * mostly share their deadline, so they share a row. One that is no longer needed stays until its
- * time.
- *
- * <pre>
- * key   = node epoch instance      the first of 64 entries
- * value = bitmap                   of those entries, as a varint
- * </pre>
+ * The instances to judge again once a source has answered through an epoch. A node's wait in one
+ * <b>lane</b> of the {@link DeadlineTable}. A share has one for all its members. Where a rule
+ * counts nodes, any one may decide it, so there are lanes for the foremost member and for each
+ * other too.
  */
 final class Deadlines {
-  private record Key(int node, long epoch, InstanceId first) {}
+  private static final int FOREMOST = -1;
 
-  private final Tables tables;
-  private final Object2LongMap<Key> added = new Object2LongLinkedOpenHashMap<>();
+  private final DeadlineTable table;
 
-  /** By node, where its rows begin, so that no scan passes over those that were deleted. */
-  private final Int2ObjectMap<byte[]> firstKeys = new Int2ObjectOpenHashMap<>();
+  /** For a source that has nothing more due, how far it had answered when that was found. */
+  private final Map<Integer, Frontier> taken = new HashMap<>();
 
   Deadlines(Tables tables) {
-    this.tables = tables;
+    table = new DeadlineTable(tables);
   }
 
-  /** It is an error to name an epoch that has been {@linkplain #take taken}. */
-  void add(int node, long epoch, InstanceId id) {
-    int place = id.entry() % Long.SIZE;
-    var key = new Key(node, epoch, new InstanceId(id.epoch(), id.entry() - place, id.rule()));
-    added.put(key, added.getLong(key) | 1L << place);
+  /** {@code next} gives the epoch to wait for, from the last that a node has answered for. */
+  void add(AskedSource source, boolean countsNodes, LongUnaryOperator next, InstanceId id) {
+    Frontier through = source.heard().cursor().through();
+    if (!countsNodes || through.nodes() == 1) {
+      add(source.number(), through.least(), next.applyAsLong(through.least()), id);
+    } else if (next.applyAsLong(through.least()) > through.most()) {
+      add(laneOf(source, FOREMOST), through.most(), next.applyAsLong(through.least()), id);
+    } else {
+      for (int node : source.nodes()) {
+        add(laneOf(source, node), through.at(node), next.applyAsLong(through.at(node)), id);
+      }
+    }
   }
 
-  /** Gives the tables those that have been added. */
+  private void add(long lane, long through, long epoch, InstanceId id) {
+    if (through < epoch && epoch < Epochs.FOREVER) {
+      table.add(lane, epoch, id);
+    }
+  }
+
   void write() {
-    for (var each : added.object2LongEntrySet()) {
-      ByteWriter key = prefix(each.getKey().node(), each.getKey().epoch());
-      InstanceKeys.write(key, each.getKey().first());
-      byte[] earlier = tables.get(Table.DEADLINES, key.toByteArray());
-      long had = earlier == null ? 0 : bitmapOf(earlier);
-      if ((each.getLongValue() & ~had) != 0) {
-        var value = new ByteWriter(2 * Long.BYTES);
-        value.writeVarint(had | each.getLongValue());
-        tables.put(Table.DEADLINES, key.toByteArray(), value.toByteArray());
-      }
-    }
-    added.clear();
+    table.write();
   }
 
-  /** About so many of those that are due through an epoch. There are fewer only if that is all. */
-  List<InstanceId> peek(int node, long through, int limit) {
+  /** About so many of those that would be due if all a source's nodes had reached an epoch. */
+  List<InstanceId> peek(AskedSource source, long epoch, int limit) {
     List<InstanceId> due = new ArrayList<>();
-    var _ = read(node, through, limit, due);
+    forEachLane(source, (lane, _) -> due.addAll(table.peek(lane, epoch, limit - due.size())));
     return due;
   }
 
-  /** The same, and removes them. */
-  List<InstanceId> take(int node, long through, int limit) {
+  /** Removes about so many of those that are due. There are fewer only if that is all. */
+  List<InstanceId> take(AskedSource source, int limit) {
+    Frontier through = source.heard().cursor().through();
+    if (through.equals(taken.get(source.number()))) {
+      return List.of();
+    }
     List<InstanceId> due = new ArrayList<>();
-    List<Row> rows = read(node, through, limit, due);
-    firstKeys.put(node, due.size() < limit ? endKey(node, through) : rows.getLast().key());
-    rows.forEach(row -> tables.delete(Table.DEADLINES, row.key()));
+    forEachLane(source, (lane, epoch) -> due.addAll(table.take(lane, epoch, limit - due.size())));
+    if (due.size() < limit) {
+      taken.put(source.number(), through);
+    }
     return due;
   }
 
-  private List<Row> read(int node, long through, int limit, List<InstanceId> due) {
-    write();
-    List<Row> all = new ArrayList<>();
-    byte[] end = endKey(node, through);
-    byte[] from = firstKeys.computeIfAbsent(node, _ -> endKey(node, -1));
-    while (due.size() < limit) {
-      int count = Math.ceilDiv(limit - due.size(), Long.SIZE / 4);
-      List<Row> rows = tables.scan(Table.DEADLINES, from, end, count);
-      rows.forEach(row -> addInstances(row, due));
-      all.addAll(rows);
-      if (rows.size() < count) {
-        break;
+  private static void forEachLane(AskedSource source, BiConsumer<Long, Long> takerOfLaneAndEpoch) {
+    Frontier through = source.heard().cursor().through();
+    takerOfLaneAndEpoch.accept((long) source.number(), through.least());
+    if (through.nodes() > 1) {
+      takerOfLaneAndEpoch.accept(laneOf(source, FOREMOST), through.most());
+      for (int node : source.nodes()) {
+        takerOfLaneAndEpoch.accept(laneOf(source, node), through.at(node));
       }
-      from = Keys.after(rows.getLast().key());
-    }
-    return all;
-  }
-
-  private static byte[] endKey(int node, long through) {
-    return prefix(node, through + 1).toByteArray();
-  }
-
-  private static void addInstances(Row row, List<InstanceId> to) {
-    var key = new ByteReader(row.key());
-    var _ = Keys.readNumber(key);
-    var _ = Keys.readNumber(key);
-    InstanceId first = InstanceKeys.read(key);
-    for (long left = bitmapOf(row.value()); left != 0; left &= left - 1) {
-      int entry = first.entry() + Long.numberOfTrailingZeros(left);
-      to.add(new InstanceId(first.epoch(), entry, first.rule()));
     }
   }
 
-  private static long bitmapOf(byte[] value) {
-    return new ByteReader(value).readVarint();
-  }
-
-  private static ByteWriter prefix(int node, long epoch) {
-    var out = new ByteWriter(3 * Long.BYTES);
-    Keys.writeNumber(out, node);
-    Keys.writeNumber(out, epoch);
-    return out;
+  private static long laneOf(AskedSource share, int member) {
+    return (long) share.number() << Integer.SIZE | (member + 1);
   }
 }

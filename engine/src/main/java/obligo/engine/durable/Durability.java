@@ -9,8 +9,10 @@ import obligo.planner.RulePlan;
  *
  * @param isReplicated false if one disk holds the only copy. All journals then keep what it would
  *     take to make the store again
+ * @param fewNodes each member of a group of at most so many keeps every obligation about it. This
+ *     too must never change
  */
-public record Durability(StateStore store, boolean isReplicated, long ageEpochs) {
+public record Durability(StateStore store, boolean isReplicated, long ageEpochs, int fewNodes) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
   public static final long USUAL_AGE_EPOCHS = 300;
 
@@ -18,4 +20,6 @@ public record Durability(StateStore store, boolean isReplicated, long ageEpochs)
   public static boolean usuallyTakes(RulePlan rule) {
     return LastingRules.isLasting(rule, USUAL_AGE_EPOCHS);
   }
+
+  public static final int USUAL_FEW_NODES = 8;
 }

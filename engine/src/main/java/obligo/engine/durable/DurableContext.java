@@ -3,8 +3,11 @@ package obligo.engine.durable;
 import java.util.function.ObjIntConsumer;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Tables;
+import obligo.model.Layout;
 import obligo.model.SavedEpochs;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
+import obligo.protocol.Peers;
 
 /**
  * What the owner and the settler of one node's durable path share.
@@ -12,9 +15,15 @@ import obligo.protocol.Lasting;
  * @param sender sends a frame to a node, which may be this one
  */
 public record DurableContext(
+    Layout layout,
     int node,
     SavedEpochs journal,
     Plans plans,
     Tables tables,
     Durability durability,
-    ObjIntConsumer<Lasting> sender) {}
+    Peers peers,
+    ObjIntConsumer<Lasting> sender) {
+  KeyDigest newDigest() {
+    return new KeyDigest(plans.cache().digestSecret());
+  }
+}

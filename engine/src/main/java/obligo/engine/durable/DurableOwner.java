@@ -1,15 +1,22 @@
 package obligo.engine.durable;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import obligo.engine.explain.Recollection;
 import obligo.engine.owner.Waits;
 import obligo.logic.Residual;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.planner.Lookup;
+import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
@@ -32,26 +39,36 @@ final class DurableOwner {
   private final PendingInstances pending;
   private final ShelvedSet shelved;
   private final InstanceTable instances;
-  private final AskedNodes nodes;
+  private final AskedSources sources;
   private final Deadlines deadlines;
   private final Judge judge;
   private final Review review;
+  private final StoredSteps steps;
 
   /**
    * What a cursor has moved over and the rows still lack. Each match names its slot's stored
-   * number. Until these are done, no other instance may be judged and nothing may be cut.
+   * number. Until these are done, no other instance may be judged and nothing may be cut. Steps
+   * come first, so that an instance is judged with all of its own.
    */
-  private final NavigableMap<InstanceId, Matches> arriving = new TreeMap<>();
+  private final NavigableMap<InstanceId, Matches> arriving =
+      new TreeMap<>(
+          Comparator.comparing((InstanceId id) -> !StepOrder.isStep(id))
+              .thenComparing(Comparator.naturalOrder()));
 
   DurableOwner(
-      DurableContext context, VerdictProducer producer, InstanceTable instances, AskedNodes nodes) {
+      DurableContext context,
+      VerdictProducer producer,
+      InstanceTable instances,
+      AskedSources sources,
+      StepOrder order) {
     this.context = context;
     pending = producer.pending();
     shelved = producer.shelved();
     this.instances = instances;
-    this.nodes = nodes;
+    this.sources = sources;
     deadlines = new Deadlines(context.tables());
-    judge = new Judge(context, instances, nodes, deadlines);
+    steps = new StoredSteps(context, instances, sources, order);
+    judge = new Judge(context, instances, sources, steps, deadlines);
     review = new Review(context.tables(), instances);
   }
 
@@ -68,10 +85,16 @@ final class DurableOwner {
         .inherited()
         .remainderOf(id.epoch(), index, instance.rule)
         .ifPresent(rest -> instance.residual = new Residual(rest.formula(), id.epoch()));
-    nodes.introduce(instance);
-    if (staysOpen(instance)) {
-      instances.put(instance);
-    }
+    sources.introduce(instance);
+    instance.isChanged = true;
+    judge(instance);
+  }
+
+  /** Empty too while news is being put into the rows. */
+  Optional<Recollection.Row> recall(String rule, long epoch, int index) {
+    return isConsistent()
+        ? new Recall(context, instances, sources, judge).rowOf(rule, epoch, index)
+        : Optional.empty();
   }
 
   void write() {
@@ -89,26 +112,36 @@ final class DurableOwner {
       return work;
     }
     int left = budget;
-    for (AskedNode asked : nodes.all()) {
+    for (InstanceId woken; left > 0 && (woken = steps.forerunners().takeWoken()) != null; left--) {
+      judge(instances.get(woken));
+    }
+    for (AskedSource asked : sources.all()) {
       if (left > 0) {
-        List<InstanceId> due = deadlines.take(asked.node(), asked.heard().cursor().through(), left);
-        due.stream().map(instances::get).forEach(this::staysOpen);
+        List<InstanceId> due = deadlines.take(asked, left);
+        due.stream().distinct().forEachOrdered(id -> judge(instances.get(id)));
         left -= due.size();
       }
     }
     List<StoredInstance> reviewed = review.take(budget);
-    reviewed.forEach(this::staysOpen);
+    reviewed.stream().filter(row -> row.step == null).forEach(this::judge);
     return work + budget - left + reviewed.size();
+  }
+
+  /** Asks about the steps that judging has added. */
+  void askAboutNewSteps() {
+    steps.forerunners().ask();
   }
 
   /** Counts instances before this one that wait for a node which is behind an epoch. */
   void countWaits(long epoch, InstanceId end, Waits waits) {
     int left = MOST_COUNTED;
-    for (AskedNode asked : nodes.all()) {
-      if (asked.heard().cursor().through() < epoch) {
+    for (AskedSource asked : sources.all()) {
+      if (asked.heard().cursor().through().least() < epoch) {
         int limit = Math.max(LEAST_COUNTED_OF_A_NODE, left / 2);
-        Set<InstanceId> due = new TreeSet<>(deadlines.peek(asked.node(), epoch, limit));
-        instances.scan(asked.heard().cursor().end(), end, limit).forEach(each -> due.add(each.id));
+        Set<InstanceId> due = new TreeSet<>(deadlines.peek(asked, epoch, limit));
+        instances
+            .scan(asked.heard().cursor().end(), end, limit)
+            .forEach(each -> due.add(each.instance()));
         due.stream()
             .filter(id -> id.isBefore(end))
             .forEach(id -> countWait(id, asked, epoch, waits));
@@ -117,16 +150,29 @@ final class DurableOwner {
     }
   }
 
-  private void countWait(InstanceId id, AskedNode asked, long epoch, Waits waits) {
+  private void countWait(InstanceId id, AskedSource asked, long epoch, Waits waits) {
     StoredInstance instance = instances.get(id);
-    long through = asked.heard().through(id);
-    if (instance != null
-        && instance.rule.lookups().stream()
-            .filter(lookup -> through < instance.to(lookup) && instance.to(lookup) <= epoch)
-            .filter(lookup -> !instance.isSatisfied(lookup, epoch))
-            .anyMatch(lookup -> instance.nodesOf(lookup, context.node()).contains(asked.node()))) {
-      waits.add(asked.node(), through, instance.rule.source().name(), 1);
+    if (instance == null) {
+      return;
     }
+    List<StoredInstance> rows = new ArrayList<>(steps.of(instance).values());
+    rows.add(instance);
+    Map<Integer, Long> late = new TreeMap<>();
+    for (StoredInstance row : rows) {
+      for (Lookup lookup : row.lookups()) {
+        List<AskedSource> place = sources.of(row, lookup);
+        if (row.to(lookup) <= epoch
+            && !row.isSatisfied(lookup, epoch)
+            && place.contains(asked)
+            && asked.offsetOfNodes() == 0) {
+          Frontier through = AskedSources.through(place, asked, row.id);
+          Arrays.stream(asked.nodes())
+              .filter(node -> through.at(node) < row.to(lookup))
+              .forEach(node -> late.put(node, through.at(node)));
+        }
+      }
+    }
+    late.forEach((node, through) -> waits.add(node, through, instance.rule.source().name(), 1));
   }
 
   /**
@@ -135,10 +181,10 @@ final class DurableOwner {
    */
   private int takeNews(int budget) {
     int work = applyArriving(budget);
-    for (AskedNode asked : nodes.all()) {
+    for (AskedSource asked : sources.all()) {
       if (work < budget) {
-        for (; asked.hasNews(); work++) {
-          open(asked, asked.nextNews());
+        for (Lasting.News news; (news = asked.nextNews()) != null; work++) {
+          open(asked, news);
         }
         work += applyArriving(budget - work);
       }
@@ -146,17 +192,18 @@ final class DurableOwner {
     return work;
   }
 
-  private void open(AskedNode asked, Lasting.News news) {
+  private void open(AskedSource asked, Lasting.News news) {
     Matches matches = news.answers().matches();
     for (int row = 0; row < matches.size(); row++) {
       Lasting.Tag tag = news.tags().get(matches.obligation(row));
+      int node = asked.nodes().length == 1 ? asked.nodes()[0] : matches.node(row);
       // A row that an earlier session stored may begin before what has been heard since.
-      if (matches.epoch(row) > asked.heard().through(tag.instance())) {
+      if (matches.epoch(row) > asked.heard().through(tag.instance()).at(node)) {
         arriving
             .computeIfAbsent(tag.instance(), _ -> new Matches())
             .add(
                 tag.slot(),
-                asked.node(),
+                node + asked.offsetOfNodes(),
                 matches.epoch(row),
                 matches.value(row),
                 matches.report(row));
@@ -176,11 +223,17 @@ final class DurableOwner {
     for (; work < budget && !arriving.isEmpty(); work++) {
       var next = arriving.pollFirstEntry();
       StoredInstance instance = instances.get(next.getKey());
-      if (instance != null) {
-        add(next.getValue(), instance);
-        if (staysOpen(instance) && next.getValue().size() > 0) {
+      if (instance == null) {
+        continue;
+      }
+      add(next.getValue(), instance);
+      if (instance.step == null) {
+        judge(instance);
+      } else {
+        if (instance.isChanged) {
           instances.put(instance);
         }
+        arriving.computeIfAbsent(instance.instance(), _ -> new Matches());
       }
     }
     return work;
@@ -188,8 +241,9 @@ final class DurableOwner {
 
   private void add(Matches news, StoredInstance instance) {
     for (int row = 0; row < news.size(); row++) {
-      Lookup lookup = instances.lookupOf(instance.rule, news.obligation(row));
-      if (!instance.isSatisfied(lookup, news.epoch(row))) {
+      Lookup lookup = instances.lookupOfTag(instance, news.obligation(row));
+      if (lookup != null && !instance.isSatisfied(lookup, news.epoch(row))) {
+        instance.isChanged = true;
         instances
             .reports()
             .addMatch(
@@ -204,23 +258,16 @@ final class DurableOwner {
   }
 
   /** Judges an instance, unless its row has gone. */
-  private boolean staysOpen(@Nullable StoredInstance instance) {
-    if (instance == null) {
-      return false;
+  private void judge(@Nullable StoredInstance instance) {
+    Judge.Decision decision = instance == null ? null : judge.judge(instance);
+    if (instance != null && decision != null) {
+      decide(instance.id, decision);
     }
-    Judge.Decision decision = judge.judge(instance);
-    if (decision != null) {
-      nodes.decided(instance);
-      decide(instance, decision);
-      instances.delete(instance);
-    }
-    return decision == null;
   }
 
   /** Another path, or an earlier monitor, may have been first. */
-  private void decide(StoredInstance instance, Judge.Decision decision) {
-    InstanceId id = instance.id;
-    var evidence = new Evidence(instance.trigger(), decision.reason());
+  private void decide(InstanceId id, Judge.Decision decision) {
+    Evidence evidence = decision.evidence();
     EpochInstances open = pending.epochInstances(id.epoch());
     int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
     if (open != null && slot >= 0 && open.isOpen(id.entry(), slot)) {

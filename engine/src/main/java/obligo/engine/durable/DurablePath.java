@@ -8,6 +8,7 @@ import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.settler.Settler;
 import obligo.engine.store.Tables;
+import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
@@ -47,7 +48,7 @@ public final class DurablePath implements Handover {
 
   private static final long NO_CUT = -1;
 
-  private record Saved(long before, long handOverAtMs) {}
+  private record Saved(long before, InstanceId end, long handOverAtMs) {}
 
   private final DurableContext context;
   private final Tables tables;
@@ -55,17 +56,20 @@ public final class DurablePath implements Handover {
   private final PendingInstances pending;
   private final long commitEveryMs;
   private final long handOverWithinMs;
-  private final LastingRules rules;
-  private final AskedNodes nodes;
+  private final Intake intake;
+  private final InstanceTable instances;
+  private final StepOrder order;
+  private final AskedSources sources;
   private final Copier copier;
   private final Recopier recopier;
   private final DurableOwner owner;
-  private final Recall recall;
+
   private final EventHistory history;
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
   private boolean isCopyingLeft;
   private long saved;
+  private InstanceId endOfSaved;
   private long handedOver;
   private long lowWatermark;
   private long stampOfTheCut = NO_CUT;
@@ -84,25 +88,27 @@ public final class DurablePath implements Handover {
         Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS);
     commitEveryMs = Math.min(commitEveryEpochs * epochMs, MOST_MS_BETWEEN_COMMITS);
     handOverWithinMs = (long) MOST_EPOCHS_BEFORE_HANDOVER * epochMs;
-    rules = new LastingRules(context.plans(), context.durability().ageEpochs());
-    var instances = new InstanceTable(tables, context.plans());
-    nodes = new AskedNodes(context, instances);
-    recall = new Recall(context, instances, nodes);
-    owner = new DurableOwner(context, producer, instances, nodes);
-    copier = new Copier(context, pending, rules, owner);
+    intake = new Intake(context, epochMs);
+    instances = new InstanceTable(tables, context.plans());
+    sources = new AskedSources(context, instances);
+    order = new StepOrder(context, sources, nonce);
+    owner = new DurableOwner(context, producer, instances, sources, order);
+    copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
     history = new EventHistory(context, ordinary);
-    settler = new DurableSettler(context, history, ordinary::changesOf, nonce);
+    settler = new DurableSettler(context, ordinary::changesOf, nonce);
     saved = copier.next();
     handedOver = saved;
-    lowWatermark = nodes.firstOwedEpoch();
+    order.noteCopied(saved);
+    endOfSaved = order.end();
+    lowWatermark = order.firstAsked();
   }
 
   /**
    * An open instance's row, for an explanation. Empty too while news is being put into the rows.
    */
   public Optional<Recollection.Row> recall(String rule, long epoch, int index) {
-    return owner.isConsistent() ? recall.rowOf(rule, epoch, index) : Optional.empty();
+    return owner.recall(rule, epoch, index);
   }
 
   @Override
@@ -111,8 +117,13 @@ public final class DurablePath implements Handover {
   }
 
   @Override
-  public boolean takes(RulePlan rule) {
-    return rules.isLasting(rule);
+  public boolean has(long epoch, RulePlan rule) {
+    return epoch < handedOver && intake.takes(epoch, rule.number());
+  }
+
+  @Override
+  public void noteParked(long firstEpoch) {
+    intake.noteParked(firstEpoch);
   }
 
   @Override
@@ -131,16 +142,28 @@ public final class DurablePath implements Handover {
   }
 
   public void receive(int node, Lasting frame) {
+    if (frame instanceof Lasting.OfShare(int number, var inner)) {
+      receive(node, Source.FIRST_SHARE + number, inner);
+    } else {
+      receive(node, frame instanceof Lasting.ToOwner ? node : context.node(), frame);
+    }
+  }
+
+  private void receive(int node, int source, Lasting frame) {
     switch (frame) {
-      case Lasting.ToSettler request -> settler.receive(node, request);
-      case Lasting.ToOwner answer -> nodes.receive(node, answer);
+      case Lasting.ToSettler request -> settler.receive(node, source, request);
+      case Lasting.ToOwner answer -> sources.receive(source, answer);
+      case Lasting.HowFar _ ->
+          context.sender().accept(new Lasting.SoFar(context.journal().next() - 1), node);
+      case Lasting.SoFar(long epoch) -> settler.rollCalls().noteReply(node, epoch);
+      case Lasting.OfShare _ -> throw new BadInput("A frame names two shares");
     }
   }
 
   /** The session with a participant has begun anew. */
   public void restarted(int participant) {
     settler.restarted(participant);
-    nodes.restarted(participant);
+    sources.restarted(participant);
   }
 
   /**
@@ -158,23 +181,30 @@ public final class DurablePath implements Handover {
   /** Does a bounded amount of work, and returns when to call again. */
   public long step(long timeMs) {
     nowMs = timeMs;
-    boolean isLeft = settler.step(ROWS_A_STEP);
+    long settleAtMs = settler.step(ROWS_A_STEP, nowMs);
+    boolean isLeft = false;
+    intake.noteDeclared(pending.firstUndeclared(), nowMs);
     long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
     if (tables.hasRoom() && !producer.congested()) {
       int work = owner.step(ROWS_A_STEP);
       work += recopier.step(ROWS_A_STEP);
       work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP);
-      work += owner.isConsistent() ? nodes.askUpTo(InstanceId.firstOf(saved), ROWS_A_STEP) : 0;
-      work += nodes.release(ROWS_A_STEP);
+      order.noteCopied(copier.next());
+      work += owner.isConsistent() ? sources.askUpTo(endOfSaved, ROWS_A_STEP) : 0;
+      work += sources.release(ROWS_A_STEP);
       isLeft |= work >= ROWS_A_STEP;
       workDone += work;
     } else if (!owner.isConsistent()) {
       workDone += owner.applyArriving(ROWS_A_STEP); // Only a cut can make room.
       isLeft = true;
     }
-    isCopyingLeft = copier.next() < oldEnough && !nodes.all().isEmpty();
-    long dueMs = Math.min(commit(), handOver());
-    producer.shelved().shelveBefore(handedOver, epoch -> rule -> rules.isLasting(epoch, rule));
+    owner.askAboutNewSteps();
+    isCopyingLeft = copier.next() < oldEnough && !copier.isWaiting() && !sources.all().isEmpty();
+    long dueMs = Math.min(settleAtMs, Math.min(commit(), handOver()));
+    ShelvedSet shelved = producer.shelved();
+    shelved.shelveBefore(
+        Math.min(handedOver, intake.nextChangeAfter(shelved.firstUnexamined())),
+        epoch -> rule -> intake.takes(epoch, rule));
     return isLeft ? nowMs : dueMs;
   }
 
@@ -197,13 +227,13 @@ public final class DurablePath implements Handover {
   }
 
   private long commit() {
-    if (nodes.all().isEmpty() && !tables.hasUnsaved()) {
+    if (sources.all().isEmpty() && !tables.hasUnsaved()) {
       saved = copier.next(); // Nothing has been copied, so the store need not even be opened.
       handedOver = saved;
     }
     boolean wantsCut =
-        !tables.hasCut() && (tables.hasUnsaved() || !nodes.areWritten() || saved < copier.next());
-    boolean isPressing = !tables.hasRoom() || nodes.isAnyShortOfCredit();
+        !tables.hasCut() && (tables.hasUnsaved() || !sources.areWritten() || saved < copier.next());
+    boolean isPressing = !tables.hasRoom() || sources.isAnyShortOfCredit();
     if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
@@ -220,15 +250,26 @@ public final class DurablePath implements Handover {
 
   private void cut() {
     long copied = copier.next();
-    long firstOwed = nodes.firstOwedEpoch();
+    InstanceId end = order.end();
+    if (!intake.expectsMore(copied)
+        && producer.shelved().openInstances() == 0
+        && instances.isEmpty()) {
+      sources.rest();
+    }
+    long oldest =
+        Math.min(copied, Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
+    order.write(oldest);
+    long firstOwed = order.firstAsked();
+    intake.write(oldest);
     copier.write();
     owner.write();
-    nodes.write();
+    sources.write();
     tables.whenSaved(
         () -> {
           saved = copied;
+          endOfSaved = end;
           lowWatermark = firstOwed;
-          overlapping.add(new Saved(copied, nowMs + handOverWithinMs));
+          overlapping.add(new Saved(copied, end, nowMs + handOverWithinMs));
         });
     tables.cut();
     stampOfTheCut = producer.newsStamp();
@@ -236,7 +277,7 @@ public final class DurablePath implements Handover {
   }
 
   private boolean isAnswered(Saved rows) {
-    return owner.isConsistent() && nodes.haveAnsweredBefore(InstanceId.firstOf(rows.before()));
+    return owner.isConsistent() && sources.haveAnsweredBefore(rows.end());
   }
 
   private long handOver() {

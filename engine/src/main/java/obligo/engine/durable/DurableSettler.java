@@ -2,16 +2,20 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import obligo.engine.settler.JournalReader;
 import obligo.engine.settler.StateChanges;
 import obligo.language.State;
@@ -19,121 +23,208 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.planner.Need;
 import obligo.planner.Query;
 import obligo.planner.Values;
-import obligo.protocol.Answerer;
+import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
-import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
 import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps lasting obligations, and answers them from each new epoch of the journal. */
+/**
+ * Keeps lasting obligations, and answers them from each new epoch of the journal. {@link Keepers}
+ * answer those about large groups.
+ */
 final class DurableSettler {
   /** To pass so many events through the filter costs about as much as to read one row. */
   static final int EVENTS_A_UNIT = 16;
 
+  /** A member that has not said how far it is by then is followed from its first epoch. */
+  private static final int ROLL_CALL_MS = 1_000;
+
   /** A change of the table, which may have to wait for room or for a version of the rules. */
-  private record Request(int owner, Obligations batch, Runnable change) {}
+  private record Request(Feed feed, Obligations batch, Runnable change) {}
+
+  /** An owner, and its number for the {@link Source}. */
+  private record Caller(int owner, int source) {}
 
   private final DurableContext context;
-  private final Answerer settler;
+
   private final Function<State, StateChanges> states;
   private final JournalReader journal;
   private final StoredQuestions questions;
   private final ObligationTable table;
+  private final Keepers keepers;
+  private final RollCalls rollCalls;
+
+  /** Those who wait for a roll call, each with what it has sent. */
+  private final Map<Caller, Lasting.Resume> resuming = new HashMap<>();
+
   private final SplittableRandom marks;
-  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final Map<Caller, Feed> feeds = new LinkedHashMap<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private long workDone;
 
-  /** The ordinary {@code settler} searches the past, and keeps the states. */
-  DurableSettler(
-      DurableContext context, Answerer settler, Function<State, StateChanges> states, long nonce) {
+  DurableSettler(DurableContext context, Function<State, StateChanges> states, long nonce) {
     this.states = states;
     this.context = context;
-    this.settler = settler;
+
     journal = new JournalReader(context.journal());
     questions = new StoredQuestions(context.tables(), context.plans());
-    var digest = new KeyDigest(context.plans().cache().digestSecret());
-    table = new ObligationTable(context.tables(), questions, digest);
+    table = new ObligationTable(context.tables(), questions, context.newDigest());
+    keepers = new Keepers(context, table, questions);
+    rollCalls = new RollCalls(context);
     marks = new SplittableRandom(nonce);
   }
 
-  void receive(int owner, Lasting.ToSettler frame) {
+  void receive(int owner, int source, Lasting.ToSettler frame) {
+    var caller = new Caller(owner, source);
     switch (frame) {
-      case Lasting.Resume(var cursor) -> resume(owner, cursor);
+      case Lasting.Resume(var cursor, var share) -> resume(caller, cursor, share);
       case Lasting.Keep keep -> {
-        Feed feed = feedOf(owner);
-        requests.add(new Request(owner, keep.obligations(), () -> store(owner, feed, keep)));
+        Feed feed = feedOf(caller);
+        requests.add(new Request(feed, keep.obligations(), () -> store(feed, keep)));
       }
       case Lasting.Release release -> {
-        Feed feed = feedOf(owner);
-        requests.add(new Request(owner, release.obligations(), () -> drop(owner, feed, release)));
+        Feed feed = feedOf(caller);
+        requests.add(new Request(feed, release.obligations(), () -> drop(caller, feed, release)));
       }
-      case Lasting.Saved(long through) -> {
-        feedOf(owner).noteSaved(through, table::delete);
-        table.setAccount(owner, table.account(owner).savedThrough(through));
+      case Lasting.Saved saved -> {
+        Feed feed = feedOf(caller);
+        feed.noteSaved(saved, table::delete);
+        table.setAccount(
+            feed.account(), table.account(feed.account()).savedThrough(saved.through()));
+      }
+      case Lasting.Rest _ -> {
+        var _ = renew(feedOf(caller).account());
+        end(caller);
+        table.sweepAll();
       }
     }
+  }
+
+  RollCalls rollCalls() {
+    return rollCalls;
   }
 
   void restarted(int owner) {
-    Feed lost = feeds.remove(owner);
-    if (lost != null) {
-      lost.cancel();
-      requests.removeIf(request -> request.owner() == owner);
-    }
+    rollCalls.restarted(owner);
+    resuming.keySet().removeIf(caller -> caller.owner() == owner);
+    feeds.keySet().stream().filter(caller -> caller.owner() == owner).toList().forEach(this::end);
   }
 
-  /** Does about so much work on storing, and as much on answering. True if any may be left. */
-  boolean step(int budget) {
-    if (feeds.isEmpty() || !questions.areAllKnown()) {
-      return false;
+  /** Does about so much work on storing, and as much on answering. Returns when to call again. */
+  long step(int budget, long nowMs) {
+    rollCalls.tick(nowMs);
+    if (!questions.areAllKnown()) {
+      return Long.MAX_VALUE;
     }
     long before = workDone;
     store(budget);
-    boolean searches = false;
-    for (Feed feed : feeds.values()) {
-      searches |= feed.include(settler);
+    int kept = keepers.step(budget);
+    if (kept > 0) {
+      workDone += kept;
+      table.noteEpoch();
     }
-    followJournal(budget);
-    feeds.values().forEach(Feed::answer);
-    return searches || workDone - before >= budget;
+    long dueMs = Long.MAX_VALUE;
+    if (!feeds.isEmpty()) {
+      followJournal(budget);
+    }
+    for (Feed feed : feeds.values()) {
+      feed.include(nowMs);
+      dueMs = Math.min(dueMs, feed.answer(nowMs));
+    }
+    return workDone - before >= budget ? nowMs : dueMs;
   }
 
   long workDone() {
     return workDone;
   }
 
-  private Feed feedOf(int owner) {
-    Feed feed = feeds.get(owner);
+  private Feed feedOf(Caller caller) {
+    Feed feed = feeds.get(caller);
     if (feed == null) {
       throw new BadInput("An owner speaks of lasting obligations before it has named its cursor");
     }
     return feed;
   }
 
-  private void resume(int owner, Lasting.Cursor cursor) {
-    restarted(owner);
-    boolean kept = table.account(owner).serves(cursor);
-    Lasting.Cursor start = kept ? cursor : beginAfresh(owner, cursor.through());
-    feeds.put(
-        owner,
-        new Feed(
-            context.node(),
-            start.end(),
-            start.through(),
-            frame -> context.sender().accept(frame, owner)));
-    context.sender().accept(new Lasting.Resumed(kept, start.mark()), owner);
+  private void end(Caller caller) {
+    Feed feed = feeds.remove(caller);
+    if (feed != null) {
+      feed.cancel();
+      requests.removeIf(request -> request.feed().equals(feed));
+      if (Keepers.isOfAShare(feed)) {
+        keepers.of(feed).remove(feed);
+      }
+    }
   }
 
-  private Lasting.Cursor beginAfresh(int owner, long answeredThrough) {
+  private void resume(Caller caller, Lasting.Cursor cursor, Lasting.@Nullable Share share) {
+    var source = new Source(caller.source(), share);
+    int[] nodes = source.nodes();
+    if (source.settler() != context.node()
+        || nodes.length != cursor.through().nodes()
+        || nodes[nodes.length - 1] >= context.layout().nodes()) {
+      throw new BadInput("An owner's cursor is about what this node does not answer for");
+    }
+    end(caller);
+    int account = share == null ? caller.owner() : keepers.accountOf(caller.owner(), share);
+    // One that includes no batch has nothing to lose, and may be far behind.
+    if (table.account(account).serves(cursor, nodes)
+        && cursor.mark() > table.account(account).firstMark()) {
+      begin(caller, source, account, cursor, /* kept= */ true);
+      return;
+    }
+    Consumer<IntToLongFunction> afresh =
+        reached -> {
+          long[] now =
+              Arrays.stream(nodes)
+                  .mapToLong(node -> Math.max(cursor.through().at(node), reached.applyAsLong(node)))
+                  .toArray();
+          var start =
+              new Lasting.Cursor(renew(account), InstanceId.firstOf(0), Frontier.of(nodes, now));
+          begin(caller, source, account, start, /* kept= */ false);
+        };
+    if (share == null) {
+      afresh.accept(_ -> context.journal().next() - 1);
+    } else {
+      var asked = new Lasting.Resume(cursor, share);
+      resuming.put(caller, asked);
+      rollCalls.call(
+          share.members(),
+          ROLL_CALL_MS,
+          reached -> {
+            if (resuming.remove(caller, asked)) {
+              afresh.accept(reached);
+            }
+          });
+    }
+  }
+
+  private void begin(
+      Caller caller, Source source, int account, Lasting.Cursor start, boolean kept) {
+    var feed =
+        new Feed(
+            context,
+            rollCalls,
+            account,
+            source.nodes(),
+            start,
+            frame -> context.sender().accept(source.label(frame), caller.owner()));
+    feeds.put(caller, feed);
+    if (Keepers.isOfAShare(feed)) {
+      keepers.of(feed).add(feed);
+    }
+    feed.tell(new Lasting.Resumed(kept, start.mark()));
+  }
+
+  /** Ends all the rows of an account, and returns its new mark. */
+  private long renew(int account) {
     long mark = marks.nextLong(1, Long.MAX_VALUE / 2);
-    table.setAccount(owner, new Account(table.account(owner).generation() + 1, mark, mark, -1));
-    return new Lasting.Cursor(
-        mark, InstanceId.firstOf(0), Math.max(answeredThrough, context.journal().next() - 1));
+    table.setAccount(account, table.account(account).renewed(mark));
+    return mark;
   }
 
   private void store(int budget) {
@@ -155,21 +246,25 @@ final class DurableSettler {
   /**
    * No cursor includes a batch before it is saved, so a crash here never makes an owner ask again.
    */
-  private void store(int owner, Feed feed, Lasting.Keep keep) {
-    List<byte[]> keys = List.of(table.add(owner, keep.obligations(), keep.tags()));
+  private void store(Feed feed, Lasting.Keep keep) {
+    List<byte[]> keys = List.of(table.add(feed.account(), keep.obligations(), keep.tags()));
+    if (Keepers.isOfAShare(feed)) {
+      keepers.note(feed, keep.obligations());
+    }
     var stored =
-        new Feed.Stored(keep, keys, aboutStates(keep.obligations()), table.account(owner).mark());
-    context.tables().whenSaved(() -> feed.add(stored));
+        new Feed.Stored(
+            keep, keys, aboutStates(keep.obligations()), table.account(feed.account()).mark());
+    context.tables().whenSaved(() -> feed.addBatch(stored));
   }
 
-  private void drop(int owner, Feed feed, Lasting.Release release) {
-    table.release(owner, release.obligations(), release.tags());
+  private void drop(Caller caller, Feed feed, Lasting.Release release) {
+    table.release(feed.account(), release.obligations(), release.tags());
     context
         .tables()
         .whenSaved(
             () -> {
-              if (feed.equals(feeds.get(owner))) {
-                context.sender().accept(new Lasting.Released(), owner);
+              if (feed.equals(feeds.get(caller))) {
+                feed.tell(new Lasting.Released());
               }
             });
   }
@@ -180,12 +275,15 @@ final class DurableSettler {
    */
   private void followJournal(int budget) {
     NavigableMap<Long, Map<Integer, Feed>> byEpoch = new TreeMap<>();
-    feeds.forEach(
-        (owner, feed) -> {
-          if (feed.takesEpochs() && journal.has(feed.through() + 1)) {
-            byEpoch.computeIfAbsent(feed.through() + 1, _ -> new HashMap<>()).put(owner, feed);
-          }
-        });
+    for (Feed feed : feeds.values()) {
+      if (!Keepers.isOfAShare(feed)
+          && feed.takesEpochs()
+          && journal.has(feed.through(context.node()) + 1)) {
+        byEpoch
+            .computeIfAbsent(feed.through(context.node()) + 1, _ -> new HashMap<>())
+            .put(feed.account(), feed);
+      }
+    }
     long end =
         questions.states().stream()
             .mapToLong(query -> states.apply(query.state()).next())
@@ -212,13 +310,8 @@ final class DurableSettler {
             epochs.events(),
             (key, asked, positions) -> {
               Feed feed = together.get(asked.owner());
-              if (feed != null
-                  && feed.includes(asked.tag().instance())
-                  && asked.from() <= epoch
-                  && epoch <= asked.to()
-                  && match(asked, epochs, positions, feed)
-                  && questions.need(asked.question()) == Need.ANY) {
-                feed.addSatisfied(key);
+              if (feed != null && asked.from() <= epoch && epoch <= asked.to()) {
+                match(asked, questions.ifAny(asked, key), epochs, positions, feed);
               }
             });
     for (Query.States state : questions.states()) {
@@ -228,7 +321,8 @@ final class DurableSettler {
         epochs.end() == Batch.End.SEAL
             ? List.of()
             : List.of(new Gap(context.node(), epoch, epochs.through()));
-    together.values().forEach(feed -> feed.advance(epochs.through(), gaps));
+    together.values().forEach(feed -> feed.advance(context.node(), epochs.through(), gaps));
+    table.noteEpoch();
     workDone += 1L + rows + epochs.events().size() / EVENTS_A_UNIT;
   }
 
@@ -238,18 +332,20 @@ final class DurableSettler {
    */
   private void follow(Query.States state, Batch epochs, Map<Integer, Feed> together) {
     StateChanges changes = states.apply(state.state());
-    ObligationTable.StateVisitor tell =
-        (asked, high, low) -> {
+    ObligationTable.KeyVisitor tell =
+        (_, asked, high, low) -> {
           Feed feed = together.get(asked.owner());
-          if (feed != null
-              && feed.includes(asked.tag().instance())
-              && epochs.epoch() <= asked.to()) {
+          if (feed != null && epochs.epoch() <= asked.to()) {
+
             changes.read(
                 high,
                 low,
                 epochs.epoch(),
                 Math.min(asked.to(), epochs.through()),
-                (epoch, value) -> feed.addMatch(asked.tag(), epoch, value, Values.NONE));
+                (epoch, value) ->
+                    feed.offer(
+                        new Feed.Found(
+                            asked.tag(), context.node(), epoch, value, Values.NONE, null)));
           }
         };
     if (!changes.keysSetIn(
@@ -269,8 +365,13 @@ final class DurableSettler {
     return row -> numbers.get(batch.question(row));
   }
 
-  /** Gives the feed those of the events that pass the filter, and says whether any does. */
-  private boolean match(StoredObligation asked, Batch epoch, IntList positions, Feed feed) {
+  /** Gives the feed those of the events that pass the filter. */
+  private void match(
+      StoredObligation asked,
+      byte @Nullable [] satisfied,
+      Batch epoch,
+      IntList positions,
+      Feed feed) {
     var query = (Query.Events) questions.query(asked.question());
     Values arguments = table.argumentsOf(asked);
     int count = 0;
@@ -279,13 +380,21 @@ final class DurableSettler {
       if (query.matches(event, context.node(), epoch.epoch(), position, arguments)) {
         count++;
         if (query.reportsEvents()) {
-          feed.addMatch(asked.tag(), epoch.epoch(), position, query.report(event));
+          feed.offer(
+              new Feed.Found(
+                  asked.tag(),
+                  context.node(),
+                  epoch.epoch(),
+                  position,
+                  query.report(event),
+                  satisfied));
         }
       }
     }
     if (count > 0 && !query.reportsEvents()) {
-      feed.addMatch(asked.tag(), epoch.epoch(), count, Values.NONE);
+      feed.offer(
+          new Feed.Found(
+              asked.tag(), context.node(), epoch.epoch(), count, Values.NONE, satisfied));
     }
-    return count > 0;
   }
 }

@@ -2,150 +2,251 @@ package obligo.engine.durable;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import obligo.planner.Need;
 import obligo.planner.Values;
-import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
+import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
+import obligo.protocol.Lasting.Cursor;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Matches;
 import org.jspecify.annotations.Nullable;
 
-/** A settler's answers to one owner in one session. It is the settler's side of the cursor. */
+/**
+ * A settler's answers to one owner in one session, about itself or about a share that it keeps. It
+ * is the settler's side of the cursor.
+ */
 final class Feed {
-  /** It pauses while the owner has yet to save so many answers and matches. */
+  /** It pauses while the owner has yet to save answers of this {@link Weight}. */
   static final int MOST_UNSAVED = 1 << 16;
+
+  /** A search takes a trip or more, so small batches go together, with about so many rows. */
+  private static final int MOST_ROWS_SEARCHED = 4096;
+
+  /** The silence of some members waits so long for that of the others. */
+  private static final int SILENCE_WAIT_MS = 110;
 
   /** A batch that the store has saved, and that the cursor does not include yet. */
   record Stored(Lasting.Keep batch, List<byte[]> keys, IntPredicate isAboutAState, long mark) {}
 
-  /** An answer, with the rows that need no more matches once the owner has saved it. */
-  private record Unsaved(long through, int weight, List<byte[]> satisfied) {}
+  /**
+   * A match.
+   *
+   * @param satisfied the key of its row, if that needs no other
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Matches are never compared.
+  record Found(
+      Tag tag, int node, long epoch, long value, Values report, byte @Nullable [] satisfied) {
+    static void forEachIn(
+        Matches all, Tag tag, byte @Nullable [] satisfied, Consumer<Found> taker) {
+      for (int at = 0; at < all.size(); at++) {
+        taker.accept(
+            new Found(tag, all.node(at), all.epoch(at), all.value(at), all.report(at), satisfied));
+      }
+    }
+  }
 
-  private final int node;
+  /** An answer, with the rows that need no more matches once the owner has saved it. */
+  private record Unsaved(Frontier through, InstanceId end, int weight, List<byte[]> satisfied) {}
+
+  private final DurableContext context;
+  private final int account;
+  private final int[] nodes;
   private final Consumer<Lasting> toOwner;
   private final Deque<Stored> stored = new ArrayDeque<>();
+  private final Deque<PastSearch> searches = new ArrayDeque<>();
   private final Deque<Unsaved> unsaved = new ArrayDeque<>();
-  private @Nullable PastSearch search;
-  private InstanceId end;
-  private long through;
-  private long toldThrough;
-  private int unsavedWeight;
 
+  /** For each node: it has all matches through this epoch. */
+  private final long[] through;
+
+  /** And rows have been looked up through this one, so a new row comes too late for it. */
+  private final long[] lookedUp;
+
+  /** As in the {@link Cursor}. */
+  private final Map<Integer, InstanceId> leftOut;
+
+  private final RollCalls rollCalls;
+  private boolean isCancelled;
+  private InstanceId end;
+  private Frontier told;
+  private boolean hasMoved;
+  private long answerAtMs = Long.MAX_VALUE;
+  private int unsavedWeight;
   private Matches matches = new Matches();
   private Weight weight = new Weight();
   private final List<Tag> tags = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<byte[]> satisfied = new ArrayList<>();
 
-  Feed(int node, InstanceId end, long through, Consumer<Lasting> toOwner) {
-    this.node = node;
-    this.end = end;
-    this.through = through;
+  Feed(
+      DurableContext context,
+      RollCalls rollCalls,
+      int account,
+      int[] nodes,
+      Cursor start,
+      Consumer<Lasting> toOwner) {
+    this.context = context;
+    this.account = account;
+    this.nodes = nodes;
     this.toOwner = toOwner;
-    toldThrough = through;
+    end = start.end();
+    told = start.through();
+    through = Arrays.stream(nodes).mapToLong(told::at).toArray();
+    lookedUp = through.clone();
+    this.rollCalls = rollCalls;
+    leftOut = new TreeMap<>(start.leftOut());
+    awaitTheLeftOut();
   }
 
-  long through() {
-    return through;
+  /** The number of its {@link Account}, which its rows name as their owner. */
+  int account() {
+    return account;
+  }
+
+  long through(int node) {
+    return through[Arrays.binarySearch(nodes, node)];
   }
 
   boolean takesEpochs() {
-    return search == null && hasCredit();
-  }
-
-  boolean includes(InstanceId instance) {
-    return instance.isBefore(end);
-  }
-
-  void addMatch(Tag tag, long epoch, long value, Values report) {
-    if (tags.isEmpty() || !tags.getLast().equals(tag)) {
-      tags.add(tag);
+    int held = 0;
+    for (PastSearch search : searches) {
+      held += search.held();
     }
-    matches.add(tags.size() - 1, node, epoch, value, report);
-    weight.add(report);
+    return hasCredit() && held < MOST_UNSAVED;
   }
 
-  void addSatisfied(byte[] key) {
-    satisfied.add(key);
+  void tell(Lasting frame) {
+    toOwner.accept(frame);
   }
 
-  /** Notes that it has been given all matches through an epoch. */
-  void advance(long epoch, List<Gap> newGaps) {
-    through = epoch;
+  /** Takes a match of a new epoch. A row whose search has yet to begin will find it then. */
+  void offer(Found found) {
+    if (found.tag().instance().isBefore(end)) {
+      add(found);
+      return;
+    }
+    for (PastSearch search : searches) {
+      if (found.tag().instance().isBefore(search.end())) {
+        search.hold(found);
+        return;
+      }
+    }
+  }
+
+  private void add(Found found) {
+    InstanceId firstWithout = leftOut.get(found.node());
+    if (firstWithout != null && !found.tag().instance().isBefore(firstWithout)) {
+      return;
+    }
+    if (tags.isEmpty() || !tags.getLast().equals(found.tag())) {
+      tags.add(found.tag());
+    }
+    matches.add(tags.size() - 1, found.node(), found.epoch(), found.value(), found.report());
+    weight.add(found.report());
+    if (found.satisfied() != null) {
+      satisfied.add(found.satisfied());
+    }
+  }
+
+  void noteLookedUp(int node, long epoch) {
+    lookedUp[Arrays.binarySearch(nodes, node)] = epoch;
+  }
+
+  /** Notes that it has been offered all of a node's matches through an epoch. */
+  void advance(int node, long epoch, List<Gap> newGaps) {
+    noteLookedUp(node, epoch);
+    through[Arrays.binarySearch(nodes, node)] = epoch;
     gaps.addAll(newGaps);
+    hasMoved = true;
   }
 
-  void answer() {
-    if (through > toldThrough) {
-      send(Lasting.Cursor.NO_MARK);
+  /** Sends an answer if one is due, and returns when the next is. */
+  long answer(long nowMs) {
+    if (hasMoved) {
+      answerAtMs = Math.min(answerAtMs, nowMs + SILENCE_WAIT_MS);
+      if (nowMs >= answerAtMs
+          || matches.size() + gaps.size() > 0
+          || Arrays.stream(through).allMatch(epoch -> epoch > told.least())) {
+        send(Cursor.NO_MARK);
+      }
     }
+    return answerAtMs;
   }
 
-  void add(Stored batch) {
+  void addBatch(Stored batch) {
     stored.add(batch);
   }
 
-  /** Brings stored batches up to the cursor, one by one. True if it gave the settler work. */
-  boolean include(Answerer settler) {
-    while (!stored.isEmpty() && hasCredit()) {
-      if (search == null) {
-        search = new PastSearch(stored.getFirst(), through, settler);
-        return true;
-      } else if (!search.isOver()) {
-        return false;
-      }
-      include(stored.remove(), search);
-      search = null;
-    }
-    return false;
-  }
+  /** Brings stored batches up to the cursor, in order. */
+  void include(long nowMs) {
 
-  private void include(Stored next, PastSearch past) {
-    // The settler takes a state to be off unless it says otherwise, but the owner may know better.
-    for (int row = 0; row < next.keys().size() && through >= 0; row++) {
-      if (next.isAboutAState().test(row)) {
-        addMatch(
-            next.batch().tags().get(row),
-            PastSearch.from(next, row, through),
-            Matches.OFF,
-            Values.NONE);
+    searches.forEach(search -> search.advance(nowMs));
+    List<Integer> absent = searches.isEmpty() ? List.of() : searches.getFirst().absent(nowMs);
+    for (int member : absent) {
+      leftOut.put(member, searches.getFirst().first());
+      tell(new Lasting.LeftOut(member));
+    }
+    if (!absent.isEmpty()) {
+      awaitTheLeftOut();
+    }
+    while (hasCredit()) {
+      if (!searches.isEmpty()
+          && searches.getFirst().advance(nowMs)
+          && Frontier.of(nodes, through).covers(searches.getFirst().upTo(), nodes)) {
+        PastSearch search = searches.remove();
+        search.forEach(this::add);
+        gaps.addAll(search.gaps());
+        search.cancel();
+        end = search.end();
+        send(search.mark());
+      } else if (!stored.isEmpty()
+          && searches.stream().mapToInt(PastSearch::size).sum() < MOST_ROWS_SEARCHED) {
+        searches.add(
+            new PastSearch(
+                context, stored.remove(), nodes, Frontier.of(nodes, lookedUp), leftOut.keySet()));
+      } else {
+        return;
       }
     }
-    for (Answers answers : past.answers()) {
-      Matches found = answers.matches();
-      for (int i = 0; i < found.size(); i++) {
-        int row = past.rowOf(found.obligation(i));
-        addMatch(next.batch().tags().get(row), found.epoch(i), found.value(i), found.report(i));
-        if (next.batch().obligations().need(row) == Need.ANY) {
-          addSatisfied(next.keys().get(row));
-        }
-      }
-      gaps.addAll(answers.gaps());
-    }
-    end = next.batch().tags().getLast().instance().next();
-    send(next.mark());
   }
 
   /** Gives the keys of the rows that the owner will never need again. */
-  void noteSaved(long epoch, Consumer<byte[]> needless) {
-    while (!unsaved.isEmpty() && unsaved.getFirst().through() <= epoch) {
+  void noteSaved(Lasting.Saved saved, Consumer<byte[]> needless) {
+    while (!unsaved.isEmpty()
+        && !saved.end().isBefore(unsaved.getFirst().end())
+        && saved.through().covers(unsaved.getFirst().through(), nodes)) {
       unsavedWeight -= unsaved.getFirst().weight();
       unsaved.remove().satisfied().forEach(needless);
     }
   }
 
-  void cancel() {
-    if (search != null) {
-      search.cancel();
+  private void awaitTheLeftOut() {
+    int members = leftOut.size();
+    if (members > 0) {
+      rollCalls.call(
+          leftOut.keySet(),
+          RollCalls.NO_LIMIT,
+          _ -> {
+            if (!isCancelled && leftOut.size() == members) {
+              tell(new Lasting.Back());
+            }
+          });
     }
+  }
+
+  void cancel() {
+    isCancelled = true;
+    searches.forEach(PastSearch::cancel);
   }
 
   private boolean hasCredit() {
@@ -153,11 +254,13 @@ final class Feed {
   }
 
   private void send(long mark) {
-    var answers = new Answers(matches, List.copyOf(gaps), Coverage.of(through));
-    toOwner.accept(new Lasting.News(mark, answers, List.copyOf(tags)));
-    unsaved.add(new Unsaved(through, 1 + weight.rows(), List.copyOf(satisfied)));
+    told = Frontier.of(nodes, through);
+    var answers = new Answers(matches, List.copyOf(gaps), Coverage.of(told.most()));
+    tell(new Lasting.News(mark, told, answers, List.copyOf(tags)));
+    unsaved.add(new Unsaved(told, end, 1 + weight.rows(), List.copyOf(satisfied)));
     unsavedWeight += unsaved.getLast().weight();
-    toldThrough = through;
+    hasMoved = false;
+    answerAtMs = Long.MAX_VALUE;
     matches = new Matches();
     weight = new Weight();
     tags.clear();

@@ -1,16 +1,22 @@
 package obligo.engine.durable;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
+import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
 
-/** What an owner's store holds about one node: how far it has answered, and its gaps. */
+/** What an owner's store holds about one {@link Source}: how far it has answered, and its gaps. */
 final class Heard {
   /** No earlier instance reads this node. */
   private final InstanceId first;
@@ -21,11 +27,13 @@ final class Heard {
    */
   private final Deque<Cursor> cursors = new ArrayDeque<>();
 
-  private GapRanges gaps = new GapRanges();
+  private final int[] nodes;
+  private final Map<Integer, GapRanges> gaps = new TreeMap<>();
 
-  Heard(InstanceId first) {
+  Heard(int[] nodes, InstanceId first) {
+    this.nodes = nodes;
     this.first = first;
-    cursors.add(new Cursor(Cursor.NO_MARK, first, -1));
+    cursors.add(new Cursor(Cursor.NO_MARK, first, Frontier.ofAll(nodes.length, -1)));
   }
 
   Cursor cursor() {
@@ -42,14 +50,34 @@ final class Heard {
     moveTo(new Cursor(mark, first, cursor().through()));
   }
 
-  /** The last epoch for which an instance has all that it needs of this node, or -1. */
-  long through(InstanceId instance) {
+  /** Goes back to the first instance for which a member was left out. */
+  void rewind() {
+    moveTo(new Cursor(cursor().mark(), cursor().endOfTheWhole(), cursor().through()));
+  }
+
+  /** The last epoch for which an instance has all that it needs of each node. */
+  Frontier through(InstanceId instance) {
     for (Cursor cursor : cursors) {
       if (instance.isBefore(cursor.end())) {
-        return cursor.through();
+        return cursor.leftOut().isEmpty() ? cursor.through() : withoutTheLeftOut(cursor, instance);
       }
     }
-    return -1;
+    return Frontier.NOTHING;
+  }
+
+  private Frontier withoutTheLeftOut(Cursor cursor, InstanceId instance) {
+    IntPredicate isIn =
+        node -> instance.isBefore(cursor.leftOut().getOrDefault(node, cursor.end()));
+    return Frontier.of(
+        nodes,
+        Arrays.stream(nodes)
+            .mapToLong(node -> isIn.test(node) ? cursor.through().at(node) : -1)
+            .toArray());
+  }
+
+  /** The first instance that has had no answer about some node. */
+  InstanceId firstIncomplete() {
+    return cursors.getLast().endOfTheWhole();
   }
 
   /** The first instance that has had no answer at all. */
@@ -57,21 +85,32 @@ final class Heard {
     return cursors.getLast().end();
   }
 
-  /** The first epoch that the instances before that one may still lack. */
+  /** The first epoch that the instances with answers may still lack. */
   long firstOwedEpoch() {
     return first.isBefore(firstUnanswered())
-        ? Epochs.plus(cursors.getLast().through(), 1)
+        ? Epochs.plus(cursors.getLast().through().least(), 1)
         : Epochs.FOREVER;
   }
 
   /** Returns whether any of it is new. */
   boolean add(Gap gap) {
-    return gaps.add(gap.from(), gap.to());
+    return gaps.computeIfAbsent(gap.node(), _ -> new GapRanges()).add(gap.from(), gap.to());
   }
 
-  /** The gaps that reach into a range of epochs, which is not empty. */
-  Map<Long, Long> gapsIn(long from, long to) {
-    return gaps.in(from, to);
+  /** What lies of its gaps in a range of epochs. */
+  List<Gap> gapsIn(long from, long to) {
+    if (gaps.isEmpty() || to < from) {
+      return List.of();
+    }
+    List<Gap> within = new ArrayList<>();
+    gaps.forEach(
+        (node, ranges) ->
+            ranges
+                .in(from, to)
+                .forEach(
+                    (start, last) ->
+                        within.add(new Gap(node, Math.max(start, from), Math.min(last, to)))));
+    return within;
   }
 
   void write(ByteWriter out) {
@@ -80,17 +119,43 @@ final class Heard {
     for (Cursor cursor : cursors.reversed()) {
       out.writeVarint(cursor.mark());
       InstanceKeys.write(out, cursor.end());
-      out.writeZigzag(cursor.through());
+      cursor.through().write(out);
+      if (nodes.length > 1) {
+        out.writeVarint(cursor.leftOut().size());
+        cursor
+            .leftOut()
+            .forEach(
+                (member, from) -> {
+                  out.writeVarint(member);
+                  InstanceKeys.write(out, from);
+                });
+      }
     }
-    gaps.write(out);
+    if (nodes.length == 1) {
+      gaps.getOrDefault(nodes[0], new GapRanges()).write(out);
+    } else {
+      out.writeVarint(gaps.size());
+      gaps.forEach(
+          (node, ranges) -> {
+            out.writeVarint(node);
+            ranges.write(out);
+          });
+    }
   }
 
-  static Heard read(ByteReader in) {
-    var heard = new Heard(InstanceKeys.read(in));
+  static Heard read(ByteReader in, int[] nodes) {
+    var heard = new Heard(nodes, InstanceKeys.read(in));
     for (int left = in.readCount(); left > 0; left--) {
-      heard.moveTo(new Cursor(in.readVarint(), InstanceKeys.read(in), in.readZigzag()));
+      Map<Integer, InstanceId> leftOut = new TreeMap<>();
+      heard.moveTo(new Cursor(in.readVarint(), InstanceKeys.read(in), Frontier.read(in), leftOut));
+      for (int members = nodes.length == 1 ? 0 : in.readCount(); members > 0; members--) {
+        leftOut.put(in.readInt(), InstanceKeys.read(in));
+      }
     }
-    heard.gaps = GapRanges.read(in);
+    for (int left = nodes.length == 1 ? 1 : in.readCount(); left > 0; left--) {
+      heard.gaps.put(nodes.length == 1 ? nodes[0] : in.readInt(), GapRanges.read(in));
+    }
+    heard.gaps.values().removeIf(ranges -> ranges.in(0, Epochs.FOREVER).isEmpty());
     return heard;
   }
 }

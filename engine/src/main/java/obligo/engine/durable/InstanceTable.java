@@ -2,8 +2,11 @@ package obligo.engine.durable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Table;
@@ -27,16 +30,18 @@ import org.jspecify.annotations.Nullable;
  * An owner's lasting instances, by {@link InstanceKeys}.
  *
  * <pre>
- * value = trigger index [is-folded [matches-then residual] match...]
+ * value = [step] trigger index [count id...] [is-folded [matches-then residual] match...]
+ * step  = instance template digest node floor nonce
  * match = slot node epoch value report                 the epoch counts from the instance's
  * </pre>
  *
  * <p>A trigger that is among the {@link SharedValues} has empty texts here, and {@code IS_LARGE} in
- * its index.
+ * its index. The ids are those of its steps, if the index has {@code HAS_STEPS}.
  */
 final class InstanceTable {
   private static final int USUAL_BYTES = 64;
   private static final long IS_LARGE = 1L << Integer.SIZE;
+  private static final long HAS_STEPS = IS_LARGE << 1;
 
   private final Tables tables;
   private final Plans plans;
@@ -61,25 +66,40 @@ final class InstanceTable {
     return slots.numberOf(lookup.name());
   }
 
-  Lookup lookupOf(RulePlan rule, int storedNumber) {
-    for (Lookup lookup : rule.lookups()) {
+  /**
+   * The lookup that a tag's slot names. Null if the tag is of another step that had the same id.
+   */
+  @Nullable Lookup lookupOfTag(StoredInstance instance, int slot) {
+    if (instance.step == null) {
+      return lookupOf(instance, slot);
+    }
+    return instance.step.nonce() == slot ? instance.step.lookup() : null;
+  }
+
+  private Lookup lookupOf(StoredInstance instance, int storedNumber) {
+    for (Lookup lookup : instance.lookups()) {
       if (lookup.name().equals(slots.get(storedNumber))) {
         return lookup;
       }
     }
     throw new IllegalStateException(
-        "A stored instance reads what " + rule.source().name() + " does not");
+        "A stored instance reads what " + instance.rule.source().name() + " does not");
   }
 
   StoredInstance create(InstanceId id, Event trigger, int index) {
-    return create(id, SharedValues.areLarge(trigger.texts()), () -> trigger, index);
+    return new StoredInstance(
+        id,
+        null,
+        versionOf(id),
+        ruleOf(id),
+        SharedValues.areLarge(trigger.texts()),
+        () -> trigger,
+        index);
   }
 
-  private StoredInstance create(
-      InstanceId id, boolean isLarge, Supplier<Event> trigger, int index) {
-    int version = versionOf(id);
-    RulePlan rule = plans.version(version).rule(id.rule());
-    return new StoredInstance(id, version, rule, isLarge, trigger, index);
+  boolean isEmpty() {
+    return Stream.of(Table.INSTANCES, Table.RELEASES)
+        .allMatch(table -> tables.scan(table, Keys.first(), Keys.end(), 1).isEmpty());
   }
 
   @Nullable StoredInstance get(InstanceId id) {
@@ -97,7 +117,7 @@ final class InstanceTable {
   void delete(StoredInstance instance) {
     byte[] key = InstanceKeys.of(instance.id);
     reports.keepOnly(new Matches(), instance, key);
-    delete(Table.INSTANCES, key, instance.id, instance.isLarge);
+    delete(Table.INSTANCES, key, instance.instance(), instance.isLarge);
   }
 
   /** The same for a row of any table that holds an instance. */
@@ -119,9 +139,9 @@ final class InstanceTable {
       out.writeBool(false);
     }
     for (int row = 0; row < matches.size(); row++) {
-      out.writeVarint(storedNumberOf(instance.rule.lookups().get(matches.obligation(row))));
+      out.writeVarint(storedNumberOf(instance.lookupOfMatch(row)));
       out.writeVarint(matches.node(row));
-      out.writeZigzag(matches.epoch(row) - instance.id.epoch());
+      out.writeZigzag(matches.epoch(row) - instance.instance().epoch());
       out.writeVarint(matches.value(row));
       matches.report(row).write(out);
     }
@@ -139,7 +159,7 @@ final class InstanceTable {
     tables.put(table, key, value.toByteArray());
     if (instance.isLarge) {
       largeTriggers.addUser(
-          nameOfTrigger(instance.id),
+          nameOfTrigger(instance.instance()),
           out -> codecOf(instance.version).writeEvent(instance.trigger(), out),
           table,
           key);
@@ -155,33 +175,67 @@ final class InstanceTable {
 
   private ByteWriter begin(StoredInstance instance) {
     var out = new ByteWriter(USUAL_BYTES);
+    if (instance.step != null) {
+      write(instance.step, instance.rule, out);
+    }
     Event trigger = instance.trigger();
     if (instance.isLarge) {
       trigger = new Event(trigger.type(), trigger.words(), SharedValues.emptied(trigger.texts()));
     }
     codecOf(instance.version).writeEvent(trigger, out);
-    out.writeVarint(instance.index + (instance.isLarge ? IS_LARGE : 0));
+    out.writeVarint(
+        instance.index
+            + (instance.isLarge ? IS_LARGE : 0)
+            + (instance.steps.isEmpty() ? 0 : HAS_STEPS));
+    if (!instance.steps.isEmpty()) {
+      out.writeVarint(instance.steps.size());
+      instance.steps.forEach(step -> InstanceKeys.write(out, step));
+    }
     return out;
   }
 
-  StoredInstance read(InstanceId id, ByteReader in) {
+  private void write(StoredInstance.Step step, RulePlan rule, ByteWriter out) {
+    InstanceKeys.write(out, step.instance());
+    out.writeVarint(storedNumberOf(step.lookup()));
+    out.writeRaw(Keys.ofDigest(step.key().high(), step.key().low()), 0, Keys.DIGEST_BYTES);
+    out.writeZigzag(StoredSteps.nodeOf(rule, step.lookup()));
+    out.writeVarint(step.floor());
+    out.writeVarint(step.nonce());
+  }
+
+  private StoredInstance.Step readStep(ByteReader in) {
+    InstanceId instance = InstanceKeys.read(in);
+    QueryName template = slots.get(in.readInt());
+    var digest = ByteBuffer.wrap(in.readRaw(Keys.DIGEST_BYTES));
+    return new StoredInstance.Step(
+        instance,
+        StoredSteps.lookupOf(ruleOf(instance), template, (int) in.readZigzag()),
+        new StoredInstance.Key(digest.getLong(), digest.getInt()),
+        in.readVarint(),
+        in.readInt());
+  }
+
+  StoredInstance read(InstanceId key, ByteReader in) {
+    StoredInstance.Step step = StepOrder.isStep(key) ? readStep(in) : null;
+    InstanceId id = step == null ? key : step.instance();
     BatchBytes codec = codecOf(versionOf(id));
-    Event trigger = codec.readEvent(in);
+    Event small = codec.readEvent(in);
     long index = in.readVarint();
-    StoredInstance instance =
-        index >= IS_LARGE
-            ? create(
-                id,
-                /* isLarge= */ true,
-                () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent),
-                (int) index)
-            : create(id, /* isLarge= */ false, () -> trigger, (int) index);
+    boolean isLarge = (index & IS_LARGE) != 0;
+    Supplier<Event> trigger =
+        isLarge ? () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent) : () -> small;
+    var instance =
+        new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, (int) index);
+    if ((index & HAS_STEPS) != 0) {
+      instance.steps =
+          IntStream.range(0, in.readCount()).mapToObj(_ -> InstanceKeys.read(in)).toList();
+    }
     if (in.hasMore() && in.readBool()) {
       instance.matchesAfterFolding = in.readInt();
       instance.residual = ResidualCodec.read(in, instance.rule);
     }
     while (in.hasMore()) {
-      int slot = lookupOf(instance.rule, in.readInt()).slot();
+      int slot = lookupOf(instance, in.readInt()).slot();
       reports.addMatch(
           instance,
           slot,
@@ -191,6 +245,10 @@ final class InstanceTable {
           Values.read(in));
     }
     return instance;
+  }
+
+  private RulePlan ruleOf(InstanceId id) {
+    return plans.version(versionOf(id)).rule(id.rule());
   }
 
   private int versionOf(InstanceId id) {

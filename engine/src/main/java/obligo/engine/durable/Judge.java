@@ -1,13 +1,15 @@
 package obligo.engine.durable;
 
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2IntArrayMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import obligo.engine.owner.AskedBatch;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import obligo.engine.rules.Plans;
 import obligo.language.Abandonments;
 import obligo.logic.Evaluator;
@@ -16,69 +18,94 @@ import obligo.logic.Forecast;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
 import obligo.model.Epochs;
-import obligo.model.Event;
+import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.planner.Lookup;
 import obligo.planner.Need;
-import obligo.planner.Query;
-import obligo.protocol.Matches;
+import obligo.planner.RulePlan;
+import obligo.protocol.InstanceId;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Judges a stored instance by its matches and the cursors, and sets its deadlines if it stays open.
- */
+/** Judges a stored instance. It then sets its deadlines and writes its rows, or deletes them. */
 final class Judge {
   /** An instance is folded once it has so many matches, and then whenever they have doubled. */
   private static final int LEAST_MATCHES_TO_FOLD = 16;
 
-  record Decision(Verdict verdict, String reason) {}
+  record Decision(Verdict verdict, Evidence evidence) {}
 
   private final int owner;
   private final Plans plans;
-  private final LargeReports reports;
-  private final AskedNodes nodes;
+  private final InstanceTable instances;
+  private final StoredSteps steps;
   private final Deadlines deadlines;
   private final Evaluator evaluator = new Evaluator();
+  private final StoredFacts known;
   private final Facts facts;
 
-  /** The nodes that the instance in hand waits for, each with the last epoch that it needs. */
-  private final Int2LongMap awaited = new Int2LongArrayMap();
-
-  /** By slot and node, the last value of its states, which are off at first. */
-  private final Long2IntMap states = new Long2IntArrayMap();
-
-  Judge(DurableContext context, InstanceTable instances, AskedNodes nodes, Deadlines deadlines) {
-    reports = instances.reports();
+  Judge(
+      DurableContext context,
+      InstanceTable instances,
+      AskedSources sources,
+      StoredSteps steps,
+      Deadlines deadlines) {
     owner = context.node();
     plans = context.plans();
-    this.nodes = nodes;
+    this.instances = instances;
+    this.steps = steps;
     this.deadlines = deadlines;
-    facts = new Facts(plans.cache().pastEpochs());
+    known = new StoredFacts(context, instances.reports(), sources, steps.forerunners());
+    facts = known.facts;
   }
 
-  /** Returns null if the instance stays open. It may then have been folded. */
+  /** Returns null if the instance stays open. */
   @Nullable Decision judge(StoredInstance instance) {
+    Map<StoredSteps.Subject, StoredInstance> ownSteps =
+        instance.rule.steps().isEmpty() ? Map.of() : steps.of(instance);
+    Decision decision = decide(instance, ownSteps);
+    if (decision != null) {
+      ownSteps.values().forEach(steps::end);
+      steps.end(instance);
+    } else {
+      foldIfLarge(instance);
+      write(instance, ownSteps.values());
+    }
+    return decision;
+  }
+
+  private @Nullable Decision decide(
+      StoredInstance instance, Map<StoredSteps.Subject, StoredInstance> ownSteps) {
     if (plans.isAbandoned(instance.version, instance.id.rule())) {
-      return new Decision(Verdict.UNDECIDED, Abandonments.REASON);
+      return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
     long epoch = instance.id.epoch();
-    long lastChance = plans.lastChance(instance.version, instance.id.rule());
-    gatherFacts(instance, lastChance);
+    RulePlan rule =
+        gatherFacts(
+            instance,
+            subject ->
+                ownSteps.computeIfAbsent(
+                    subject, _ -> steps.add(instance, subject, ownSteps.values())));
     Forecast forecast = evaluator.forecast(instance.formula(), epoch, facts);
+    Verdict verdict = forecast.verdict();
     if (forecast.isProved()) {
-      return new Decision(forecast.verdict(), reasonOf(instance, forecast.verdict()));
-    } else if (awaited.isEmpty() && lastChance == Epochs.FOREVER) {
+      return decision(
+          instance,
+          verdict,
+          verdict == Verdict.MET
+              ? ""
+              : plans
+                  .version(instance.version)
+                  .reason(rule, instance.formula(), epoch, facts, verdict));
+    } else if (known.awaited.isEmpty() && lastChanceOf(instance) == Epochs.FOREVER) {
       throw new IllegalStateException(
           "All is answered for " + instance.id + ", yet it has no verdict");
-    } else if (awaited.isEmpty()) {
-      return new Decision(Verdict.UNDECIDED, Plans.RULE_ENDED);
+    } else if (known.awaited.isEmpty()) {
+      return decision(instance, Verdict.UNDECIDED, Plans.RULE_ENDED);
     }
     setDeadlines(instance, forecast.due());
-    if (instance.matches.size()
-        >= Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
-      fold(instance);
-    }
     return null;
+  }
+
+  private static Decision decision(StoredInstance instance, Verdict verdict, String reason) {
+    return new Decision(verdict, new Evidence(instance.trigger(), reason));
   }
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */
@@ -87,124 +114,109 @@ final class Judge {
       return Optional.empty();
     }
     long epoch = instance.id.epoch();
-    gatherFacts(instance, plans.lastChance(instance.version, instance.id.rule()));
-    return awaited.isEmpty() || evaluator.forecast(instance.formula(), epoch, facts).isProved()
+    var _ = gatherFacts(instance, steps.of(instance)::get);
+    return known.awaited.isEmpty()
+            || evaluator.forecast(instance.formula(), epoch, facts).isProved()
         ? Optional.empty()
         : Optional.of(Residual.of(instance.formula(), epoch, facts).formula());
   }
 
-  private void gatherFacts(StoredInstance instance, long lastChance) {
-    instance.rule.begin(facts, instance.trigger(), owner, instance.id.epoch(), instance.index);
-    awaited.clear();
-    instance.rule.lookups().forEach(lookup -> addCursors(instance, lookup, lastChance));
-    addMatches(instance, lastChance);
-  }
-
-  private String reasonOf(StoredInstance instance, Verdict verdict) {
-    return verdict == Verdict.MET
-        ? ""
-        : plans
-            .version(instance.version)
-            .reason(instance.rule, instance.formula(), instance.id.epoch(), facts, verdict);
-  }
-
-  private void addCursors(StoredInstance instance, Lookup lookup, long lastChance) {
-    List<Integer> place = instance.nodesOf(lookup, owner);
-    long from = instance.from(lookup);
-    long to = Math.min(instance.to(lookup), lastChance);
-    long furthest = place.isEmpty() ? Epochs.FOREVER : -1;
-    for (int node : place) {
-      furthest = Math.max(furthest, Math.min(to, nodes.heard(node).through(instance.id)));
-    }
-    facts.heard(lookup.slot(), furthest);
-    for (int node : place) {
-      long through = Math.min(to, nodes.heard(node).through(instance.id));
-      if (through < furthest) {
-        facts.late(lookup.slot(), node, through);
-      }
-      if (from <= through && lookup.query() instanceof Query.Events) {
-        nodes
-            .heard(node)
-            .gapsIn(from, through)
-            .forEach(
-                (first, last) -> facts.gap(lookup.slot(), node, first, Math.min(last, through)));
-      }
-      if (through < to && !instance.isSatisfied(lookup, lastChance)) {
-        awaited.mergeLong(node, to, Math::max);
+  /** Returns its plan, with a lookup for each step that its matches call for. */
+  private RulePlan gatherFacts(
+      StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
+    known.begin(instance, owner, lastChanceOf(instance));
+    RulePlan rule = instance.rule;
+    for (int slot = rule.lookups().size();
+        slot < (rule = rule.following(facts)).lookups().size(); ) {
+      for (; slot < rule.lookups().size(); slot++) {
+        StoredInstance step = stepOf.apply(steps.subjectOf(instance, rule.lookups().get(slot)));
+        if (step != null) {
+          known.addStep(step, slot);
+        }
       }
     }
+    return rule;
   }
 
-  private void addMatches(StoredInstance instance, long lastChance) {
-    Matches matches = instance.matches;
-    states.clear();
-    for (int row = 0; row < matches.size(); row++) {
-      int slot = matches.obligation(row);
-      if (matches.epoch(row) > lastChance) {
-        continue;
-      }
-      if (instance.rule.lookups().get(slot).query() instanceof Query.Events query) {
-        addEvents(instance, row, slot, query);
-      } else {
-        int value = (int) matches.value(row);
-        int was = states.put(slotAndNode(matches, row), value);
-        AskedBatch.copyChange(facts, slot, matches.node(row), matches.epoch(row), was, value);
-      }
-    }
-  }
-
-  private void addEvents(StoredInstance instance, int row, int slot, Query.Events query) {
-    Matches matches = instance.matches;
-    if (query.reportsEvents()) {
-      Event event = query.eventOf(reports.reportOf(instance, row, query));
-      facts.event(slot, matches.node(row), matches.epoch(row), (int) matches.value(row), event);
-    } else {
-      facts.match(slot, matches.node(row), matches.epoch(row), matches.value(row));
-    }
-  }
-
-  private static long slotAndNode(Matches matches, int row) {
-    return (long) matches.obligation(row) << Integer.SIZE | matches.node(row);
+  private long lastChanceOf(StoredInstance instance) {
+    return plans.lastChance(instance.version, instance.id.rule());
   }
 
   private void setDeadlines(StoredInstance instance, long due) {
     long[] epochs =
-        awaited.keySet().intStream().anyMatch(node -> nodes.heard(node).through(instance.id) >= due)
+        known.hasNewSteps
+                || known.awaited.stream()
+                    .anyMatch(each -> each.source().heard().through(each.row().id).most() >= due)
             ? evaluator.wakeEpochs(instance.formula(), instance.id.epoch(), facts)
             : new long[] {due};
-    awaited.forEach(
-        (node, to) -> {
-          var cursor = nodes.heard(node).cursor();
-          long next =
-              Arrays.stream(epochs).filter(each -> each > cursor.through()).reduce(to, Math::min);
-          // One that the cursor does not include is judged when it does.
-          if (next < Epochs.FOREVER && instance.id.isBefore(cursor.end())) {
-            deadlines.add(node, next, instance.id);
-          }
-        });
+    for (StoredFacts.Awaited each : known.awaited) {
+      long to = lastNeededOf(each.source());
+      LongUnaryOperator next =
+          through -> Arrays.stream(epochs).filter(epoch -> epoch > through).reduce(to, Math::min);
+      AskedRows.Row early = steps.forerunners().of(each.row().id);
+      if (early != null) {
+        steps
+            .forerunners()
+            .sleep(each.row().id, Math.min(each.to(), next.applyAsLong(early.through().least())));
+      } else if (each.row().id.isBefore(each.source().heard().cursor().end())) {
+        // One that the cursor does not include is judged when it does.
+        deadlines.add(
+            each.source(), each.lookup().need().compareTo(Need.NODES) >= 0, next, instance.id);
+      }
+    }
   }
 
-  private void fold(StoredInstance instance) {
+  private long lastNeededOf(AskedSource source) {
+    long last = -1;
+    for (int at = 0; at < known.awaited.size() && last < Epochs.FOREVER; at++) {
+      StoredFacts.Awaited each = known.awaited.get(at);
+      last = each.source().equals(source) ? Math.max(last, each.to()) : last;
+    }
+    return last;
+  }
+
+  private void foldIfLarge(StoredInstance instance) {
+    if (matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
+      return;
+    }
     instance.residual = Residual.of(instance.formula(), instance.id.epoch(), facts);
     long[] keepFrom = instance.residual.keepFrom(facts);
-    Matches all = instance.matches;
-    instance.matches = new Matches();
-    Long2IntMap inForce = new Long2IntArrayMap();
-    for (int row = 0; row < all.size(); row++) {
-      int slot = all.obligation(row);
-      if (all.epoch(row) < keepFrom[slot]
-          && instance.rule.lookups().get(slot).query() instanceof Query.States) {
-        inForce.put(slotAndNode(all, row), row);
-      }
+    instance.dropMatches(slot -> keepFrom[slot]);
+    known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
+    instance.matchesAfterFolding = matchesOf(instance);
+  }
+
+  private int matchesOf(StoredInstance instance) {
+    int matches = instance.matches.size();
+    for (StoredFacts.Answering step : known.steps) {
+      matches += step.row().matches.size();
     }
-    for (int row = 0; row < all.size(); row++) {
-      int slot = all.obligation(row);
-      if (all.epoch(row) >= keepFrom[slot]
-          || inForce.getOrDefault(slotAndNode(all, row), -1) == row
-          || instance.rule.lookups().get(slot).need() == Need.ANY) {
-        instance.matches.add(slot, all.node(row), all.epoch(row), all.value(row), all.report(row));
+    return matches;
+  }
+
+  /** A step goes once no match calls for it. */
+  private void write(StoredInstance instance, Collection<StoredInstance> ownSteps) {
+    if (!ownSteps.isEmpty()) {
+      Set<StoredInstance> calledFor =
+          known.steps.stream().map(StoredFacts.Answering::row).collect(Collectors.toSet());
+      List<InstanceId> kept = new ArrayList<>();
+      for (StoredInstance step : ownSteps) {
+        if (known.mayLackCauses || calledFor.contains(step)) {
+          kept.add(step.id);
+          writeIfChanged(step);
+        } else {
+          steps.end(step);
+        }
       }
+      instance.isChanged |= !kept.equals(instance.steps);
+      instance.steps = kept;
     }
-    instance.matchesAfterFolding = instance.matches.size();
+    writeIfChanged(instance);
+  }
+
+  private void writeIfChanged(StoredInstance row) {
+    if (row.isChanged) {
+      instances.put(row);
+    }
   }
 }

@@ -4,17 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import obligo.engine.rules.Plans;
-import obligo.language.Place;
-import obligo.planner.Lookup;
 import obligo.planner.RulePlan;
 
-/**
- * Says which rules' instances go to the store: those that can stay open for twice the age at which
- * they are copied, and that read events and states at places of few nodes that the trigger names.
- */
+/** Says which rules are lasting: those that can stay open for twice the age of copying. */
 final class LastingRules {
-  /** Each member of a place keeps a row for each obligation. */
-  private static final int MOST_NODES_OF_A_PLACE = 8;
 
   private final Plans plans;
   private final long ageEpochs;
@@ -30,15 +23,7 @@ final class LastingRules {
   }
 
   static boolean isLasting(RulePlan rule, long ageEpochs) {
-    boolean isLong = false;
-    for (Lookup lookup : rule.lookups()) {
-      if ((lookup.place() instanceof Place.Named named
-          && named.members().size() > MOST_NODES_OF_A_PLACE)) {
-        return false;
-      }
-      isLong |= lookup.last() >= 2 * ageEpochs;
-    }
-    return isLong && rule.steps().isEmpty();
+    return Plans.allLookups(rule).anyMatch(lookup -> lookup.last() >= 2 * ageEpochs);
   }
 
   /** The same for a rule's number in the version that is in force at an epoch. */

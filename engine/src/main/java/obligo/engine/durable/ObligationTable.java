@@ -33,9 +33,9 @@ final class ObligationTable {
     void accept(byte[] key, StoredObligation obligation, IntList positions);
   }
 
-  /** Takes a row about a state, with the digest of its key. */
-  interface StateVisitor {
-    void accept(StoredObligation obligation, long keyHigh, int keyLow);
+  /** Takes a row, with the digest of the key that it asks about. */
+  interface KeyVisitor {
+    void accept(byte[] key, StoredObligation obligation, long keyHigh, int keyLow);
   }
 
   private final Tables tables;
@@ -46,6 +46,7 @@ final class ObligationTable {
   private Table swept = Table.OBLIGATIONS;
   private byte[] sweepFrom = Keys.first();
   private long owedToTheSweep;
+  private int tablesToSweep;
 
   ObligationTable(Tables tables, StoredQuestions questions, KeyDigest digest) {
     this.tables = tables;
@@ -64,13 +65,17 @@ final class ObligationTable {
     Progress.ACCOUNT.put(tables, owner, account::write);
   }
 
+  /** The index or the state that a query reads. */
+  static QueryName subjectOf(Query query) {
+    return query instanceof Query.Events events ? events.index().name() : query.name();
+  }
+
   /** The key of each row of a batch. */
   private byte[][] keys(int owner, Obligations batch, List<Tag> tags) {
     int[] numbers = numbersOf(batch);
     byte[][] keys = new byte[batch.size()][];
     for (int row = 0; row < keys.length; row++) {
-      Query query = questions.query(numbers[batch.question(row)]);
-      QueryName asked = query instanceof Query.Events events ? events.index().name() : query.name();
+      QueryName asked = subjectOf(questions.query(numbers[batch.question(row)]));
       byte[] prefix = StoredObligation.prefix(asked, batch.keyHigh(row), batch.keyLow(row));
       keys[row] = StoredObligation.key(prefix, owner, tags.get(row));
     }
@@ -158,24 +163,25 @@ final class ObligationTable {
       }
       read += Math.max(1, rows.size());
     }
-    owedToTheSweep++; // So the last rows go too, when no more are added.
+
     return read;
   }
 
-  /** Visits the living rows about one key of a state, and returns how many it read. */
-  int visit(Query.States state, long keyHigh, int keyLow, StateVisitor visitor) {
-    if (!tables.mayHave(Table.STATE_OBLIGATIONS, StoredObligation.digest(state.name(), keyHigh))) {
+  /** Visits the living rows about one key of a query's subject, and returns how many it read. */
+  int visit(Query query, long keyHigh, int keyLow, KeyVisitor visitor) {
+    Table table = tableOf(query);
+    QueryName subject = subjectOf(query);
+    if (!tables.mayHave(table, StoredObligation.digest(subject, keyHigh))) {
       return 0;
     }
-    byte[] prefix = StoredObligation.prefix(state.name(), keyHigh, keyLow);
-    List<Row> rows =
-        tables.scan(Table.STATE_OBLIGATIONS, prefix, Keys.endOf(prefix), Integer.MAX_VALUE);
-    rows.forEach(row -> visit(state, row, visitor));
+    byte[] prefix = StoredObligation.prefix(subject, keyHigh, keyLow);
+    List<Row> rows = tables.scan(table, prefix, Keys.endOf(prefix), Integer.MAX_VALUE);
+    rows.forEach(row -> visit(subject, row, visitor));
     return Math.max(1, rows.size());
   }
 
-  /** The same for all its keys. A feed includes only rows that have been saved. */
-  int visitAll(Query.States state, StateVisitor visitor) {
+  /** The same for all keys of a state. A feed includes only rows that have been saved. */
+  int visitAll(Query.States state, KeyVisitor visitor) {
     int read = 0;
     for (byte[] from = Keys.first(); ; ) {
       List<Row> rows = tables.scanSaved(Table.STATE_OBLIGATIONS, from, Keys.end(), ROWS_A_SWEEP);
@@ -185,7 +191,7 @@ final class ObligationTable {
                 ? tables.get(Table.STATE_OBLIGATIONS, row.key())
                 : row.value();
         if (value != null) {
-          visit(state, new Row(row.key(), value), visitor);
+          visit(state.name(), new Row(row.key(), value), visitor);
         }
       }
       read += rows.size();
@@ -196,23 +202,33 @@ final class ObligationTable {
     }
   }
 
-  private void visit(Query.States state, Row row, StateVisitor visitor) {
+  private void visit(QueryName subject, Row row, KeyVisitor visitor) {
     StoredObligation obligation = StoredObligation.of(row);
-    if (!isDead(obligation) && questions.query(obligation.question()).name().equals(state.name())) {
+    if (!isDead(obligation) && subjectOf(questions.query(obligation.question())).equals(subject)) {
       // A digest is mixed with a name in a way that undoes itself.
       var stored = ByteBuffer.wrap(row.key());
       var key =
-          ByteBuffer.wrap(StoredObligation.prefix(state.name(), stored.getLong(), stored.getInt()));
-      visitor.accept(obligation, key.getLong(), key.getInt());
+          ByteBuffer.wrap(StoredObligation.prefix(subject, stored.getLong(), stored.getInt()));
+      visitor.accept(row.key(), obligation, key.getLong(), key.getInt());
     }
+  }
+
+  /** Each epoch earns the sweep a row, so the last rows go too, when no more are added. */
+  void noteEpoch() {
+    owedToTheSweep++;
+  }
+
+  /** Has the sweep go through both tables, whatever it is owed. */
+  void sweepAll() {
+    tablesToSweep = 3;
   }
 
   /** Deletes some rows whose windows have passed, if that is due. Returns how many it read. */
   int sweep() {
-    if (owedToTheSweep < ROWS_A_SWEEP) {
+    if (owedToTheSweep < ROWS_A_SWEEP && tablesToSweep == 0) {
       return 0;
     }
-    owedToTheSweep -= ROWS_A_SWEEP;
+    owedToTheSweep = Math.max(0, owedToTheSweep - ROWS_A_SWEEP);
     List<Row> rows = tables.scanSaved(swept, sweepFrom, Keys.end(), ROWS_A_SWEEP);
     for (Row row : rows) {
       if (isDead(StoredObligation.of(row)) && !tables.isChanged(swept, row.key())) {
@@ -223,6 +239,7 @@ final class ObligationTable {
       sweepFrom = Keys.after(rows.getLast().key());
     } else {
       sweepFrom = Keys.first();
+      tablesToSweep = Math.max(0, tablesToSweep - 1);
       swept =
           swept == Table.OBLIGATIONS && !questions.states().isEmpty()
               ? Table.STATE_OBLIGATIONS
@@ -232,9 +249,11 @@ final class ObligationTable {
   }
 
   private Table tableOf(int question) {
-    return questions.query(question) instanceof Query.States
-        ? Table.STATE_OBLIGATIONS
-        : Table.OBLIGATIONS;
+    return tableOf(questions.query(question));
+  }
+
+  private static Table tableOf(Query query) {
+    return query instanceof Query.States ? Table.STATE_OBLIGATIONS : Table.OBLIGATIONS;
   }
 
   private int[] numbersOf(Obligations batch) {
@@ -243,6 +262,7 @@ final class ObligationTable {
 
   private boolean isDead(StoredObligation obligation) {
     Account account = account(obligation.owner());
-    return obligation.generation() != account.generation() || obligation.to() <= account.saved();
+    return obligation.generation() != account.generation()
+        || obligation.to() <= account.saved().least();
   }
 }

@@ -1,84 +1,210 @@
 package obligo.engine.durable;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import obligo.protocol.Answerer;
-import obligo.protocol.Answers;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import obligo.model.Epochs;
+import obligo.planner.Values;
+import obligo.protocol.Frontier;
+import obligo.protocol.Gap;
+import obligo.protocol.InstanceId;
+import obligo.protocol.Lasting.Tag;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 
-/** Has the node's ordinary settler search the epochs that a lasting batch came too late for. */
-final class PastSearch implements Answerer.Reply {
-  private final IntArrayList rows = new IntArrayList();
-  private final List<Answers> answers = new ArrayList<>();
-  private Runnable whenCancelled = () -> {};
-  private boolean isCancelled;
+/**
+ * Brings a stored batch up to its feed. Ordinary obligations search the epochs that it came too
+ * late for. The feed goes on meanwhile, and what it finds for the batch waits here.
+ *
+ * <p>A group is asked through the hubs. Those need not tell exactly how far a member has come that
+ * is closed or out of step, so such a one is asked by itself. If it does not answer then, it is
+ * away, and the batch goes on without it.
+ */
+final class PastSearch {
+  private static final int PATIENCE_WITH_HUBS_MS = 700;
+  private static final int PATIENCE_WITH_MEMBERS_MS = 1_500;
 
-  PastSearch(Feed.Stored stored, long through, Answerer settler) {
-    Obligations batch = stored.batch().obligations();
-    var past = new Obligations(batch.nodes());
-    batch.questions().forEach(past::number);
-    for (int row = 0; row < batch.size(); row++) {
-      long from = from(stored, row, through);
-      if (from <= through) {
-        rows.add(row);
-        past.add(
-            batch.question(row),
-            batch.keyHigh(row),
-            batch.keyLow(row),
-            batch.arguments(row),
-            from,
-            Math.min(batch.to(row), through));
+  private final DurableContext context;
+  private final Feed.Stored stored;
+  private final int[] nodes;
+  private final Frontier upTo;
+  private final Set<Integer> leftOut;
+  private final Leg ofAll;
+  private final Map<Integer, Leg> ofOne = new TreeMap<>();
+  private final List<Feed.Found> later = new ArrayList<>();
+  private long patientUntilMs = Long.MAX_VALUE;
+
+  /** {@code leftOut} is the feed's own set, which may grow. */
+  PastSearch(
+      DurableContext context,
+      Feed.Stored stored,
+      int[] nodes,
+      Frontier upTo,
+      Set<Integer> leftOut) {
+    this.leftOut = leftOut;
+    this.context = context;
+    this.stored = stored;
+    this.nodes = nodes;
+    this.upTo = upTo;
+    ofAll =
+        new Leg(
+            nodes,
+            Arrays.stream(nodes)
+                .mapToLong(upTo::at)
+                .filter(epoch -> epoch < Epochs.FOREVER)
+                .max()
+                .orElse(-1));
+    Arrays.stream(nodes).filter(node -> upTo.at(node) == Epochs.FOREVER).forEach(this::askAlone);
+  }
+
+  int size() {
+    return stored.keys().size();
+  }
+
+  long mark() {
+    return stored.mark();
+  }
+
+  /** The instance after the batch's last. */
+  InstanceId end() {
+    return stored.batch().tags().getLast().instance().next();
+  }
+
+  /** The feed must have come so far before it includes the batch. */
+  Frontier upTo() {
+    return upTo;
+  }
+
+  /** Asks whom it must, and returns whether all have answered. */
+  boolean advance(long nowMs) {
+    if (ofAll.asked.hasAnswers()) {
+      patientUntilMs = Math.min(patientUntilMs, nowMs + PATIENCE_WITH_HUBS_MS);
+    }
+    if (nowMs >= patientUntilMs && nodes.length > 1) {
+      Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)).forEach(this::askAlone);
+    }
+    return Arrays.stream(nodes).allMatch(this::isAnsweredBy);
+  }
+
+  /** An owner that has had answers about a member could not tell them from later repeats. */
+  List<Integer> absent(long nowMs) {
+    return nodes.length == 1
+            || stored.batch().isRepeated()
+            || nowMs - PATIENCE_WITH_MEMBERS_MS < patientUntilMs
+        ? List.of()
+        : Arrays.stream(nodes).filter(node -> !isAnsweredBy(node)).boxed().toList();
+  }
+
+  InstanceId first() {
+    return stored.batch().tags().getFirst().instance();
+  }
+
+  private boolean isAnsweredBy(int node) {
+    return leftOut.contains(node) || legOf(node).asked.areAnsweredBy(node, upTo.at(node));
+  }
+
+  private void askAlone(int node) {
+    ofOne.computeIfAbsent(node, _ -> new Leg(new int[] {node}, upTo.at(node)));
+  }
+
+  private Leg legOf(int node) {
+    return ofOne.getOrDefault(node, ofAll);
+  }
+
+  private Stream<Leg> legs() {
+    return Stream.concat(Stream.of(ofAll), ofOne.values().stream());
+  }
+
+  /** Keeps what the feed has found, unless the search will find it too. */
+  void hold(Feed.Found found) {
+    if (found.epoch() > upTo.at(found.node())) {
+      later.add(found);
+    }
+  }
+
+  int held() {
+    return later.size();
+  }
+
+  /** Gives all the batch's matches, once all have answered. */
+  void forEach(Consumer<Feed.Found> taker) {
+    // A state is off unless an answer says otherwise, but the owner may know better.
+    for (int row = 0; row < size() && stored.batch().isRepeated(); row++) {
+      for (int node : stored.isAboutAState().test(row) ? nodes : new int[0]) {
+        if (from(row) <= upTo.at(node)) {
+          Tag tag = stored.batch().tags().get(row);
+          taker.accept(new Feed.Found(tag, node, from(row), Matches.OFF, Values.NONE, null));
+        }
       }
     }
-    if (!rows.isEmpty()) {
-      settler.accept(past, -1, this);
-    }
+    legs()
+        .forEach(
+            leg ->
+                leg.forEach(
+                    found -> {
+                      if (found.epoch() <= upTo.at(found.node())
+                          && legOf(found.node()).equals(leg)) {
+                        taker.accept(found);
+                      }
+                    }));
+    later.forEach(taker);
   }
 
-  /** A row about a state needs the value as of now, since it will hear only of changes. */
-  static long from(Feed.Stored stored, int row, long through) {
-    long from = stored.batch().obligations().from(row);
-    return stored.isAboutAState().test(row) ? Math.clamp(through, 0, from) : from;
-  }
-
-  boolean isOver() {
-    return rows.isEmpty() || (!answers.isEmpty() && answers.getLast().isLast());
-  }
-
-  List<Answers> answers() {
-    return answers;
-  }
-
-  /** The row of the lasting batch that an answer's obligation stands for. */
-  int rowOf(int obligation) {
-    return rows.getInt(obligation);
+  List<Gap> gaps() {
+    return legs().flatMap(leg -> leg.asked.gaps().stream()).toList();
   }
 
   void cancel() {
-    if (!isOver()) {
-      isCancelled = true;
-      whenCancelled.run();
+    legs().forEach(leg -> leg.asked.cancel());
+  }
+
+  /** A row about a state needs the value as of now, since it will hear only of changes. */
+  private long from(int row) {
+    long from = stored.batch().obligations().from(row);
+    return stored.isAboutAState().test(row) ? Math.clamp(upTo.least(), 0, from) : from;
+  }
+
+  /** The batch's rows, as one place is asked them. */
+  private final class Leg {
+    private final AskedRows asked;
+    private final Int2ObjectMap<AskedRows.Row> rows = new Int2ObjectLinkedOpenHashMap<>();
+
+    Leg(int[] place, long last) {
+      asked = new AskedRows(context, place);
+      Obligations batch = stored.batch().obligations();
+      for (int row = 0; row < batch.size(); row++) {
+        if (from(row) <= last) {
+          rows.put(
+              row,
+              asked.add(
+                  batch.questions().get(batch.question(row)),
+                  batch.keyHigh(row),
+                  batch.keyLow(row),
+                  batch.arguments(row),
+                  from(row),
+                  Math.min(batch.to(row), last)));
+        }
+      }
+      asked.ask(/* isUrgent= */ false);
     }
-  }
 
-  @Override
-  public void send(Answers next) {
-    answers.add(next);
-  }
-
-  @Override
-  public boolean hasCredit() {
-    return true;
-  }
-
-  @Override
-  public boolean isCancelled() {
-    return isCancelled;
-  }
-
-  @Override
-  public void onCancel(Runnable action) {
-    whenCancelled = action;
+    void forEach(Consumer<Feed.Found> taker) {
+      rows.forEach(
+          (row, answered) -> {
+            boolean needsOne = stored.batch().obligations().needsAny(row);
+            Feed.Found.forEachIn(
+                answered.matches(),
+                stored.batch().tags().get(row),
+                needsOne ? stored.keys().get(row) : null,
+                taker);
+          });
+    }
   }
 }

@@ -23,10 +23,10 @@ enum Progress {
   /** The {@link Names} of questions. */
   QUESTION('q'),
 
-  /** By node: what has been {@link Heard}. */
+  /** By {@link Source}: what has been {@link Heard}. */
   HEARD('h'),
 
-  /** By node: an {@link Account}. */
+  /** By node, or by the number that the {@link Keepers} give: an {@link Account}. */
   ACCOUNT('a'),
   /** The {@link Names} of the indexes whose events are filed. */
   INDEX('i'),
@@ -41,7 +41,17 @@ enum Progress {
   /** {@link LargeReports}. */
   REPORT('p'),
   /** Events of the {@link EventTable} that are {@link SharedValues}, by epoch and position. */
-  EVENT('e');
+  EVENT('e'),
+  /** The {@link Names} of the shares that this owner asks about. */
+  SHARE('k'),
+  /** Those of the owners and shares that its {@link Keepers} have accounts for. */
+  CLIENT('o'),
+  /** Those of the questions that they have been asked, each with its share. */
+  SUBJECT('u'),
+  /** The {@link Intake}. */
+  INTAKE('b'),
+  /** The {@link StepOrder}. */
+  STEPS('n');
 
   private final byte letter;
 
@@ -56,11 +66,20 @@ enum Progress {
   }
 
   void put(Tables tables, int number, Consumer<ByteWriter> fields) {
-    ByteWriter key = beginKey();
-    Keys.writeNumber(key, number);
+
     var value = new ByteWriter();
     fields.accept(value);
-    tables.put(Table.PROGRESS, key.toByteArray(), value.toByteArray());
+    tables.put(Table.PROGRESS, keyOf(number), value.toByteArray());
+  }
+
+  void delete(Tables tables, int number) {
+    tables.delete(Table.PROGRESS, keyOf(number));
+  }
+
+  private byte[] keyOf(int number) {
+    ByteWriter key = beginKey();
+    Keys.writeNumber(key, number);
+    return key.toByteArray();
   }
 
   /** Gives the value and the number of each row, in order. */

@@ -2,7 +2,9 @@ package obligo.engine.durable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.Recollection;
@@ -14,7 +16,7 @@ import obligo.planner.Query;
 import obligo.protocol.InstanceId;
 
 /** Reads one stored instance for an explanation, and changes nothing. */
-record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes) {
+record Recall(DurableContext context, InstanceTable instances, AskedSources sources, Judge judge) {
   /** The rows must have all that the cursors say. Empty if no such row is open. */
   Optional<Recollection.Row> rowOf(String rule, long epoch, int index) {
     var version = context.plans().rulebook().inForceAt(epoch);
@@ -25,9 +27,7 @@ record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes)
     if (instance == null) {
       return Optional.empty();
     }
-    return new Judge(context, instances, nodes, new Deadlines(context.tables()))
-        .leftOf(instance)
-        .map(left -> rowOf(version.ruleSet(), instance, left));
+    return judge.leftOf(instance).map(left -> rowOf(version.ruleSet(), instance, left));
   }
 
   /**
@@ -37,7 +37,8 @@ record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes)
     for (long low = 0, high = index; low <= high; ) {
       long middle = (low + high) / 2;
       List<StoredInstance> next =
-          instances.scan(new InstanceId(epoch, (int) middle, 0), InstanceId.firstOf(epoch + 1), 1);
+          instances.scan(
+              new InstanceId(epoch, (int) middle, 0), StepOrder.afterInstancesOf(epoch), 1);
       if (next.isEmpty() || next.getFirst().index > index) {
         high = middle - 1;
       } else if (next.getFirst().index < index) {
@@ -49,6 +50,17 @@ record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes)
     return -1;
   }
 
+  private static Recollection.Answered answerOf(
+      StoredInstance instance, Lookup lookup, Heard heard, int node, boolean isSilence) {
+    long through = Math.min(instance.to(lookup), heard.through(instance.id).at(node));
+    List<Span> gaps =
+        heard.gapsIn(instance.from(lookup), through).stream()
+            .filter(gap -> gap.node() == node && lookup.query() instanceof Query.Events)
+            .map(gap -> new Span(gap.from(), gap.to()))
+            .toList();
+    return new Recollection.Answered(lookup.slot(), node, through, isSilence, gaps);
+  }
+
   private Recollection.Row rowOf(RuleSet version, StoredInstance instance, Formula left) {
     List<Recollection.Answered> answers = new ArrayList<>();
     for (Lookup lookup : instance.rule.lookups()) {
@@ -57,20 +69,16 @@ record Recall(DurableContext context, InstanceTable instances, AskedNodes nodes)
           instance.residual == null
               && IntStream.range(0, instance.matches.size())
                   .noneMatch(row -> instance.matches.obligation(row) == lookup.slot());
-      for (int node : instance.nodesOf(lookup, context.node())) {
-        long from = instance.from(lookup);
-        long through = Math.min(instance.to(lookup), nodes.heard(node).through(instance.id));
-        List<Span> gaps = new ArrayList<>();
-        if (from <= through && lookup.query() instanceof Query.Events) {
-          nodes
-              .heard(node)
-              .gapsIn(from, through)
-              .forEach(
-                  (first, last) ->
-                      gaps.add(new Span(Math.max(first, from), Math.min(last, through))));
+      Map<Integer, Recollection.Answered> byNode = new TreeMap<>();
+      for (AskedSource source : sources.of(instance, lookup)) {
+        for (int node : source.nodes()) {
+          byNode.merge(
+              node,
+              answerOf(instance, lookup, source.heard(), node, isSilence),
+              (one, other) -> one.through() < other.through() ? other : one);
         }
-        answers.add(new Recollection.Answered(lookup.slot(), node, through, isSilence, gaps));
       }
+      answers.addAll(byNode.values());
     }
     return new Recollection.Row(
         version,

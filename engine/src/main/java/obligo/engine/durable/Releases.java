@@ -17,18 +17,18 @@ import obligo.protocol.InstanceId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decided instances whose obligations with no last epoch one node may still keep. Each has a
+ * The decided instances whose obligations with no last epoch one source may still keep. Each has a
  * row until the node has saved its release, so no restart leaves such an obligation behind.
  *
  * <pre>
- * key = node instance        value = as in the {@link InstanceTable}, with no matches
+ * key = source instance        value = as in the {@link InstanceTable}, with no matches
  * </pre>
  */
 final class Releases {
   private static final int ROWS_A_BATCH = 1024;
   private static final int MOST_UNANSWERED_ROWS = 1 << 17;
 
-  private record Sent(InstanceId id, boolean isLarge) {}
+  private record Sent(InstanceId id, InstanceId instance, boolean isLarge) {}
 
   private final Tables tables;
   private final InstanceTable instances;
@@ -44,11 +44,11 @@ final class Releases {
   private boolean isPassOwed = true;
   private boolean awaitsSaving;
 
-  Releases(Tables tables, InstanceTable instances, int node) {
+  Releases(Tables tables, InstanceTable instances, int source) {
     this.tables = tables;
     this.instances = instances;
     var out = new ByteWriter(Long.BYTES);
-    Keys.writeNumber(out, node);
+    Keys.writeNumber(out, source);
     prefix = out.toByteArray();
   }
 
@@ -109,7 +109,8 @@ final class Releases {
       }
     }
     if (!batch.isEmpty()) {
-      unanswered.add(batch.stream().map(each -> new Sent(each.id, each.isLarge)).toList());
+      unanswered.add(
+          batch.stream().map(each -> new Sent(each.id, each.instance(), each.isLarge)).toList());
     }
     return batch;
   }
@@ -120,7 +121,7 @@ final class Releases {
       throw new BadInput("A node has saved a release that it was never sent");
     }
     for (Sent sent : unanswered.remove()) {
-      instances.delete(Table.RELEASES, keyOf(sent.id()), sent.id(), sent.isLarge());
+      instances.delete(Table.RELEASES, keyOf(sent.id()), sent.instance(), sent.isLarge());
     }
   }
 }

@@ -78,8 +78,13 @@ final class StoredQuestions {
     return queries.get(number);
   }
 
-  Need need(int number) {
-    return names.get(number).need();
+  Question get(int number) {
+    return names.get(number);
+  }
+
+  /** A row's key if one match is all that it needs, or else null. */
+  byte @Nullable [] ifAny(StoredObligation row, byte[] key) {
+    return get(row.question()).need() == Need.ANY ? key : null;
   }
 
   Collection<Query.States> states() {

@@ -25,22 +25,31 @@ final class Asker {
     digest = new KeyDigest(digestSecret);
   }
 
-  SlotReader read(GlobalRule rule, Lookup lookup, long from, long to) {
+  KeptPast.Slot nameOf(Lookup lookup) {
+    lookup.key(null, digest);
+    digest.finish();
+    return new KeptPast.Slot(
+        lookup.name(),
+        digest.high(),
+        digest.low(),
+        ((Place.Named) lookup.place()).members().getFirst());
+  }
+
+  /** The rule needs no answers before {@code from}, which may be after {@code to}. */
+  SlotReader read(GlobalRule rule, Lookup lookup, KeptPast.Slot name, long from, long to) {
     // A rule with no triggering event names all its places.
     StandingBatch batch =
         gathering.computeIfAbsent(
             (Place.Named) lookup.place(), place -> new StandingBatch(place.members()));
-    lookup.key(null, digest);
-    digest.finish();
     // One obligation serves many windows here, so a single match is never enough.
     Need need = lookup.need() == Need.ANY ? Need.EPOCHS : lookup.need();
     var subject =
         new StandingBatch.Subject(
             new Question(lookup.query().name(), need),
-            digest.high(),
-            digest.low(),
+            name.keyHigh(),
+            name.keyLow(),
             lookup.arguments(null, VerdictSink.NONE, 0, VerdictSink.NONE));
-    return new SlotReader(rule, lookup, batch, subject, from, to);
+    return new SlotReader(rule, lookup, name, batch, subject, from, to);
   }
 
   void flush() {

@@ -38,6 +38,11 @@ public final class GlobalOwner {
 
   private static final int WORK_A_STEP = 50_000;
 
+  /** For the {@link KeptPast} of all rules. One that does not fit holds the journals back. */
+  private static final int MOST_PAST_BYTES = 4 << 20;
+
+  private static final int PAST_FOLLOWS = 0;
+
   private record Name(int version, int number) {}
 
   private record Declaration(long ended, boolean anyClosed, int version) {}
@@ -204,12 +209,18 @@ public final class GlobalOwner {
   }
 
   /**
-   * Writes the residuals of the rules of {@code on start}, and returns the first epoch that an
-   * owner which resumes from them could ask about.
+   * Writes the residuals of the rules of {@code on start}, and the pasts of the rules that read
+   * over so many epochs more than new instances do. Returns the first epoch that an owner which
+   * resumes from them could ask about.
    *
-   * <pre>for each: | version | the rule's number | its residual |</pre>
+   * <pre>
+   * for each residual: | version | the rule's number | residual |
+   * for each past:     | 0 | version | the rule's number | past |
+   * </pre>
    */
-  public long save(ByteWriter out) {
+  public long save(ByteWriter out, long slackEpochs) {
+    long oldBefore = plans.firstReadFrom(pending.next()) - slackEpochs;
+    long room = MOST_PAST_BYTES;
     long firstRead = plans.firstReadFrom(pending.next());
     for (GlobalRule rule : rules.values()) {
       if (rule instanceof StartRule start) {
@@ -220,7 +231,15 @@ public final class GlobalOwner {
         out.writeVarint(rule.number);
         ResidualCodec.write(start.oldest(), rule.rule(), out);
       }
-      firstRead = Math.min(firstRead, rule.firstRead());
+      byte[] past = rule.keepPast(oldBefore, room);
+      if (past != null) {
+        out.writeVarint(PAST_FOLLOWS);
+        out.writeVarint(rule.version);
+        out.writeVarint(rule.number);
+        out.writeRaw(past, 0, past.length);
+        room -= past.length;
+      }
+      firstRead = Math.min(firstRead, rule.firstAsked());
     }
     return firstRead;
   }
@@ -228,7 +247,12 @@ public final class GlobalOwner {
   /** Reads what {@link #save} wrote, before the first {@link #progress}. */
   public void resume(ByteReader in) {
     while (in.hasMore()) {
-      var name = new Name(in.readInt(), in.readInt());
+      int version = in.readInt();
+      if (version == PAST_FOLLOWS) {
+        resumePast(in);
+        continue;
+      }
+      var name = new Name(version, in.readInt());
       Residual residual = ResidualCodec.read(in, plans.version(name.version()).rule(name.number()));
       if (rules.get(name) instanceof StartRule start) {
         start.resume(residual);
@@ -236,7 +260,15 @@ public final class GlobalOwner {
     }
   }
 
-  /** The same for a checkpoint of the old core, which differs only in the form of its residuals. */
+  private void resumePast(ByteReader in) {
+    GlobalRule rule = rules.get(new Name(in.readInt(), in.readInt()));
+    KeptPast past = KeptPast.read(in);
+    if (rule != null) {
+      rule.resume(past);
+    }
+  }
+
+  /** Reads a checkpoint of the old core, which differs only in the form of its residuals. */
   public void inherit(ByteReader in) {
     var residuals = new OldResiduals(plans.rulebook());
     while (in.hasMore()) {

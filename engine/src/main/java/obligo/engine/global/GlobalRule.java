@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
+import obligo.engine.rules.StepReach;
 import obligo.language.Abandonments;
 import obligo.logic.Facts;
 import obligo.logic.Residual;
@@ -18,6 +19,7 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
+import obligo.planner.Query;
 import obligo.planner.RulePlan;
 import obligo.protocol.Coverage;
 import obligo.verdicts.pending.EpochInstances;
@@ -36,11 +38,17 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   final Facts facts;
   final PendingInstances pending;
   private final Plan plan;
+  private final long stepReach;
   private final List<SlotReader> readers = new ArrayList<>();
   private RulePlan withSteps;
   private int slotsAsked;
   private long askedFrom;
   private long failures;
+  private KeptPast past = KeptPast.NONE;
+
+  /** All slots have been answered through this epoch, those of the steps that it calls for too. */
+  private long settled = -1;
+
   private long lastChance = FOREVER;
   private boolean isAbandoned;
   private boolean hasNews = true;
@@ -53,6 +61,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     this.pending = pending;
     facts = new Facts(pastEpochs);
     withSteps = plan.rule(number);
+    stepReach = new StepReach(withSteps).epochs();
     withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
   }
 
@@ -117,6 +126,10 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
       ask(asker);
     }
     readers.forEach(SlotReader::tellCoverage);
+    settled =
+        Math.max(
+            settled,
+            readers.stream().mapToLong(SlotReader::through).reduce(pending.next() - 1, Math::min));
     boolean isRetired = lastChance != FOREVER && readers.stream().allMatch(SlotReader::isComplete);
     int given =
         decide(mostVerdicts, isAbandoned ? Abandonments.REASON : isRetired ? RETIRED : null);
@@ -132,19 +145,66 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
       slotsAsked = 0;
       askedFrom = pending.next();
     }
-    withSteps = withSteps.following(facts);
-    if (slotsAsked == withSteps.lookups().size()) {
-      return;
+    // What is kept of a slot's past may call for further steps at once.
+    while (slotsAsked < (withSteps = withSteps.following(facts)).lookups().size()) {
+      askNewSlots(asker);
     }
+  }
+
+  private void askNewSlots(Asker asker) {
     long[] first = oldest().keepFrom(facts);
     for (; slotsAsked < first.length; slotsAsked++) {
       Lookup lookup = withSteps.lookups().get(slotsAsked);
       long from = Math.max(0, first[slotsAsked]);
       long to = Epochs.plus(newestEpoch(), lookup.last());
       if (from <= to && from != FOREVER) {
-        readers.add(asker.read(this, lookup, from, to));
+        KeptPast.Slot name = asker.nameOf(lookup);
+        readers.add(asker.read(this, lookup, name, Math.max(from, recall(name, lookup, from)), to));
       }
     }
+  }
+
+  /** Gives a new slot what is kept of its past, and returns the first epoch to ask about. */
+  private long recall(KeptPast.Slot name, Lookup lookup, long from) {
+    if (past.restore(name, lookup, facts)) {
+      return past.through() + 1;
+    }
+    if (lookup.query() instanceof Query.Events) {
+      facts.gap(lookup.slot(), Facts.ANY_NODE, from, floor() - 1);
+    }
+    return floor();
+  }
+
+  /** No step that is new since its past was kept can read an earlier epoch. */
+  private long floor() {
+    return Math.max(0, past.through() + 1 - stepReach);
+  }
+
+  /**
+   * Keeps its facts, if it reads epochs before this one and they fit in so many bytes. Returns what
+   * a successor needs, which is null if it can ask about everything again.
+   */
+  final byte @Nullable [] keepPast(long oldBefore, long mostBytes) {
+    if (firstAsked() < oldBefore && settled > past.through()) {
+      KeptPast newer = KeptPast.of(readers, facts, settled);
+      past = newer.toBytes().length <= mostBytes ? newer : past;
+    }
+    if (firstRead() > past.through()) {
+      past = KeptPast.NONE;
+    }
+    return past.through() < 0 ? null : past.toBytes();
+  }
+
+  /** It must not have asked anything yet. */
+  final void resume(KeptPast kept) {
+    past = kept;
+  }
+
+  /**
+   * The first epoch that a successor could ask about, given what {@link #keepPast} has returned.
+   */
+  final long firstAsked() {
+    return Math.max(firstRead(), floor());
   }
 
   final void close() {
@@ -152,8 +212,8 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     readers.clear();
   }
 
-  /** The first epoch that it would ask about if it began again from {@link #oldest}. */
-  final long firstRead() {
+  /** The first epoch that {@link #oldest} reads. */
+  private long firstRead() {
     Residual oldest = oldest();
     return SlotUse.of(oldest.formula(), oldest.epoch(), oldest.epoch()).stream()
         .mapToLong(use -> Math.max(0, use.first()))

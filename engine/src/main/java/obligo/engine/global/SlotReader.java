@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import obligo.logic.Facts;
+import obligo.model.Epochs;
 import obligo.planner.Lookup;
 import obligo.planner.Query;
 import obligo.protocol.Coverage;
@@ -14,6 +15,7 @@ import obligo.protocol.Matches;
 final class SlotReader {
   private final GlobalRule rule;
   private final Lookup lookup;
+  private final KeptPast.Slot name;
   private final StandingBatch batch;
   private final long from;
   private final long to;
@@ -23,17 +25,19 @@ final class SlotReader {
   SlotReader(
       GlobalRule rule,
       Lookup lookup,
+      KeptPast.Slot name,
       StandingBatch batch,
       StandingBatch.Subject subject,
       long from,
       long to) {
     this.rule = rule;
     this.lookup = lookup;
+    this.name = name;
     this.batch = batch;
     this.from = from;
     this.to = to;
     stateAtNode.defaultReturnValue(Matches.OFF);
-    leave = batch.add(subject, from, to, this);
+    leave = from > to ? () -> {} : batch.add(subject, from, to, this);
   }
 
   void close() {
@@ -52,7 +56,9 @@ final class SlotReader {
       int was = stateAtNode.put(node, (int) value);
       int on = Boolean.compare(value == Matches.ON, was == Matches.ON);
       int unknown = Boolean.compare(value == Matches.UNKNOWN, was == Matches.UNKNOWN);
-      facts.state(lookup.slot(), node, epoch, on, unknown);
+      facts.state(lookup.slot(), node, Math.max(epoch, from), on, unknown);
+    } else if (epoch < from) {
+      return; // It shares its obligation with a slot that reads more.
     } else if (events.reportsEvents()) {
       facts.event(lookup.slot(), node, epoch, (int) value, events.eventOf(matches.report(row)));
     } else {
@@ -63,24 +69,34 @@ final class SlotReader {
   /** Ends an answer, which has moved the coverage too. */
   void take(List<Gap> gaps) {
     if (lookup.query() instanceof Query.Events) {
-      gaps.forEach(gap -> rule.facts.gap(lookup.slot(), gap.node(), gap.from(), gap.to()));
+      gaps.forEach(
+          gap -> rule.facts.gap(lookup.slot(), gap.node(), Math.max(from, gap.from()), gap.to()));
     }
     rule.wake();
   }
 
   /** Tells the facts how far the nodes have answered. */
   void tellCoverage() {
-    long through = Math.min(batch.coverage().through(), last());
+    long through = Math.min(Math.max(from - 1, batch.coverage().through()), last());
     rule.facts.heard(lookup.slot(), through);
     for (Coverage.Late late : batch.coverage().late()) {
-      if (late.through() < through) {
-        rule.facts.late(lookup.slot(), late.node(), late.through());
+      if (Math.max(from - 1, late.through()) < through) {
+        rule.facts.late(lookup.slot(), late.node(), Math.max(from - 1, late.through()));
       }
     }
   }
 
   boolean isComplete() {
     return from > last() || batch.coverage().least() >= last();
+  }
+
+  /** The facts have all that the rule needs of this slot, through this epoch. */
+  long through() {
+    return isComplete() ? Epochs.FOREVER : Math.max(from - 1, batch.coverage().least());
+  }
+
+  KeptPast.Slot name() {
+    return name;
   }
 
   Lookup lookup() {

@@ -7,12 +7,13 @@ public interface Handover {
   /** It has the instances of earlier epochs, of the rules that it takes. This never goes back. */
   long before();
 
-  boolean takes(RulePlan rule);
+  /**
+   * Notes the first epoch that has parked instances, which it will then take too, or else FOREVER.
+   */
+  void noteParked(long firstEpoch);
 
   /** Adds some of its instances that wait for a node to answer through this epoch. */
   void countWaits(long epoch, Waits waits);
 
-  default boolean has(long epoch, RulePlan rule) {
-    return epoch < before() && takes(rule);
-  }
+  boolean has(long epoch, RulePlan rule);
 }

@@ -9,6 +9,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
@@ -20,11 +21,11 @@ class GoldenProgressTest {
 
   @Test
   void cursorsAreWrittenAndReadAsTheyWere() {
-    var heard = new Heard(new InstanceId(3, 1, 2));
-    var cursor = new Cursor(77, new InstanceId(900, 300, 1), 1000);
+    var heard = new Heard(new int[] {0}, new InstanceId(3, 1, 2));
+    var cursor = new Cursor(77, new InstanceId(900, 300, 1), Frontier.of(1000));
     heard.moveTo(cursor);
     var _ = heard.add(new Gap(0, 5, 9));
-    var account = new Account(2, 70, 77, 990);
+    var account = new Account(2, 70, 77, Frontier.of(990));
     var filed = new FiledIndex(0);
     filed.next = 400;
     var _ = filed.unknown.add(0, 17);
@@ -35,7 +36,7 @@ class GoldenProgressTest {
     GOLDEN.pin("cursors", out.toByteArray());
 
     var in = new ByteReader(out.toByteArray());
-    assertThat(Heard.read(in).cursor()).isEqualTo(cursor);
+    assertThat(Heard.read(in, new int[] {0}).cursor()).isEqualTo(cursor);
     assertThat(Account.read(in)).isEqualTo(account);
     assertThat(FiledIndex.read(in, 0).unknown.in(0, 400)).isEqualTo(Map.of(0L, 17L));
   }

@@ -72,7 +72,7 @@ class GlobalOwnerTest {
     first.answer(5, 49);
     ByteWriter out = new ByteWriter();
     Format.HUB_CHECKPOINT.writeHeader(out);
-    assertThat(first.owner.save(out)).isEqualTo(50);
+    assertThat(first.owner.save(out, 300)).isEqualTo(50);
     Golden.of(Format.HUB_CHECKPOINT.id()).pin("one-more-tick.bin", out.toByteArray());
 
     Hub successor = new Hub(TWICE);
@@ -98,6 +98,6 @@ class GlobalOwnerTest {
     assertThat(hub.asked).singleElement().extracting(Obligations::size).isEqualTo(1);
     assertThat(hub.owner.waits(99, /* logIsFull= */ false).all().getFirst().instances())
         .isEqualTo(Map.of("soon", 54L, "quiet", 50L));
-    assertThat(hub.owner.save(new ByteWriter())).isEqualTo(46);
+    assertThat(hub.owner.save(new ByteWriter(), 300)).isEqualTo(46);
   }
 }

@@ -36,7 +36,12 @@ final class NewNodeCore implements NodeCore {
   @Override
   public Monitor start(long term, Inbox inbox, ProcessHeap.Account account, SavedEpochs journal) {
     boolean isReplicated = replica.group().seats().size() > 1;
-    var durability = new Durability(stores.apply(inbox), isReplicated, Durability.USUAL_AGE_EPOCHS);
+    var durability =
+        new Durability(
+            stores.apply(inbox),
+            isReplicated,
+            Durability.USUAL_AGE_EPOCHS,
+            Durability.USUAL_FEW_NODES);
     var made =
         new NodeMonitor(
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);

@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -197,6 +198,12 @@ final class Network implements Conditions {
       durableAgeEpochs = dice.oneOf(1L, 2L, 3L, Durability.USUAL_AGE_EPOCHS);
     }
     return durableAgeEpochs;
+  }
+
+  /** Random groups are small, so as a rule none would have keepers. */
+  @Override
+  public int fewNodes() {
+    return durableAgeEpochs() <= 2 ? (int) durableAgeEpochs() : Durability.USUAL_FEW_NODES;
   }
 
   /** Random traces are small, so they would never reach the usual limits. */

@@ -21,7 +21,9 @@ import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
+import obligo.engine.NodeMonitor;
 import obligo.engine.Tuning;
+import obligo.engine.durable.Durability;
 import obligo.engine.store.Keys;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Row;
@@ -86,6 +88,45 @@ class DurablePathTest {
         or (eventually[0,40] capture(id == h.id) at c)
       """;
 
+  private static final String GROUPS =
+      """
+  rule any on h: hold at all expect eventually[0,70] capture(id == h.id) at all
+  rule larger on h: hold at a expect eventually capture(id == h.id, amount > h.amount) at all
+  rule twice on h: hold at b expect count[-5,60](refund(id == h.id) at all) <= 2
+  state paid(id) from capture to refund
+  rule spread on h: hold at c expect always[5,60] nodes(paid(id == h.id) at all) <= 2
+  rule together on h: hold at a expect eventually[0,50] nodes(refund(amount == h.amount) at all) >= 2
+  """;
+
+  private static final String STEPS =
+      """
+  rule chain on h: hold at a expect some[0,70] c: capture(id == h.id) at b
+    then eventually[0,25] refund(id == c.id + c.amount) at c
+  rule all_of on h: hold at b expect every[0,90] c: capture(id == h.id) at all
+    then not once[0,6] refund(id == c.id + 1) at all
+  rule three on h: hold at c expect some c: capture(id == h.id) at a
+    then some[-3,20] r: refund(id == c.id + c.amount) at b then eventually hold(id == r.id + 2) at a
+  state paid(id) from capture to refund
+  rule steady on h: hold at a expect always[0,80] every[0,0] c: capture(amount == h.amount) at c
+    then eventually[0,9] (refund(id == c.id + 1) at b or not paid(id == c.id) at a or h.id > 8)
+  """;
+
+  private static final String GLOBAL =
+      """
+  rule never on epoch expect always not refund(id == 99) at all
+  rule often on epoch expect count[0,120](capture(amount == 1) at all) >= 60
+  rule answered on epoch expect always[0,150] (hold(id == 3) at a implies eventually[0,90] refund(id == 3) at b)
+  state paid(id) from capture to refund
+  rule spread on epoch expect eventually[0,130] nodes(paid(id == 4) at all) >= 3
+  """;
+
+  private static final String GLOBAL_STEPS =
+      """
+  rule total on epoch expect sum[0,120](id of capture() at all) >= 1450
+  rule followed on epoch expect every[0,110] c: capture(id <= 1) at all then not eventually[0,2] refund(id == c.id + 5) at b
+  rule ever on start expect every c: capture() at a then count[-4,4](refund(id == c.id) at c) <= 1
+  """;
+
   private record Logged(Verdict verdict, long atMs) {}
 
   private final VirtualTime time = new VirtualTime();
@@ -95,6 +136,7 @@ class DurablePathTest {
   private final Random random = new Random(0);
   private int slownessMs = 20;
   private int ageEpochs = 3;
+  private int fewNodes = Durability.USUAL_FEW_NODES;
   private int epochMs = 100;
   private long storeMs;
   private boolean keepsJournals;
@@ -115,16 +157,10 @@ class DurablePathTest {
 
     feed(cluster, _ -> {});
 
-    for (int node = 0; node < NODES; node++) {
-      assertThat(cluster.stores().of(node).rows(Table.INSTANCES)).isPositive();
-      assertThat(cluster.journal(node).first()).isGreaterThan(EPOCHS - 70);
-    }
-    Oracle oracle = closeAndCheck(cluster);
-    log.forEach(
-        (instance, logged) ->
-            assertThat(logged.atMs() / 100 - 10 - 5)
-                .as("%s", instance)
-                .isLessThanOrEqualTo(oracle.rule(instance).knownAt()));
+    assertThat(IntStream.range(0, NODES))
+        .allMatch(node -> cluster.stores().of(node).rows(Table.INSTANCES) > 0);
+    assertTrimmed(cluster);
+    assertOnTime(closeAndCheck(cluster));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -147,29 +183,7 @@ class DurablePathTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void aStoreThatIsLostOrOldIsMadeGoodFromTheJournals(int seed) {
-    slownessMs = 150;
-    keepsJournals = true;
-    VirtualCluster cluster = start(LONG_RULES, seed);
-    Map<Integer, MemoryStateStore> copies = new HashMap<>();
-
-    feed(
-        cluster,
-        _ -> {
-          int node = random.nextInt(NODES);
-          switch (random.nextInt(30)) {
-            case 0, 1 -> copies.put(node, cluster.stores().of(node).copy());
-            case 2 -> restart(cluster, node);
-            case 3 -> {
-              cluster.leader(node).ifPresent(VirtualMonitor::stop);
-              cluster.stores().replace(node, copies.getOrDefault(node, new MemoryStateStore()));
-              copies.remove(node);
-              restart(cluster, node);
-            }
-            default -> {}
-          }
-        });
-
-    closeAndCheck(cluster);
+    closeAndCheck(feedUnderFaults(LONG_RULES, seed, /* losesStores= */ true));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -193,6 +207,142 @@ class DurablePathTest {
         });
 
     assertThat(rows(cluster, Table.EVENTS)).isPositive();
+    closeAndCheck(cluster);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void keepersAnswerForAGroupOnTimeWhileJournalsAreTrimmed(int seed) {
+    fewNodes = 2;
+    VirtualCluster cluster = start(GROUPS, seed);
+    feed(cluster, _ -> {});
+
+    assertTrimmed(cluster);
+    assertOnTime(closeAndCheck(cluster));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void groupsAreRightThroughCrashesAndLostStores(int seed) {
+    fewNodes = 2;
+    closeAndCheck(feedUnderFaults(GROUPS, seed));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soAreFurtherSteps(int seed) {
+    fewNodes = seed % 4 < 2 ? 2 : NODES;
+    VirtualCluster cluster = feedUnderFaults(STEPS, seed);
+
+    closeAndCompare(cluster);
+    assertThat(rows(cluster, Table.INSTANCES) + rows(cluster, Table.RELEASES)).isZero();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aHubsSuccessorNeedsNoOldEpochForItsOpenInstances(int seed) {
+    VirtualCluster cluster = start(seed % 2 == 0 ? GLOBAL : GLOBAL_STEPS, seed);
+
+    feed(
+        cluster,
+        epoch -> {
+          if (epoch % 40 == 39 - seed % 8) {
+            restart(cluster, NODES);
+          }
+        });
+
+    assertTrimmed(cluster);
+    if (seed % 2 == 0) {
+      closeAndCheck(cluster);
+    } else {
+      closeAndCompare(cluster);
+    }
+  }
+
+  @Test
+  void onlyTwoMembersOfAGroupKeepAnObligation() {
+    fewNodes = 2;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at all", 0);
+    seal(cluster, 0, 0, events(HOLD, 900));
+    IntStream.range(1, 50).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(rows(cluster, Table.OBLIGATIONS)).isEqualTo(2 * 900);
+    assertThat(IntStream.range(0, NODES))
+        .allMatch(node -> cluster.stores().of(node).rows(Table.OBLIGATIONS) < 900);
+  }
+
+  @Test
+  void anOldInstancesNewStepWaitsForNoCommitAndNeedsNoOldEpoch() {
+    VirtualCluster cluster =
+        start(
+            """
+  rule r on h: hold at a expect some[0,25920000] c: capture(id == h.id) at b
+    then eventually[0,100] refund(id == c.id + 1) at c
+  """,
+            0);
+    seal(cluster, 0, 0, events(HOLD, 30));
+    IntStream.range(1, EPOCHS).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertTrimmed(cluster);
+
+    storeMs = 60_000;
+    seal(cluster, EPOCHS, 1, events(CAPTURE, 30));
+    seal(cluster, EPOCHS + 1, 2, events(REFUND, 11));
+    seal(cluster, EPOCHS + 2, 2, List.of());
+
+    assertThat(log.values()).hasSize(10).allMatch(logged -> logged.verdict() == Verdict.MET);
+  }
+
+  @Test
+  void aStepThatGoesBackToTheTriggerFindsItsPast() {
+    VirtualCluster cluster =
+        start(
+            """
+  rule r on h: hold at a expect some[0,150] c: capture(id == h.id) at b
+    then from h eventually[0,9] refund(id == c.id + c.amount) at c
+  """,
+            0);
+
+    feed(
+        cluster,
+        epoch -> {
+          if (epoch % 20 == 0) {
+            restart(cluster, 2);
+          }
+        });
+
+    closeAndCompare(cluster);
+  }
+
+  @Test
+  void whatWaitsForASilentLedgerLeavesTheHeapAndTheStoreThenRests() {
+    ageEpochs = 100;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,5] capture(id == h.id) at b", 0);
+    int silence = 600;
+    for (int epoch = 0; epoch < silence; epoch++) {
+      save(cluster, 0, Batch.sealed(epoch, events(HOLD, 3)));
+      save(cluster, 2, Batch.sealed(epoch, List.of()));
+      cluster.runFor(epochMs);
+    }
+
+    var owner = (NodeMonitor) cluster.leader(0).orElseThrow().monitor();
+    assertThat(owner.pending().orElseThrow().openInstances()).isLessThan(3 * 200);
+    assertThat(owner.status().openInstances()).isEqualTo(3 * silence);
+
+    restart(cluster, 0);
+    IntStream.range(0, silence)
+        .forEach(
+            epoch ->
+                save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, epoch % 9 == 0 ? 2 : 0))));
+    IntStream.range(silence, silence + 100).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    bytesBetweenNodes = 0;
+    IntStream.range(silence + 100, silence + 150)
+        .forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+
+    assertThat(bytesBetweenNodes).isZero();
+    assertThat(rows(cluster, Table.INSTANCES) + rows(cluster, Table.OBLIGATIONS)).isZero();
+    assertThat(cluster.journal(1).first()).isGreaterThan(silence);
     closeAndCheck(cluster);
   }
 
@@ -590,6 +740,11 @@ class DurablePathTest {
           public long durableAgeEpochs() {
             return ageEpochs;
           }
+
+          @Override
+          public int fewNodes() {
+            return fewNodes;
+          }
         };
     RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));
     var plan =
@@ -663,6 +818,51 @@ class DurablePathTest {
       inEachEpoch.accept(epoch);
       cluster.runFor(100 - earlyMs);
     }
+  }
+
+  /** Stores are lost only with every other seed, so that the others' journals can be trimmed. */
+  private VirtualCluster feedUnderFaults(String rules, int seed) {
+    return feedUnderFaults(rules, seed, seed % 2 == 0);
+  }
+
+  private VirtualCluster feedUnderFaults(String rules, int seed, boolean losesStores) {
+    slownessMs = 150;
+    keepsJournals = losesStores;
+    VirtualCluster cluster = start(rules, seed);
+    Map<Integer, MemoryStateStore> copies = new HashMap<>();
+    feed(
+        cluster,
+        _ -> {
+          int node = random.nextInt(NODES);
+          switch (random.nextInt(30)) {
+            case 0, 1 -> copies.put(node, cluster.stores().of(node).copy());
+            case 2 -> restart(cluster, node);
+            case 3 -> {
+              if (losesStores) {
+                cluster.leader(node).ifPresent(VirtualMonitor::stop);
+                cluster.stores().replace(node, copies.getOrDefault(node, new MemoryStateStore()));
+                copies.remove(node);
+              }
+              restart(cluster, losesStores ? node : NODES);
+            }
+            default -> {}
+          }
+        });
+    return cluster;
+  }
+
+  private static void assertTrimmed(VirtualCluster cluster) {
+    for (int node = 0; node < NODES; node++) {
+      assertThat(cluster.journal(node).first()).isGreaterThan(EPOCHS - 70);
+    }
+  }
+
+  private void assertOnTime(Oracle oracle) {
+    log.forEach(
+        (instance, logged) ->
+            assertThat(logged.atMs() / 100 - 10 - 5)
+                .as("%s", instance)
+                .isLessThanOrEqualTo(oracle.rule(instance).knownAt()));
   }
 
   private void restart(VirtualCluster cluster, int participant) {

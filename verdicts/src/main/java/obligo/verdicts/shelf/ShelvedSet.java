@@ -60,6 +60,11 @@ public final class ShelvedSet {
     return end.equals(ShelfKey.FIRST) ? 0 : end.epoch() + 1;
   }
 
+  /** The first epoch that {@link #shelveBefore} may yet move instances of. */
+  public long firstUnexamined() {
+    return examined.epoch();
+  }
+
   /** It is exact once the log has acknowledged all verdicts. */
   public long openInstances() {
     return Math.max(0, open);

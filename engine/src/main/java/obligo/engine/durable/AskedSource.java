@@ -1,17 +1,21 @@
 package obligo.engine.durable;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import obligo.model.BadInput;
+import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
 import obligo.protocol.Lasting.Cursor;
 import obligo.protocol.Lasting.Tag;
 import org.jspecify.annotations.Nullable;
 
-/** An owner's session with one node that has its lasting obligations. */
-final class AskedNode {
+/** An owner's session with one {@link Source} that has its lasting obligations. */
+final class AskedSource {
   /**
    * A batch is answered after the settler's next commit, so this bounds the rows for each commit.
    */
@@ -22,28 +26,43 @@ final class AskedNode {
   private record Unanswered(List<Tag> tags, int weight) {}
 
   private final DurableContext context;
-  private final int node;
+  private final Source source;
+  private final int[] nodes;
   private final Heard heard;
   private final Releases releases;
   private final Deque<Unanswered> unanswered = new ArrayDeque<>();
-  private final Deque<Lasting.News> inbox = new ArrayDeque<>();
+  private final Deque<Lasting.ToOwner> inbox = new ArrayDeque<>();
 
   /** The first instance that this session has not asked about. Null until the node has resumed. */
   private @Nullable InstanceId firstUnasked;
 
+  /** The members that the next batch will be included without. */
+  private final List<Integer> leaving = new ArrayList<>();
+
   private @Nullable Cursor written;
   private long matchesSinceWritten;
 
-  AskedNode(DurableContext context, int node, Heard heard, InstanceTable instances) {
-    releases = new Releases(context.tables(), instances, node);
+  AskedSource(DurableContext context, Source source, Heard heard, InstanceTable instances) {
+    releases = new Releases(context.tables(), instances, source.number());
     this.context = context;
-    this.node = node;
+    this.source = source;
+    nodes = source.nodes();
     this.heard = heard;
     restart();
   }
 
-  int node() {
-    return node;
+  int number() {
+    return source.number();
+  }
+
+  /** Those that it answers for. Nobody changes the array. */
+  int[] nodes() {
+    return nodes;
+  }
+
+  /** What is added to the node of each of its matches, to keep those of two keepers apart. */
+  int offsetOfNodes() {
+    return source.share() == null ? 0 : source.share().copy() * Source.FIRST_SHARE;
   }
 
   Heard heard() {
@@ -53,13 +72,16 @@ final class AskedNode {
   void restart() {
     unanswered.clear();
     inbox.clear();
+    leaving.clear();
     releases.restart();
     firstUnasked = null;
-    send(new Lasting.Resume(heard.cursor()));
+    send(new Lasting.Resume(heard.cursor(), source.share()));
   }
 
   void receive(Lasting.ToOwner frame) {
-    if ((frame instanceof Lasting.Resumed) != (firstUnasked == null)) {
+    if (!(frame instanceof Lasting.Resumed) && firstUnasked == null) {
+      return; // It was sent before the settler heard of a rest.
+    } else if (frame instanceof Lasting.Resumed && firstUnasked != null) {
       throw new BadInput("An answer about lasting obligations is out of turn");
     }
     switch (frame) {
@@ -69,9 +91,18 @@ final class AskedNode {
         }
         firstUnasked = heard.cursor().end();
       }
-      case Lasting.News news -> inbox.add(news);
+      case Lasting.News _, Lasting.LeftOut _, Lasting.Back _ -> inbox.add(frame);
       case Lasting.Released _ -> releases.noteSaved();
     }
+  }
+
+  /** Ends the session and deletes the cursor, unless the settler has yet to answer at all. */
+  boolean rest() {
+    if (firstUnasked != null) {
+      send(new Lasting.Rest());
+      Progress.HEARD.delete(context.tables(), number());
+    }
+    return firstUnasked != null;
   }
 
   /** Where its next batch begins, or null if it can take none now. */
@@ -109,27 +140,40 @@ final class AskedNode {
     send(new Lasting.Release(batch.obligations(), batch.tags()));
   }
 
-  boolean hasNews() {
-    return !inbox.isEmpty();
-  }
-
-  Lasting.News nextNews() {
-    return inbox.remove();
+  /** The next news, if there is any. It acts on what comes before that. */
+  Lasting.@Nullable News nextNews() {
+    while (!inbox.isEmpty()) {
+      switch (inbox.remove()) {
+        case Lasting.News news -> {
+          return news;
+        }
+        case Lasting.LeftOut(int member) -> leaving.add(member);
+        default -> {
+          heard.rewind();
+          restart();
+        }
+      }
+    }
+    return null;
   }
 
   /** Moves the cursor by this news, and returns the batch that it now includes, if any. */
   List<Tag> follow(Lasting.News news) {
     matchesSinceWritten += Weight.of(news.answers().matches());
     Cursor was = heard.cursor();
-    long through = news.answers().coverage().through();
-    if (through < was.through() || (news.mark() != Cursor.NO_MARK && unanswered.isEmpty())) {
-      throw new IllegalStateException("Node " + node + " answers what was not asked, at " + was);
+    Frontier through = news.through();
+    if (!through.covers(was.through(), nodes)
+        || (news.mark() != Cursor.NO_MARK && unanswered.isEmpty())) {
+      throw new IllegalStateException(source + " answers what was not asked, at " + was);
     } else if (news.mark() == Cursor.NO_MARK) {
-      heard.moveTo(new Cursor(was.mark(), was.end(), through));
+      heard.moveTo(new Cursor(was.mark(), was.end(), through, was.leftOut()));
       return List.of();
     }
     List<Tag> batch = unanswered.remove().tags();
-    heard.moveTo(new Cursor(news.mark(), batch.getLast().instance().next(), through));
+    Map<Integer, InstanceId> leftOut = new TreeMap<>(was.leftOut());
+    leaving.forEach(member -> leftOut.putIfAbsent(member, batch.getFirst().instance()));
+    leaving.clear();
+    heard.moveTo(new Cursor(news.mark(), batch.getLast().instance().next(), through, leftOut));
     skipThoseThatAskNothing();
     return batch;
   }
@@ -145,16 +189,16 @@ final class AskedNode {
 
   /** Writes the cursor, and tells the node once it is saved. The rows must be as far on. */
   void write() {
-    long through = heard.cursor().through();
-    written = heard.cursor();
+    Cursor cursor = heard.cursor();
+    written = cursor;
     matchesSinceWritten = 0;
-    Progress.HEARD.put(context.tables(), node, heard::write);
+    Progress.HEARD.put(context.tables(), number(), heard::write);
     context
         .tables()
         .whenSaved(
             () -> {
               if (firstUnasked != null) {
-                send(new Lasting.Saved(through));
+                send(new Lasting.Saved(cursor.end(), cursor.through()));
               }
             });
   }
@@ -162,11 +206,11 @@ final class AskedNode {
   private void skipThoseThatAskNothing() {
     Cursor was = heard.cursor();
     if (unanswered.isEmpty() && firstUnasked != null) {
-      heard.moveTo(new Cursor(was.mark(), firstUnasked, was.through()));
+      heard.moveTo(new Cursor(was.mark(), firstUnasked, was.through(), was.leftOut()));
     }
   }
 
   private void send(Lasting frame) {
-    context.sender().accept(frame, node);
+    context.sender().accept(source.label(frame), source.settler());
   }
 }

@@ -1,0 +1,286 @@
+package obligo.engine.durable;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.language.Place;
+import obligo.model.Epochs;
+import obligo.planner.Lookup;
+import obligo.planner.Values;
+import obligo.protocol.Frontier;
+import obligo.protocol.InstanceId;
+import obligo.protocol.KeyDigest;
+import obligo.protocol.Lasting;
+import obligo.protocol.Lasting.Share;
+import obligo.protocol.Obligations;
+import obligo.protocol.Question;
+
+/** The sources that an owner's stored instances read. It sends each its obligations, in order. */
+final class AskedSources {
+  /** A batch is made from at most so many instances. */
+  private static final int INSTANCES_A_BATCH = 4096;
+
+  private static final int WEIGHT_A_BATCH = 1 << 15;
+
+  private final DurableContext context;
+  private final InstanceTable instances;
+  private final KeyDigest digest;
+  private final Names<Lasting.Share> shares;
+
+  /** A step may add a source while they are being gone through. */
+  private final Map<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
+
+  /** The numbers of a group's shares, or 0. To hash a large group for each instance would cost. */
+  private final Map<Place, int[]> sharesOfGroups = new IdentityHashMap<>();
+
+  /** That of the batches which are being made. */
+  private Weight weight = new Weight();
+
+  AskedSources(DurableContext context, InstanceTable instances) {
+    this.context = context;
+    this.instances = instances;
+    digest = context.newDigest();
+    shares =
+        new Names<>(context.tables(), Progress.SHARE, Lasting.Share::write, Lasting.Share::read);
+    Progress.HEARD.forEach(
+        context.tables(),
+        (in, number) -> {
+          Source source = sourceOf(number);
+          byNumber.put(
+              number, new AskedSource(context, source, Heard.read(in, source.nodes()), instances));
+        });
+  }
+
+  Collection<AskedSource> all() {
+    return byNumber.values();
+  }
+
+  /** Those that answer a lookup, which are added if they are new. None if nothing could match. */
+  List<AskedSource> of(StoredInstance instance, Lookup lookup) {
+    List<Integer> place = instance.nodesOf(lookup, context.node());
+    if (place.size() == 1) {
+      return List.of(numbered(place.getFirst(), instance));
+    } else if (place.size() <= context.durability().fewNodes()) {
+      return place.stream().map(node -> numbered(node, instance)).toList();
+    }
+    int[] numbers =
+        sharesOfGroups.computeIfAbsent(lookup.place(), _ -> new int[Share.PARTS * Share.COPIES]);
+    int part = KeyDigest.partition(instance.keyOf(lookup, digest).high(), Share.PARTS);
+    List<AskedSource> keepers = new ArrayList<>(Share.COPIES);
+    for (int copy = 0, at = part * Share.COPIES; copy < Share.COPIES; copy++, at++) {
+      if (numbers[at] == 0) {
+        numbers[at] =
+            Source.FIRST_SHARE + shares.numberOf(new Share(List.copyOf(place), part, copy));
+      }
+      keepers.add(numbered(numbers[at], instance));
+    }
+    return keepers;
+  }
+
+  /** How far a row knows the nodes of one of a place's sources, which either keeper may tell. */
+  static Frontier through(List<AskedSource> place, AskedSource source, InstanceId row) {
+    return source.nodes().length == 1
+        ? source.heard().through(row)
+        : place
+            .getFirst()
+            .heard()
+            .through(row)
+            .max(place.getLast().heard().through(row), source.nodes());
+  }
+
+  private AskedSource numbered(int number, StoredInstance reader) {
+    AskedSource asked = byNumber.get(number);
+    if (asked == null) {
+      Source source = sourceOf(number);
+      long epoch = reader.id.epoch();
+
+      asked =
+          new AskedSource(
+              context, source, new Heard(source.nodes(), InstanceId.firstOf(epoch)), instances);
+      byNumber.put(number, asked);
+    }
+    return asked;
+  }
+
+  private Source sourceOf(int number) {
+    return new Source(
+        number, number < Source.FIRST_SHARE ? null : shares.get(number - Source.FIRST_SHARE));
+  }
+
+  /** What comes after a rest is dropped. */
+  void receive(int source, Lasting.ToOwner frame) {
+    AskedSource asked = byNumber.get(source);
+    if (asked != null) {
+      asked.receive(frame);
+    }
+  }
+
+  void restarted(int node) {
+    all().stream()
+        .filter(asked -> sourceOf(asked.number()).settler() == node)
+        .forEach(AskedSource::restart);
+  }
+
+  /** Ends the sessions. It is an error while any instance or release has a row. */
+  void rest() {
+    all().removeIf(AskedSource::rest);
+  }
+
+  /** Makes sure that a new instance's sources and slots are saved together with it. */
+  void introduce(StoredInstance instance) {
+    for (Lookup lookup : instance.lookups()) {
+      var _ = instances.storedNumberOf(lookup);
+      var _ = of(instance, lookup);
+    }
+  }
+
+  /**
+   * Asks about some more of the instances before this one, which must all be saved. Sources that
+   * are equally far share one reading of the rows. Returns the work done.
+   */
+  int askUpTo(InstanceId end, int budget) {
+    NavigableMap<InstanceId, List<AskedSource>> byFirst = new TreeMap<>();
+    for (AskedSource asked : all()) {
+      InstanceId first = asked.asksFrom();
+      if (first != null && first.isBefore(end)) {
+        byFirst.computeIfAbsent(first, _ -> new ArrayList<>()).add(asked);
+      }
+    }
+    int work = 0;
+    while (work < budget && !byFirst.isEmpty()) {
+      var together = byFirst.pollLastEntry();
+      List<StoredInstance> rows = instances.scan(together.getKey(), end, INSTANCES_A_BATCH);
+      Map<AskedSource, Lasting.Keep> batches = new HashMap<>();
+      int taken = 0;
+      for (weight = new Weight(); taken < rows.size() && weight.rows() < WEIGHT_A_BATCH; ) {
+        addWhatItLacks(rows.get(taken++), batches);
+      }
+      boolean isAll = taken == rows.size() && taken < INSTANCES_A_BATCH;
+      InstanceId reached = isAll ? end : rows.get(taken - 1).id.next();
+      together.getValue().forEach(asked -> asked.ask(batches.get(asked), reached));
+      work += 1 + rows.size();
+    }
+    return work;
+  }
+
+  /**
+   * Notes that a row goes. Obligations with a last epoch end by themselves, and the others must be
+   * told.
+   */
+  void ended(StoredInstance instance) {
+    for (Lookup lookup : instance.lookups()) {
+      if (lookup.last() == Epochs.FOREVER) {
+        of(instance, lookup).forEach(asked -> asked.releases().add(instance));
+      }
+    }
+  }
+
+  /** Tells sources of some more of those, and returns the work done. */
+  int release(int budget) {
+    int work = 0;
+    for (AskedSource asked : all()) {
+      List<StoredInstance> decided = work < budget ? asked.takeReleased() : List.of();
+      if (!decided.isEmpty()) {
+        release(decided, asked);
+      }
+      work += decided.size();
+    }
+    return work;
+  }
+
+  private void release(List<StoredInstance> decided, AskedSource asked) {
+    Map<AskedSource, Lasting.Keep> batches = new HashMap<>();
+    weight = new Weight();
+    for (StoredInstance instance : decided) {
+      for (Lookup lookup : instance.lookups()) {
+        if (lookup.last() == Epochs.FOREVER && of(instance, lookup).contains(asked)) {
+          add(instance, lookup, asked, 0, batches);
+        }
+      }
+    }
+    batches.values().forEach(asked::release);
+  }
+
+  /** The first epoch that any stored instance may yet ask about, other than for a new step. */
+  long firstOwedEpoch() {
+    long first = Epochs.FOREVER;
+    for (AskedSource asked : all()) {
+      long ofTheUnanswered = context.plans().firstReadFrom(asked.heard().firstIncomplete().epoch());
+      first = Math.min(first, Math.min(ofTheUnanswered, asked.heard().firstOwedEpoch()));
+    }
+    return first;
+  }
+
+  boolean haveAnsweredBefore(InstanceId end) {
+    return all().stream().noneMatch(asked -> asked.heard().cursor().end().isBefore(end));
+  }
+
+  /** The same, with no member left out. */
+  boolean haveAllAnsweredBefore(InstanceId end) {
+    return all().stream().noneMatch(asked -> asked.heard().cursor().endOfTheWhole().isBefore(end));
+  }
+
+  boolean isAnyShortOfCredit() {
+    return all().stream().anyMatch(AskedSource::isShortOfCredit);
+  }
+
+  boolean areWritten() {
+    return all().stream().allMatch(AskedSource::isWritten);
+  }
+
+  /** Writes the cursors, for a cut that follows at once. */
+  void write() {
+    all().stream().filter(asked -> !asked.isWritten()).forEach(AskedSource::write);
+    all().forEach(asked -> asked.releases().write());
+  }
+
+  private void addWhatItLacks(StoredInstance instance, Map<AskedSource, Lasting.Keep> batches) {
+    for (Lookup lookup : instance.lookups()) {
+      for (AskedSource asked : of(instance, lookup)) {
+        long through = asked.heard().through(instance.id).least();
+        if (through < instance.to(lookup) && !instance.isSatisfied(lookup, through)) {
+          add(instance, lookup, asked, Math.max(instance.from(lookup), through + 1), batches);
+        }
+      }
+    }
+  }
+
+  private void add(
+      StoredInstance instance,
+      Lookup lookup,
+      AskedSource asked,
+      long from,
+      Map<AskedSource, Lasting.Keep> batches) {
+    Lasting.Keep batch =
+        batches.computeIfAbsent(
+            asked,
+            _ ->
+                new Lasting.Keep(
+                    new Obligations(new int[] {sourceOf(asked.number()).settler()}),
+                    new ArrayList<>(),
+                    instance.id.isBefore(asked.heard().firstUnanswered())));
+    StoredInstance.Key key = instance.keyOf(lookup, digest);
+    Values arguments = instance.argumentsOf(lookup, context.node());
+    Obligations rows = batch.obligations();
+    rows.add(
+        rows.number(new Question(lookup.query().name(), lookup.need())),
+        key.high(),
+        key.low(),
+        arguments,
+        from,
+        instance.to(lookup));
+    weight.add(arguments);
+    batch
+        .tags()
+        .add(
+            new Lasting.Tag(
+                instance.id,
+                instance.step == null ? instances.storedNumberOf(lookup) : instance.step.nonce()));
+  }
+}

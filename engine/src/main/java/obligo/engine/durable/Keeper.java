@@ -1,0 +1,123 @@
+package obligo.engine.durable;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import obligo.model.Epochs;
+import obligo.planner.Query;
+import obligo.planner.QueryName;
+import obligo.protocol.Lasting;
+
+/**
+ * Answers for one share of a large group, from the keys that its members feed. Owners that keep up
+ * share one stream from each member. One that is behind gets another, until that has caught up.
+ */
+final class Keeper {
+  private final DurableContext context;
+  private final ObligationTable table;
+  private final StoredQuestions questions;
+  private final Lasting.Share share;
+
+  /** A query of each index or state that a row may ask about. */
+  private final Map<QueryName, Query> subjects = new LinkedHashMap<>();
+
+  /** By member, in order of epochs. One that has had its turn goes to the back. */
+  private final SequencedMap<Integer, List<MemberStream>> streams = new LinkedHashMap<>();
+
+  /** The feeds that may lack a stream of some member. */
+  private final Set<Feed> waiting = new LinkedHashSet<>();
+
+  Keeper(
+      DurableContext context,
+      ObligationTable table,
+      StoredQuestions questions,
+      Lasting.Share share) {
+    this.context = context;
+    this.table = table;
+    this.questions = questions;
+    this.share = share;
+    share.members().forEach(member -> streams.put(member, new ArrayList<>(1)));
+  }
+
+  void add(Feed feed) {
+    waiting.add(feed);
+  }
+
+  void remove(Feed feed) {
+    waiting.remove(feed);
+    streams.values().forEach(all -> all.forEach(stream -> stream.feeds().remove(feed.account())));
+  }
+
+  /** Comes before a row with this query is searched for. */
+  void follow(Query query) {
+    subjects.putIfAbsent(ObligationTable.subjectOf(query), query);
+  }
+
+  /** Does about so much work, and returns how much. */
+  int step(int budget) {
+    for (Feed feed : List.copyOf(waiting)) {
+      if (feed.takesEpochs()) {
+        waiting.remove(feed);
+        streams.forEach((member, all) -> join(feed, member, all));
+      }
+    }
+    int work = 0;
+    for (int left = streams.size(); left > 0 && work < budget; left--) {
+      var next = streams.pollFirstEntry();
+      streams.put(next.getKey(), next.getValue());
+      for (int done = 1; done > 0 && work < budget; work += done) {
+        tend(next.getValue());
+        done = lookUp(next.getValue());
+      }
+    }
+    return work;
+  }
+
+  private void join(Feed feed, int member, List<MemberStream> all) {
+    if (all.stream().noneMatch(stream -> stream.feeds().containsKey(feed.account()))) {
+      all.add(new MemberStream(context, table, questions, share, member, feed.through(member)));
+      all.getLast().feeds().put(feed.account(), feed);
+      all.sort(Comparator.comparingLong(MemberStream::lookedUp));
+    }
+  }
+
+  /** Ends stretches, leaves behind the feeds that have no credit, and merges streams that meet. */
+  private void tend(List<MemberStream> all) {
+    MemberStream ahead = null;
+    for (int at = all.size() - 1; at >= 0; at--) {
+      MemberStream stream = all.get(at);
+      boolean wasBetween = stream.isBetweenStretches();
+      stream.deliver();
+      if (stream.isBetweenStretches() && !wasBetween) {
+        List<Feed> paused =
+            stream.feeds().values().stream().filter(feed -> !feed.takesEpochs()).toList();
+        waiting.addAll(paused);
+        paused.forEach(feed -> stream.feeds().remove(feed.account()));
+      }
+      if (stream.isBetweenStretches() && ahead != null && ahead.lookedUp() == stream.lookedUp()) {
+        ahead.feeds().putAll(stream.feeds());
+        stream.feeds().clear();
+      }
+      if (stream.feeds().isEmpty()) {
+        all.remove(at).cancel();
+      } else if (stream.isBetweenStretches()) {
+        ahead = stream;
+      }
+    }
+  }
+
+  private int lookUp(List<MemberStream> all) {
+    int work = 0;
+    long limit = Epochs.FOREVER;
+    for (MemberStream stream : all.reversed()) {
+      work += stream.lookUp(subjects, limit);
+      limit = stream.lookedUp();
+    }
+    return work;
+  }
+}

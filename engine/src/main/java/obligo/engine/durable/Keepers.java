@@ -1,0 +1,92 @@
+package obligo.engine.durable;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.protocol.Lasting;
+import obligo.protocol.Obligations;
+import obligo.protocol.Question;
+
+/** The shares that one node keeps, with an {@link Account} for each owner of each. */
+final class Keepers {
+  private record Client(int owner, Lasting.Share share) {
+    static Client read(ByteReader in) {
+      return new Client(in.readInt(), Lasting.Share.read(in));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarint(owner);
+      share.write(out);
+    }
+  }
+
+  /** A share has had a row with the question of this stored number. */
+  private record Subject(Lasting.Share share, int question) {
+    static Subject read(ByteReader in) {
+      return new Subject(Lasting.Share.read(in), in.readInt());
+    }
+
+    void write(ByteWriter out) {
+      share.write(out);
+      out.writeVarint(question);
+    }
+  }
+
+  private final DurableContext context;
+  private final ObligationTable table;
+  private final StoredQuestions questions;
+  private final Names<Client> clients;
+  private final Names<Subject> subjects;
+  private final Map<Lasting.Share, Keeper> byShare = new LinkedHashMap<>();
+  private int subjectsFollowed;
+
+  Keepers(DurableContext context, ObligationTable table, StoredQuestions questions) {
+    this.context = context;
+    this.table = table;
+    this.questions = questions;
+    clients = new Names<>(context.tables(), Progress.CLIENT, Client::write, Client::read);
+    subjects = new Names<>(context.tables(), Progress.SUBJECT, Subject::write, Subject::read);
+  }
+
+  int accountOf(int owner, Lasting.Share share) {
+    return Source.FIRST_SHARE + clients.numberOf(new Client(owner, share));
+  }
+
+  static boolean isOfAShare(Feed feed) {
+    return feed.account() >= Source.FIRST_SHARE;
+  }
+
+  /** For a feed that {@link #isOfAShare}. */
+  Keeper of(Feed feed) {
+    return of(shareOf(feed));
+  }
+
+  private Keeper of(Lasting.Share share) {
+    return byShare.computeIfAbsent(share, _ -> new Keeper(context, table, questions, share));
+  }
+
+  /** Notes what a batch of such a feed asks, as it is stored. */
+  void note(Feed feed, Obligations batch) {
+    for (Question question : batch.questions()) {
+      var _ = subjects.numberOf(new Subject(shareOf(feed), questions.numberOf(question)));
+    }
+  }
+
+  /** Does about so much work for each share, and returns how much. All questions must be known. */
+  int step(int budget) {
+    for (; subjectsFollowed < subjects.size(); subjectsFollowed++) {
+      Subject subject = subjects.get(subjectsFollowed);
+      of(subject.share()).follow(questions.query(subject.question()));
+    }
+    int work = 0;
+    for (Keeper keeper : byShare.values()) {
+      work += keeper.step(budget);
+    }
+    return work;
+  }
+
+  private Lasting.Share shareOf(Feed feed) {
+    return clients.get(feed.account() - Source.FIRST_SHARE).share();
+  }
+}
