@@ -30,8 +30,10 @@ record Request(
       last = Math.max(last, use.last());
       need = need(use).compareTo(need) > 0 ? need(use) : need;
     }
+    // A test such as "before" may rule out the rest of the window, which then need not be awaited.
     boolean countedOnce =
         uses.size() == 1
+            && entry.tests().isEmpty()
             && !uses.getFirst().repeated()
             && uses.getFirst().reader() instanceof Formula.Count;
     return new Lookup(

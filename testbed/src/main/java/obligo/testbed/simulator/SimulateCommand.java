@@ -122,6 +122,9 @@ public final class SimulateCommand implements Subcommand {
       return study();
     }
     long seed = sizes.sizing().seed();
+    if (mode != null && mode != mode.withBasicForms() && core != Core.NEW) {
+      throw new BadInput("this mode needs --core new");
+    }
     Optional<Mode> chosen = healthy ? Optional.of(Mode.HEALTHY) : Optional.ofNullable(mode);
     if (seeds < 1) {
       throw new BadInput("--seeds must be at least 1");
