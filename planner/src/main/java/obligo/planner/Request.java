@@ -24,16 +24,17 @@ record Request(
   Lookup lookup(int slot, List<SlotUse> uses) {
     long first = Epochs.FOREVER;
     long last = -Epochs.FOREVER;
-    Need need = uses.size() > 1 ? Need.EPOCHS : Need.ANY;
+    // A test such as "before" may rule out the rest of the window, which then need not be awaited.
+    boolean mayEndEarly = parameters.positioned() || !entry.ownersTests().isEmpty();
+    Need need = uses.size() > 1 || mayEndEarly ? Need.EPOCHS : Need.ANY;
     for (SlotUse use : uses) {
       first = Math.min(first, use.first());
       last = Math.max(last, use.last());
       need = need(use).compareTo(need) > 0 ? need(use) : need;
     }
-    // A test such as "before" may rule out the rest of the window, which then need not be awaited.
     boolean countedOnce =
         uses.size() == 1
-            && entry.tests().isEmpty()
+            && !mayEndEarly
             && !uses.getFirst().repeated()
             && uses.getFirst().reader() instanceof Formula.Count;
     return new Lookup(

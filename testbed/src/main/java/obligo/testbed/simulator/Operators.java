@@ -106,7 +106,7 @@ final class Operators {
       }
       if (proposal == null || outcome instanceof Proposal.Stale) {
         Rulebook.Version base = decided().versions().getLast();
-        var amendment = Amendment.of(base.ruleSet(), rules.sources(), rules.topology());
+        var amendment = Amendment.of(base.ruleSet(), rules.sources(), rules.topology(), List.of());
         proposal =
             core == Core.NEW
                 ? obligo.engine.rules.Plans.propose(base, amendment)
