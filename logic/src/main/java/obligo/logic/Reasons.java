@@ -119,7 +119,7 @@ public final class Reasons {
     long last = uses.stream().mapToLong(SlotUse::last).max().orElseThrow();
     describeAtom(subject, facts.isOfState(), Math.max(0, first), last, facts);
     if (undecided && first < 0 && facts.hasGap(first, Math.min(-1, last))) {
-      parts.add("the epochs before the first are unknown");
+      parts.add("the time before the first epoch is unknown");
     }
   }
 
