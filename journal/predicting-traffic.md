@@ -32,3 +32,11 @@ On `grid` 7 of 10 were, and the other three were 48 to 68% too high. Its bytes a
 
 Once a rendezvous served obligations about single nodes too, its feed was still charged only to joins at groups. With none of those, it was counted among the watermarks.
 A feed is now shared among all joins that send obligations of its index to a hub.
+
+## On the new core
+
+The old codecs charged each bit to its subject. The new ones are left alone: a session notes how much a frame has added to its message, and those bytes are divided evenly among the frame's rows.
+Keys that are spelt to a hub, and feeds, go to the joins that sent rows there. A row names only its query, so joins that share one are listed together.
+
+The first version also charged the few bytes that every message to a hub has beyond its frames. A join then seemed 40% cheaper beside another than alone. `TrafficPredictionTest` holds both cores to the same limits.
+The accuracy on large workloads has not been measured again, and the predicted disk has not been compared with a run.

@@ -39,14 +39,17 @@ All five samples of the old core gave every verdict and an old cursor on real pr
 Seeds 0 to 39 and 1,000 to 1,119 held in each of its five modes: 800 runs.
 With the operands of `implies` swapped in `OldLowering`, the sample `operands` has four wrong verdicts, and `UpgradeTest` fails too.
 
+## The label
+
+The core is part of the cluster's digest, which folders and peers compare. A process of the new core also accepts a label with the old core's digest, and rewrites it before it touches anything else.
+So the old core refuses that folder and that peer, with no new format level. Labels are replaced one by one, and a crash between two leaves nothing to mend.
+Keeping the old digest was rejected, since it needs a setting that says on which core a cluster was born.
+
+`InheritanceTest` starts from three recorded checkpoints, with a gap, a restate and `has_past`, so it outlives the old core. `UpgradeTest` cannot.
+
 ## Left to do
 
-1. **The switch.** No user can do this yet: `StoredClustersTest` edits `deployment.json` and deletes the labels. When the new core becomes the default:
-   - A deployment with no `core` runs the new one. Keep "new core" in `Cluster.digest` only for those born with `core: new`, since labels and backups hold that digest.
-   - Raise `Format.LEVEL`, or a version in the label, so that a build with the old core refuses a folder that has been taken over, and its peers too.
-   - Drop the check of the core in `DataFolder`, and the rows of `StoredClustersTest` that name the old core. Run the rest without `-Dstored.all`.
-   - `UpgradeTest` and `InheritanceTest` run the old core, and go with it. First record some of their checkpoints as samples, with a gap, a restate and `has_past`.
-2. **Limits of the new core that old clusters will meet.** An instance that the store does not take, or any with `journal: local`, holds back all journals while it is open. The old core let them go.
+1. **Limits of the new core that old clusters will meet.** An instance that the store does not take, or any with `journal: local`, holds back all journals while it is open. The old core let them go.
    Old instances are all decoded into the heap at once, and with `journal: local` again at every start, because that checkpoint stays in the log.
-3. **Not tested:** `explain` on an old checkpoint; a backup of an old cluster that is restored onto the new core; a stand-in for a lost node during the takeover; an upgrade at full size; a checkpoint with an older part of its states, unless a simulated run happened to have one.
+2. **Not tested:** `explain` on an old checkpoint; a backup of an old cluster that is restored onto the new core; a stand-in for a lost node during the takeover; an upgrade at full size; a checkpoint with an older part of its states, unless a simulated run happened to have one.
    An abandoned instance that has neither a residual nor its epoch stops the monitor with "the journal no longer has epoch", where the old core gave it up. We know of no way to get one but a restore of the log alone.
