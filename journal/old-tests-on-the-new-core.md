@@ -1,0 +1,619 @@
+# The old core's tests on the new core
+
+## The problem
+
+The new core may become the default only if every test of an old bug holds on it, with its input and its check of verdicts, or if that test's mechanism is gone. Most had never run on it.
+**That does not hold yet.** Every row below in bold is open.
+
+| outcome | tests |
+| --- | --- |
+| passes | 725 |
+| gone | 88 |
+| not ported | 59 |
+| fails | 35 |
+| known bug | 12 |
+| no result | 2 |
+| not run | 1 |
+
+The simulated tests ran once, on the tree with the old core deleted, with four at a time on four busy cores and 45 s for each. So "no result" can be the machine's doing. The tests that already name the new core are not listed.
+
+## How they are ported
+
+`-Dobligo.core=new` puts every simulated cluster on the new core, so there is one copy of each test. `./verify` does not make that second pass, which takes about ten minutes and fails.
+
+```sh
+mvn -q -pl testbed -am test -Dobligo.core=new -Dtest=FailoverTest -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+- A test's small heap gives the new core the rooms that such a process would. A small `workAStep` shortens its steps in proportion.
+- `@OldCoreOnly` marks a test whose mechanism is gone.
+- `ON_OLD_CORE` guards an assertion about the old workings, such as that a ledger is refused, that a rule is named as costly, or that a heap is at least so full. Such rows have a †. So would every test of `PostponementTest` that calls `overfilled`.
+- Three tests sent events until they were refused, which is now for ever. `LargeTurnTest` and `ThreeFullNodesTest` send what the old core took, and `InstanceHeapTest` four times that.
+- Two rows of `ReasonsTest` expect other words on the new core, which are as true.
+- `Scales` leaves out the simulated state store, which stands for a disk.
+
+Nobody but their author has checked those changes.
+
+## What it found
+
+- **A livelock.** Each rule may always open one instance. If those alone overfilled the room, they were evicted and opened again for ever. The mode `starved` showed it once its tiny heaps applied. Fixed.
+- **Keys of states killed every replica** (H12's reproduction). A ledger is now refused for them, as before. A successor with no lease does not count them yet (H81).
+- **A reason sorted every match of its window** to show four, so a dense rule of `on epoch` took minutes. Fixed.
+- **A hub gave 30,000 failures in one step.** After 1,024, each rule's turn is now four verdicts. Ending the step there instead made an unrelated rule late.
+- A check that no match comes for a covered epoch first fired in the simulator, for epochs before the row's own window. It now looks only inside it.
+- Two tests passed on the new core while measuring nothing, since they counted through the old core's classes. One now counts the new core's rows, and the other is marked as gone.
+
+## Reproductions on real processes
+
+Each ran once, with the new core as the default, at whichever commit was the newest.
+
+| outcome | which |
+| --- | --- |
+| pass | W1, W3, W4, W6, W11, W12, H2, H3, H4, H6, H7, H8, H15, H16, H17, X6, P2, P3, P7, and the scripts of H1 and H19 |
+| showed, and pass since open instances have a room | H5 |
+| **showed, and were not run again** | H14 (a process ran out of heap), P9 (11.8% of the messages) |
+| died twice, and passed once keys were refused | H12 |
+| **could not set up** | P1, and the Java programs of H1 and H19, which `ReportedCostsTest` replaces |
+| **not run** | the rest, most of which do not reach the monitors |
+| hostile input: the canary stayed on time | `nested_unless`, `poison_rule hot`, `big_text`, `log_poison`, `year_ahead`. `unix_epochs` is refused at ingest |
+| **hostile input: the long rule fell 155 s behind, and stayed there** | `failover_long`, with 3 million open holds. Its quick rule was never over 1 s late |
+| **hostile input: not run** | `big_epoch`, `silent_ledger`, `wide_case`, `binary_bomb`, `slowloris`, `long_deadline` |
+
+The tuning `rendezvous` has no effect on the new core. So the simulator's modes of that name, and the fault check's `--rendezvous ALWAYS`, no longer force one.
+
+## Two rows to look at first
+
+- `RestoreTest.onePartitionFromAHistoryThatWasUndone`: a partition that is put back with its memory logged two more `broken` verdicts.
+- `BackupTest.aLogGoesOnPastAChunk…` ran out of its 100 s beside other tests, and passed alone in 52 s. The cause is not known.
+
+## Simulated clusters
+
+| test | on the new core |
+| --- | --- |
+| `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` | known bug P8, as on the old core |
+| `DelayAndTrafficTest.messagesStayBelowATenthWhereNodesAreNotBusy` | known bug P9, as on the old core |
+| `DelayAndTrafficTest.verdictsThatAHubsWatermarkProvesShareThePacketsOfTheirNode` | passes |
+| `DelayAndTrafficTest.quietNodesThatAllAskEachOtherGoThroughTheirHubs` | passes |
+| `FolderLoadTest.aWorkloadWrittenToAFolderHasTheSameVerdictsAndBaseline` | passes |
+| `FolderLoadTest.aVerdictThatRestsOnEpochsSealedAheadIsRight` | passes |
+| `FolderLoadTest.aMissingAWrongAndARepeatedVerdictAreEachFound` | passes |
+| `FolderLoadTest.rightVerdictsWithAnotherChecksumThanTheExpectedOneFail` | passes |
+| `FolderLoadTest.aSurgeTriplesTheEventsOfItsSecondsAndLosesNone` | passes |
+| `FolderLoadTest.aPauseMakesVerdictsLateUntilSoonAfterItsEnd` | passes |
+| `RecoveryTest.itRecoversFromTenSecondsAtThreeTimesTheRate` | passes |
+| `RecoveryTest.itRecoversFromAPauseOfTheBusiestNode` | passes |
+| `RecoveryTest.itRecoversFromTheLossOfAHub` | passes |
+| `AbandoningTest.aCostlyRuleThatIsRemovedStillGetsEveryVerdict` | passes † |
+| `AbandoningTest.onlyTheNamedRuleIsAbandonedThoughAnotherHasItsFormula` | passes |
+| `AbandoningTest.aRuleThatWasRemovedEarlierCanBeAbandonedAndARestartDoesNotForgetIt` | passes |
+| `AbandoningTest.theFormOfARuleThatStaysInForceIsNotAbandoned` | passes |
+| `AbandoningTest.instancesThatWaitForASilentLedgerEndAndTheirNeighboursGoOnWaiting` | passes |
+| `AbandoningTest.abandoningARuleLetsInTheLedgerThatItsInstancesKeptOut` | passes † |
+| `AbandoningTest.instancesThatHaveLeftMemoryEndThoughAnotherRuleKeepsAllTheRoom` | passes |
+| `AbsenceTest.settlersAndHubsDoNotGrow` | **fails**: [the growth of s0] 934288 to be less than: 409600 |
+| `AbsenceTest.theMatchesOfGlobalRulesDoNotPileUp` | passes |
+| `AbsenceTest.thePastOfStatesLeavesMemoryAndIsReadBackForTheNodeThatReturns` | passes |
+| `AbsenceTest.whatIsAskedAgainAfterARestartDoesNotFillAHub` | passes † |
+| `AcceptedLossTest.aPartitionGoesOnFromAboveItsGrantAndTheOtherLosesNothing` | passes |
+| `AcceptedLossTest.theSameCopyHaltsAgainOnceThePartitionHasGoneOn` | passes |
+| `AcceptedLossTest.aControlLogThatIsLostWithAllPartitionsGoesOnFromThePresentUnderTheRulesOfItsCopy` | passes |
+| `AcceptedLossTest.oneThatIsLostAloneGetsItsVersionsBackAndNoVerdictIsLost` | passes |
+| `AcceptedLossTest.norDoesItForgetThatAPartitionLacksVerdicts` | passes |
+| `BacklogTest.theyDoNotFloodItWhenItHasRoomAgain` | passes |
+| `BacklogTest.theyDoNotFloodItWhenTheyRestart` | passes |
+| `BacklogTest.theyDoNotFloodItWithBacklogsThatCameWhileItWasEmpty` | passes |
+| `BacklogTest.theyDoNotFloodItOrTheHubWithOneLargeEpochEach` | passes |
+| `BacklogTest.theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` | passes |
+| `BacklogTest.norDoesAHubWithWhatItTookMeanwhile` | passes |
+| `BacklogTest.noWatermarkCoversWhatAHubWithholds` | passes |
+| `BackpressureTest.ledgersThatDropNothingGetThroughThoughTheirInstancesWaitForTheirOwnEpochs` | passes |
+| `BackpressureTest.twoFullNodesThatWaitForEachOtherBothGetThrough` | passes |
+| `BackpressureTest.aLedgerThatNobodyWaitsForStaysRefused` | gone: refusing a ledger for its open instances |
+| `BackpressureTest.aFullNodeTakesTheEventsThatEndItsInstancesAtOnce` | gone: refusing a ledger for its open instances |
+| `BackpressureTest.aSettlerThatIsFullOfSubformulasHasTheirOwnersAskForAtomsAndNobodyIsRefused` | passes |
+| `BackpressureTest.aBacklogDoesNotStarveTheInstancesThatARestartLeftInTheJournal` | passes |
+| `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules` | passes |
+| `BackpressureTest.norDoTheyHoweverLongTheirLedgerInsists` | passes |
+| `BackpressureTest.norDoTheyIfItIsAPeerThatTheyFill` | passes |
+| `BackpressureTest.instancesThatReadABusyAtomGetTheirTurnsInTime` | passes |
+| `BackpressureTest.turnsEndSoonAfterAPeerThatAnotherRuleFilledHasRoomAgain` | passes |
+| `BackpressureTest.instancesThatHadToLeaveMemoryAreJudgedWhenTheyCanBe` | passes † |
+| `BackpressureTest.instancesThatHadToLeaveMemoryCanBeAbandonedAndThenTheirLedgerIsLetIn` | passes † |
+| `CapacityTest.oneCoreKeepsUpWithALightLoad` | passes |
+| `CapacityTest.aSlowProcessorMakesVerdictsLateAndLosesNone` | passes |
+| `CapacityTest.aSlowLinkMakesVerdictsLateAndLosesNone` | passes |
+| `CapacityTest.aFullQueueLosesPacketsWhichAreSentAgain` | passes |
+| `CapacityTest.aRunIsTheSameOnOneThreadAndOnMany` | passes |
+| `ChainTest.aChainThatStaysWithItsOwnerIsFinishedByItsSecondNode` | passes |
+| `ChainTest.aChainThatHasTravelledIsFinishedByItsSecondNode` | passes |
+| `ChainTest.aChainThatHasTravelledIsFinishedOnceAnotherReplicaLeadsItsFirstNode` | passes |
+| `ChainTest.aChainIsOnTimeThoughAllItsStepsAreInOneEpoch` | passes |
+| `ChangeAsLedgersBeginTest.theFirstVerdictIsOnTimeAfterAnEarlierChange` | **fails**: [] to contain exactly (and in same order): [MET] but could not find the following elements: [MET] |
+| `ChangeAsLedgersBeginTest.theFirstVerdictIsOnTimeAfterAChangeAtThatVeryMoment` | passes |
+| `ChangeAsLedgersBeginTest.everyVerdictIsOnTimeWheneverTheChangeComes` | **fails**: Expecting size of: [] to be greater than 0 but was 0 |
+| `ChangeAsLedgersBeginTest.soIsItWithSeveralPartitions` | **fails**: Expecting size of: [] to be greater than 0 but was 0 |
+| `ChangeAsLedgersBeginTest.soIsItIfALedgerLeapsDuringTheChange` | known bug P8, as on the old core |
+| `ClockOffsetTest.manyMatchesOfTheLaggingNodeDelayNoVerdict` | passes |
+| `ClockOffsetTest.instancesThatArePutAsideComeBackWhenTheLaggingNodeHasTheirEpochs` | passes |
+| `ClockOffsetTest.soDoThoseOfAnEvent` | passes |
+| `ClosingTest.whatTheLastEpochProvesIsLoggedBeforeWhatTheCloseEnds` | **fails**: 1150 to be less than: 1150 |
+| `ClosingTest.aNewRuleOfOnStartGetsItsVerdictIfTheLastNodeClosesWithoutEndingItsFirstEpoch` | passes |
+| `CoderLimitsTest.aStateIsReportedForAWindowBeyondAllEpochs` | passes |
+| `CoderLimitsTest.aLaggingNodeIsAskedToSayWhenItReachesSuchAWindow` | passes |
+| `CoderLimitsTest.oneObligationMayAskAboutThousandsOfEventTypes` | passes |
+| `CoderLimitsTest.nodesMayBeAllowedAnyLag` | passes |
+| `CostOfStatusTest.theInstancesThatWaitAreCountedWithoutAnObjectForEach` | **fails**: 142106096 to be less than: 800000 |
+| `CreditTest.aBurstThatFitsInAHubIsOnTimeThoughOthersHoldMuchThere` | passes |
+| `CreditTest.aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule` | passes |
+| `CreditTest.norDoesAHubThatFillsUpWithWhatWaitsForIt` | passes |
+| `CreditTest.norDoesTheNodeIfItIsAskedThroughAHub` | passes |
+| `CreditTest.aHubStillStopsTheOwnersOfAFullNodeWhileAnotherNodesLedgerIsSilent` | passes |
+| `CreditTest.whatIsWithheldFromANodeThatIsGoneDoesNotKeepOthersFromTheirTurns` | passes |
+| `DeadAlternativeTest.whatWasAskedOfItIsForgottenAndNobodyIsRefused` | passes |
+| `DetourTest.aLinkThatIsLostOneWayIsGoneRound` | passes |
+| `DetourTest.aMonitorGetsItsLeaseWithoutTheLink` | passes |
+| `DetourTest.anotherRelayIsFoundWhenOneIsLostToo` | passes |
+| `DetourTest.theHubMayMoveToTheRelayAndBack` | passes |
+| `DetourTest.relaysAreUsedOnlyWhileTheLinkIsLost` | passes |
+| `DetourTest.aNodeThatReachesNoReplicaOfItsHubSaysHowLittleIsLogged` | passes |
+| `DetourTest.inAFastReplayManyEpochsAreOnTheirWayButNoneForLong` | passes † |
+| `DrainingTest.aBacklogThatFlowsThroughAFullPeerKeepsUpWithItsAnswers` | **fails**: 123 to be less than: 20 |
+| `EpochRunsTest.aRuleWithNoDeadlineDoesNotStopTheOthers` | passes |
+| `EpochRunsTest.norDoesOneWithADistantDeadline` | passes |
+| `EpochRunsTest.oneEventBreaksThemAllThoughTheHubFailsOverBeforeAndMeanwhile` | passes |
+| `EpochRunsTest.theirVerdictsFitInTheHeapAndHoldUpNoOtherRule` | **fails**: 595376 to be less than: 524288 |
+| `EpochRunsTest.soDoThoseOfManyRulesThatOneEventBreaks` | passes |
+| `EpochRunsTest.aCloseEndsThemAll` | passes |
+| `EpochRunsTest.theyCanBeAbandoned` | passes |
+| `EpochRunsTest.aRunEndsWithItsVersion` | passes |
+| `EpochRunsTest.verdictsThatScatterARunDoNotOverfillTheLog` | **fails**: 775952 to be less than: 545246 |
+| `EpochRunsTest.theGroupsThatWaitForASilentLedgerStayWithinTheirShare` | passes † |
+| `EpochRunsTest.andHoldUpNoRuleThatDoesNotReadIt` | passes |
+| `EpochRunsTest.statusNamesARuleWhoseScatteredInstancesFillTheLog` | passes |
+| `EpochRunsTest.aRuleWithScatteredOpenInstancesDoesNotStopTheOthers` | known bug H56, as on the old core |
+| `FailoverTest.anOwnersFailoverHardlyDelaysAnUnrelatedRule` | **fails**: 87 to be less than: 25 |
+| `FailoverTest.norDoesItsSettlers` | **fails**: 184 to be less than: 25 |
+| `FailoverTest.norDoesAnOwnersWhoseSettlerIsSlowToAnswerAtFirst` | **fails**: 88 to be less than: 25 |
+| `FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` | known bug P2, as on the old core |
+| `FailoverTest.aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns` | **fails**: 87 to be less than: 25 |
+| `FailoverTest.aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother` | **fails**: expected: 300 but was: 139 |
+| `FalseMatchTest.anObligationThatIsAskedAgainAfterAFalseMatchNoLongerCountsAsDeferred` | passes |
+| `FirstControlLogTest.theOldLogIsReplayedToTheSameVerdictsInTheSameOrder` | passes |
+| `FirstControlLogTest.noVersionAndNoVerdictIsLostWhereverTheOldReleaseWasStopped` | passes |
+| `FirstControlLogTest.norIfEverythingCrashesInTheMidstOfTheFirstStart` | passes |
+| `GlobalRulesAndAbsenceTest.everyInstanceOfOnEpochThatTheOtherProvesIsMet` | passes |
+| `GlobalRulesAndAbsenceTest.soIsThatOfARuleOfOnStartWhichIsAddedMeanwhile` | passes |
+| `GrantTest.aFailoverOfThreeSecondsMakesNoOtherPartitionLate` | passes |
+| `GrantTest.aPartitionThatIsAwayForLongerHoldsUpNoOther` | passes |
+| `GrantTest.aLostLinkBetweenHubsIsGoneRoundInTime` | passes |
+| `GrantTest.soIsOneThatIsLostOneWay` | passes |
+| `GrantTest.aReplayIsNotHeldToOneGrantForEachRoundTrip` | passes |
+| `GrantTest.aPartitionThatBeginsEmptyHaltsAndHoldsNobodyUp` | passes |
+| `GrantTest.noVerdictIsLateWhileTheControlLogIsAwayForFourSeconds` | passes |
+| `GrantTest.norIfItFailsOverAtAnyPointOfAChange` | passes |
+| `GrantTest.aHubThatHasUsedUpItsGrantWaitsAndSaysWhy` | passes |
+| `GrantTest.aChangeStartsWithinSixSeconds` | passes |
+| `GrantTest.ledgersThatGoIdlePutItOffNoFurther` | passes |
+| `GrantTest.beforeAnyLedgerHasBegunItStartsAtOnce` | passes |
+| `GrantTest.aPartitionThatIsCutOffLogsNothingUnderRulesThatWereChangedWithoutIt` | passes |
+| `GrantTest.norDoesOneThatIsPutBackWithItsMemoryAndItsNode` | passes |
+| `GrantTest.aPartitionThatHasBeenAwayForAMinutePutsNoChangeOff` | passes |
+| `HeapEstimateTest.noMonitorHoldsMuchMoreThanItHasCharged` | gone: charging a process's pooled shares |
+| `HeapEstimateTest.obligationsTakeNoMoreThanTheyAreCharged` | gone: charging a process's pooled shares |
+| `HeapEstimateTest.epochsThatWaitForAnAbsentNodeStayWithinTheirShares` | gone: charging a process's pooled shares |
+| `HeavyGroupsTest.aGroupThatIsAsideWhenASilentLedgerReturnsCountsEachEventOnce` | passes |
+| `HeavyGroupsTest.rulesThatLookBackDoNotKeepTheRoomOfThoseThatFillTheLog` | passes |
+| `HeavyGroupsTest.aRuleThatDoesNotFitByItselfLeavesTheOthersTheirTurns` | passes |
+| `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsNamedAndCanBeAbandoned` | passes † |
+| `HeavyGroupsTest.aRuleThatIsAsideCanBeAbandonedThoughAnotherKeepsTheRoom` | passes † |
+| `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsJudged` | passes |
+| `HeavyGroupsTest.aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged` | passes |
+| `HeavyGroupsTest.aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` | passes |
+| `HeavyGroupsTest.aSlicedRuleDoesNotWaitForAnAbsentNodeWhereTheOthersProveAVerdict` | passes |
+| `HostileInputTest.hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap` | **fails**: VERDICTS_ARE_ON_TIME: under HOT_KEY, at 2646 ms: Instance[rule=1, node=0, epoch=0, index=0] took 586 ms] |
+| `HostileInputTest.floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap` | **fails**: VERDICTS_ARE_ON_TIME: under FLOOD_OF_FAILURES, at 22564 ms: Instance[rule=0, node=0, epoch=198, index=60] took |
+| `HostileInputTest.longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner` | **fails**: VERDICTS_ARE_ON_TIME: under LONG_DEADLINE, at 34810 ms: the canary of epoch 320 has no verdict] |
+| `HostileInputTest.withNoLimitOnAnEpochOrOnOpenInstancesItFillsTheHeap` | passes |
+| `HostileInputTest.withNoLimitOnFailuresInFlightTheyDelayTheCanary` | gone: lifting the limits of the old core's Budget |
+| `HostileInputTest.aSubformulaThatWasGivenUpIsNotBlamedOnAGap` | **fails**: VERDICTS_ARE_ON_TIME: under DENSE_MATCHES, at 14362 ms: Instance[rule=1, node=0, epoch=118, index=0] took 502  |
+| `HostileInputTest.workThatIsPutOffCostsNoVerdict` | passes |
+| `HostileInputTest.anOwnerWithRoomForOneEventComesToRestInTimeOnALossyNetwork` | passes |
+| `HostileInputTest.anOwnerWithRoomForOneEventKeepsGoingOnASlowNetwork` | passes |
+| `HostileInputTest.lostPacketsCostATinyHeapNoMoreTimeThanTheyMust` | **fails**: [runs of over 180 s] 1 to be less than or equal to: 0 |
+| `HostileInputTest.groupsThatTakeTurnsInATinyHeapAreAllJudged` | passes |
+| `HostileInputTest.withTooLargeABudgetTheAttacksSucceed` | gone: lifting the limits of the old core's Budget |
+| `HotKeyAtAHubTest.theCandidatesOfEventsThatCameFirstStayWithinTheShare` | **fails**: 19111016 to be less than: 6710886 |
+| `HotKeyAtAHubTest.soDoThoseOfEventsThatComeLater` | passes |
+| `HotKeyAtAHubTest.countsThatFillTheirRoomDoNotWaitForTheirRound` | passes |
+| `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` | passes |
+| `HotKeyAtAHubTest.countsThatOverflowTheirRoomAreGivenBack` | gone: the old router's lists of matches, which it weighs |
+| `HotKeyAtAHubTest.andAreAllAnsweredOnceTheOverloadEnds` | passes |
+| `HotKeyAtAHubTest.theOldestOfThemAreAnsweredWhileItLasts` | passes |
+| `HotKeyFailoverTest.eachDoesNotGetACopyOfTheKeysPast` | passes |
+| `HotKeyFailoverTest.aSuccessorsInstancesShareObligationsAsItsPredecessorsDid` | passes |
+| `HubRecoveryTest.anAbsenceOfTheLogCostsFewCopies` | passes |
+| `HubRecoveryTest.theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre` | **fails**: Expecting ListN: [] to contain: [0, 16] but could not find the following element(s): [0, 16] |
+| `HubRecoveryTest.soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap` | **fails**: 867456 to be less than: 38400 |
+| `HubRecoveryTest.soDoesARestartOfEverything` | passes |
+| `HubRecoveryTest.onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything` | known bug H1, as on the old core |
+| `HubRecoveryTest.nodesThatComeBackOneByOneLeaveTheHubOneObligationAnInstance` | passes |
+| `HubRecoveryTest.copiesThatCannotBeAvoidedAreMadeAsThereIsRoom` | passes |
+| `HubsTest.newHubsFindEachOtherThoughEachWasAnsweredByTheOthersPredecessor` | passes |
+| `InstanceHeapTest.longTextsCount` | passes |
+| `InstanceHeapTest.theManyRulesOfOneEventCount` | passes |
+| `InstanceHeapTest.whatATrickleOfEventsWithManyRulesKeepsForASilentLedgerCounts` | passes |
+| `InstanceHeapTest.anEpochThatDoesNotFitIsOpenedInSlices` | passes |
+| `InstanceHeapTest.aProcessThatComesToLeadTwoFullNodesHoldsNoMoreThanOne` | passes |
+| `InstanceHeapTest.instancesThatOutgrowTheirRoomTakeTurns` | passes |
+| `InstanceHeapTest.theInstanceThatFillsTheRoomStaysUntilItIsAnswered` | passes |
+| `InstanceHeapTest.anEpochThatLaterRulesMakeTooLargeLeavesItsNodeAnswering` | passes |
+| `InstanceHeapTest.anEpochThatLaterRulesMakeTooLargeIsJudged` | **fails**: Expected size: 20000 but was: 1486 |
+| `InstanceHeapTest.aSuccessorRefusesKeysBeforeItHasHeardFromTheLog` | **fails**: Expecting value to be false but was true |
+| `LargeTurnTest.aLargeInstanceThatHasLeftDoesNotStopTheTurnsOfSmallOnes` | passes |
+| `LargeTurnTest.norDoesItBesideATurnThatWaitsForADeadSettler` | passes † |
+| `LateLeaseTest.anIdleNodeTakesBackTheLeaseThatItsDeadPredecessorGotAfterIt` | passes |
+| `LogHeapTest.whatWaitsForASilentLedgerLeavesRoomForASnapshotAndAGrant` | passes |
+| `LogHeapTest.anOwnerSaysThatTheLogIsFullAndAbandoningMakesRoom` | **fails**: Expected size: 5700 but was: 5000 |
+| `LogHeapTest.theOpenInstancesOfManyNodesFitInTheirPartition` | passes |
+| `LogHeapTest.aLongWindowOfOnEpochKeepsEachEpochOnce` | passes |
+| `LogHeapTest.rulesOfOnEpochWhoseMatchesDoNotFitTakeTurns` | **fails**: 12371392 to be less than: 2264922 |
+| `LogHeapTest.whatARendezvousIsFedStaysWithinItsShare` | **fails**: 4966208 to be less than: 4152360 |
+| `LookBackTest.journalsAreTrimmedOnceALongLookBackIsGoneAndAfterARestartToo` | passes |
+| `LookBackTest.aLookBackThatReturnsFindsAllThatItReads` | passes |
+| `LostLinkTest.verdictsComeOnceTheLinkIsBack` | passes |
+| `LostLinkTest.verdictsComeByAnotherRoute` | passes |
+| `MatchesDuringAnAbsenceTest.theInstancesOfABusyKeyAreBrokenByAHealthyNode` | passes |
+| `MatchesDuringAnAbsenceTest.soAreThoseThatNoEventTriggers` | passes |
+| `MatchesDuringAnAbsenceTest.instancesThatWaitForTheNodeLeaveRoomForNewOnes` | **no result** in time |
+| `MatchesDuringAnAbsenceTest.soDoVeryManyWithFewCountsEach` | passes |
+| `MatchesDuringAnAbsenceTest.blocksThatWaitForTheNodeLeaveOtherRulesTheirTurns` | passes |
+| `MatchesDuringAnAbsenceTest.soTheyDoAtAHubThatRestartsWhileAllLedgersAreIdle` | passes |
+| `MatchesDuringAnAbsenceTest.soTheyDoWhileEpochsGoByAndTheNodeIsSlow` | passes |
+| `ObligationRoomTest.theOwnersAreRefusedBeforeASettlerOrAHubIsFull` | passes † |
+| `OldVersionsTest.aChangeOfOneRuleKeepsNoPlanOfTheOthers` | **fails**: [bytes for each rule and version] 153 to be less than: 80 |
+| `OldVersionsTest.aNodeThatWasAwayIsJudgedUnderPlansThatWereCollected` | passes |
+| `OldVersionsTest.aVersionWithAnOpenInstanceKeepsItsTriggers` | passes |
+| `OldVersionsTest.noMonitorCompilesAPlanToExplainAnInstance` | gone: subformulas that travel |
+| `OldVersionsTest.norForTheConstantsThatAnAnswerIsCodedBy` | gone: coding answers by a plan's constants |
+| `OldVersionsTest.rulesThatWereChangedAreNotKeptForEver` | known bug H63, as on the old core |
+| `OverdueSubformulasTest.theirOwnerWorksNoHarderForThem` | passes † |
+| `OverloadTest.aNodeThatFallsBehindMakesOnlyItsOwnInstancesLate` | passes |
+| `OverloadTest.aHubThatFallsBehindGivesItsOwnersNoMoreWork` | **fails**: 157397 to be less than: 136638 |
+| `PastOfStatesTest.aLedgerIsNotRefusedForAPastThatOnlyItsOwnEpochsCanFree` | passes |
+| `PastOfStatesTest.whatIsLeftToTheJournalIsStillAnsweredAboutAndTheRestKeepsToItsRoom` | passes † |
+| `PastOfStatesTest.keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs` | passes † |
+| `PastOfStatesTest.aReplayDoesNotBringBackAllThePastThatDidNotFit` | passes |
+| `PastOfStatesTest.aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork` | known bug P8, as on the old core |
+| `PastOfStatesTest.keysAndTheirSnapshotTakeNoMoreThanTheyAreCharged` | gone: charges for states |
+| `PostponementTest.theOtherRulesKeepUp` | passes |
+| `PostponementTest.successorsJudgeThemOnceTheEarlierOnesAreDecided` | passes |
+| `PostponementTest.itEndsOnceThereIsRoomThoughTheLedgerGoesOn` | passes |
+| `PostponementTest.aSuccessorThatHasYetToHearOfTheLogsRoomPostponesNothing` | passes |
+| `PostponementTest.theyCanBeAbandoned` | passes |
+| `PostponementTest.aCloseLosesNone` | passes † |
+| `PostponementTest.noneIsPostponedWhileMostOfTheLogsRoomIsFree` | passes |
+| `PostponementTest.aNodeWithNothingToReportLearnsThatAnotherHasMadeRoom` | passes † |
+| `PostponementTest.oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline` | passes |
+| `PostponementTest.theyCanBeAbandonedThoughTheirEpochsWaitForASilentLedger` | passes |
+| `PostponementTest.successorsKeepBothEntriesOfAnEventApart` | passes |
+| `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` | known bug U11, as on the old core |
+| `PostponementTest.theOtherRulesKeepUpThoughAPeerIsFilled` | passes |
+| `PostponementTest.thoseWhoseEventsAreLostWithALocalJournalEndUndecided` | known bug U11, as on the old core |
+| `RandomRestoresTest.everySaleGetsOneRightVerdictUnlessAPartitionHalts` | passes |
+| `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory` | passes |
+| `RandomRestoresTest.andIfThereAreThreeOfThem` | passes |
+| `RandomRestoresTest.ifNothingIsPutBackNoneHaltsAndTheLogEndsWhole` | passes |
+| `ReasonsTest.anAtomThatWasReadToTheEndOfItsWindowIsAbsent` | passes |
+| `ReasonsTest.anAtomIsNotAbsentFromEpochsAfterTheInstanceStoppedReadingIt` | passes † |
+| `ReasonsTest.anInstanceThatIsNeverRewrittenReadsAllItsAtomsToTheEnd` | passes |
+| `ReasonsTest.anAtomIsNotAbsentFromEpochsThatItsNodeHasYetToAnswerFor` | passes † |
+| `ReasonsTest.aStateIsNotOnInEpochsThatItsNodeHasYetToAnswerFor` | passes |
+| `ReasonsTest.aStateThatAnEarlierGapLeftUnknownIsNotAbsent` | passes |
+| `ReasonsTest.norIsOneThatIsKnownAgainCalledUnknown` | passes |
+| `RestoreTest.allPartitionsFromBeforeAVersionThatIsInForce` | passes |
+| `RestoreTest.allPartitionsFromBeforeAVersionThatHasYetToStart` | passes |
+| `RestoreTest.allPartitionsWhileANodeSleeps` | passes |
+| `RestoreTest.allPartitionsWhileCheckpointsHoldResidualsOfALaterVersion` | passes |
+| `RestoreTest.allPartitionsWithAnInstanceOpenThatACheckpointHasAsDecided` | passes |
+| `RestoreTest.allPartitionsWhileNodesHaveNothingMoreToSay` | passes |
+| `RestoreTest.allPartitionsWhileSuchANodeIsPaused` | passes |
+| `RestoreTest.onePartitionFromBeforeTwoVersionsWhileAllMonitorsRestart` | passes |
+| `RestoreTest.onePartitionWithItsMemory` | passes |
+| `RestoreTest.onePartitionWithItsMemoryWhileItsNodesRestart` | passes |
+| `RestoreTest.onePartitionWithItsMemoryWhileAllNodesRestart` | passes |
+| `RestoreTest.theControlLogAlone` | passes |
+| `RestoreTest.theControlLogWithAllPartitions` | passes |
+| `RestoreTest.onePartitionWhileTheControlLogIsAwayAndAllMonitorsRestart` | passes |
+| `RestoreTest.ifNothingRemembersTheTimeAfterTheCopyEveryVerdictIsLoggedOnce` | passes |
+| `RestoreTest.onePartitionWithItsMemoryWhoseHubHasRulesOfItsOwn` | passes |
+| `RestoreTest.onePartitionWithItsMemoryAndItsNodesWhileNoOtherAnswers` | passes |
+| `RestoreTest.onePartitionWithItsMemoryWhoseLedgersHaveAllClosed` | passes |
+| `RestoreTest.aPartitionOutlastsAFailoverOfAnotherAndWaitsOutALongerAbsence` | passes |
+| `RestoreTest.onePartitionWhileNoOtherAnswers` | passes |
+| `RestoreTest.onePartitionFromAHistoryThatWasUndone` | **fails**: expected: [Logged[partition=0, rule=paid, node=0, epoch=0, verdict=MET], Logged[partition=0, rule=paid, node=0 |
+| `RestoreTest.onePartitionWhileMonitorsThatRememberItsLaterLeasesRunOn` | passes |
+| `RestoreTest.onePartitionSeveralTimesASecond` | passes |
+| `RestoreTest.onePartitionAfterAnotherJournalHasDroppedWhatItsOwnerRead` | passes |
+| `RestoreTest.onePartitionAfterAJournalHasDroppedWhatASubformulaRead` | passes |
+| `RestoreTest.onePartitionAfterItsNodeHasDroppedTheEventsOfOpenInstances` | passes |
+| `RestoreTest.onePartitionWhoseOldInstancesHeldTheJournalsBack` | passes |
+| `RestoreTest.allPartitionsAfterALedgerHasCaughtUpOnSeveralRetentions` | passes |
+| `RestoreTest.aHistoryThatAllLedgersSendAtFullSpeedIsTrimmedAsItGoes` | passes |
+| `RestoreTest.allPartitionsWhileANodeIsDown` | passes |
+| `RestoreTest.onePartitionAfterANodeOfAnotherHasRestarted` | passes |
+| `RestoreTest.allPartitionsAfterABacklogOfAllLedgers` | passes |
+| `RestoreTest.allPartitionsAfterOneLedgerHasLeapt` | passes |
+| `RestoreTest.allPartitionsAfterANodeCaughtUpAndItsMonitorWasReplaced` | passes |
+| `RestoreTest.allPartitionsWithABriefInstanceOpenThatLooksBack` | passes |
+| `RestoreTest.allPartitionsWithARetiredNodesInstanceOpenThatHeldNoJournalBack` | **fails**: 0 to be greater than: 3000 |
+| `RestoreTest.whatIsKeptForThatGoesInTheEndThoughMonitorsKeepRestarting` | passes |
+| `RestoreTest.twoOfThreePartitionsWithTheirMemoryJustBeforeAChange` | passes |
+| `RestoreTest.onePartitionFromBeforeVerdictsAndAnAbandonment` | passes |
+| `RestoreTest.onePartitionFromTheMidstOfAChangeThatAbandons` | passes |
+| `RestoreTest.onePartitionFromAChangeThatWaitedForTheOther` | passes |
+| `RestoreTest.onePartitionWithInstancesOpenThatWereAbandonedSince` | passes |
+| `RestoreTest.allPartitionsWhileAPastOfStatesDoesNotFit` | passes |
+| `RestoreTest.allPartitionsWithInstancesOpenForLongerThanTheRetention` | passes |
+| `RestoreTest.allPartitionsFromACopyAlmostAsOldAsTheRetention` | passes |
+| `RestoreTest.allPartitionsWithInstancesOpenThatLookBack` | passes |
+| `RestoreTest.allPartitionsAfterALookBackWasRemovedAndTheMonitorsRestarted` | passes |
+| `RestoreTest.allPartitionsAfterAnAbsenceWhoseBacklogAFullDiskWouldDrop` | passes |
+| `RestoreTest.onePartitionAfterADiskHasBeenFull` | passes |
+| `RestoreTest.onePartitionAfterManyLongOpenInstancesWereDecided` | passes |
+| `RestoreTest.onePartitionWhoseHubWouldLackThePastOfItsOwnRule` | passes |
+| `RestoreTest.onePartitionAfterABacklogFilledItsNodesDisk` | passes |
+| `RestoreTest.onePartitionWhoseNodeWasBehindAndTriggeredARuleOfALaterVersion` | passes |
+| `RuleStartsTest.aLookBackOfNinetyDaysPutsOffNoOtherChangeAndMakesNoVerdictLate` | passes |
+| `RuleStartsTest.itStartsAsSoonAsAllThatItReadsIsKeptWhateverElseChanges` | passes |
+| `RuleStartsTest.oneThatWaitsOnlyALittleStartsWithItsVersion` | passes |
+| `ScoutRenewalTest.whatASilentNodeSaidLastIsUsedThoughAThirdTrailsByMoreThanASlice` | **no result** in time |
+| `ScoutRenewalTest.whatAHealthyNodeProvesIsOnTimeWhileAScoutIsReplaced` | passes |
+| `SettlerHeapTest.manyIndexesOfOneEventTypeShareOneRoom` | passes |
+| `SettlerHeapTest.instancesWhoseMatchesCannotFitGetTheirVerdicts` | passes |
+| `SettlerHeapTest.manyRequestsAboutOneKeysPastShareOneRoom` | passes |
+| `SettlerHeapTest.manyCountsOfOneKeysLongPastShareOneRoom` | passes |
+| `SettlerHeapTest.aHubDoesNotPileUpCountsForAnOwnerThatHasPaused` | passes |
+| `SettlerHeapTest.countsForAnOwnerThatHasPausedHoldUpNobodyElse` | passes |
+| `SettlerHeapTest.testingAHotKeyMakesOnlyItsOwnRuleLateAndThatIsNamed` | passes |
+| `SettlerHeapTest.aRuleOfOnEpochReadsAHotKeysPastAfterAFailover` | passes |
+| `SettlerHeapTest.anInstanceWhoseEventsTheSettlerTestsEndsWithItsRule` | passes |
+| `SettlerHeapTest.theCountsOfOneObligationStayWithinTheHeap` | passes |
+| `SettlerHeapTest.aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` | passes |
+| `SettlerHeapTest.slicesAreCountedOnceThoughTheSettlersSuccessorSendsThemAgain` | passes |
+| `SimulatorTest.aSiteThatIsCutOffOrLostBreaksNoPromise` | passes |
+| `SimulatorTest.healthyClustersGiveEveryVerdictOnTime` | passes |
+| `SimulatorTest.aSilentNodeDelaysOnlyWhatNeedsIt` | passes |
+| `SimulatorTest.faultsCostTimeButNeverAVerdict` | passes |
+| `SimulatorTest.aRecoveryMayItselfBeCutShort` | passes |
+| `SimulatorTest.extremeInputsCostNoVerdict` | passes |
+| `SimulatorTest.aSubformulaAboutAGroupIsOnTime` | passes |
+| `SimulatorTest.aResidualThatCannotBeUnfoldedIsOnTimeThroughChangesOfRules` | passes |
+| `SimulatorTest.aCancelledForwardHoldsNoWatermarkBack` | passes |
+| `SimulatorTest.aClusterWithTinyHeapsFinishesBeforeTheClose` | passes |
+| `SimulatorTest.faultsUnderLoadCostNoVerdictEither` | passes |
+| `SimulatorTest.rulesChangeAtOneEpochEverywhereWhateverGoesWrong` | passes |
+| `SimulatorTest.aChangeMayDeclareAnEventThatJournalsAlreadyHold` | passes |
+| `SimulatorTest.aRendezvousSpeaksOnlyForWhatItWasFed` | passes |
+| `SimulatorTest.aGroupsMembersMayCrashOrLagJustAfterABurst` | passes |
+| `SimulatorTest.noVerdictWaitsForMoreNewsWhateverIsOutOfStep` | passes |
+| `SimulatorTest.aRendezvousIsOnTime` | passes |
+| `SimulatorTest.aSilentMemberOfARendezvousDelaysOnlyWhatNeedsIt` | passes |
+| `SimulatorTest.journalsWaitForAnIdleHubThatHasJustBeenGivenARule` | passes |
+| `SimulatorTest.aVersionThatStartsWithNoMarginIsOnTime` | passes |
+| `SimulatorTest.aLedgerThatLeapsDuringAChangeDelaysNoRuleOfAHub` | passes |
+| `SimulatorTest.obligationsThatLookBackDoNotHoldUpTheOnesBeforeThem` | passes |
+| `SimulatorTest.aLedgerThatLeapsKeepsItsFeedsWhole` | passes |
+| `SimulatorTest.whatARestateDecidesIsOnTime` | passes |
+| `SimulatorTest.aNewFeedHoldsUpNoAnswer` | passes |
+| `SimulatorTest.aCloseIsToldThoughNewObligationsKeepComing` | passes |
+| `SimulatorTest.aNodeWhoseLedgerSealsAheadIsOnTime` | passes |
+| `SimulatorTest.anOldObligationDoesNotWaitBehindAFreshOne` | passes |
+| `SimulatorTest.norBehindOneThatWasCancelled` | passes |
+| `SimulatorTest.aRecordLeavesInTimeForTheOldestAnswerThatHasCome` | passes |
+| `SimulatorTest.onlyMessagesAreGarbled` | passes |
+| `SimulatorTest.aSeedFixesTheWholeRun` | passes |
+| `SlicedEpochTest.itStaysInItsShareWhileAnotherLedgerIsSilent` | passes |
+| `SlicedEpochTest.successorsGoOnFromTheSliceThatIsLogged` | passes |
+| `SlicedEpochTest.anInstanceWithNoDeadlineHoldsUpNoLaterSlice` | passes |
+| `SlicedEpochTest.norDoesOneForEachEvent` | passes |
+| `SlicedEpochTest.norDoMoreOfThemThanAnEpochMayHaveOpen` | **fails**: Expected size: 5000 but was: 889 |
+| `SlicedEpochTest.thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline` | **fails**: expected: 2000 but was: 1480 |
+| `SlicedEpochTest.aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen` | known bug U11, as on the old core |
+| `SlicedEpochTest.theSlicesGoOnOnceThoseAreAbandoned` | passes |
+| `SlicedEpochTest.aCloseLosesNoSlice` | passes |
+| `SlicedEpochTest.aChangeOfRulesStartsAfterItAndCanAbandonIt` | passes |
+| `SlicedInstancesTest.anOwnerStaysWithinItsHeapWhileItCountsTheNodesOfALongPast` | **fails**: 2858336 to be less than: 1048576 † |
+| `SlicedInstancesTest.allTheRulesOfAnEventGetExactVerdicts` | passes |
+| `SlicedInstancesTest.anAbsentNodeHoldsUpOnlyTheVerdictsThatNeedIt` | passes † |
+| `SlicedInstancesTest.aNodeThatComesBackIsReadThoughAnotherIsStillAway` | passes |
+| `SlicedInstancesTest.aNodeThatIsFarBehindButKeepsMovingHoldsUpOnlyTheVerdictsThatNeedIt` | passes |
+| `SlicedInstancesTest.aSlowNodeIsReadBeyondWhereAnotherHasStopped` | passes |
+| `SlicedInstancesTest.anInstanceIsNotPutAsideForCountsThatHaveBeenDropped` | passes |
+| `SlicedInstancesTest.aNodeThatComesBackIsReadThoughAScoutHasEndedWithoutIt` | passes |
+| `SlicedInstancesTest.aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent` | passes |
+| `SlicedInstancesTest.anInstanceWithNoDeadlineLetsTheJournalsBeTrimmed` | **fails**: 1000 to be greater than: 6000 † |
+| `SlicedInstancesTest.aTurnEndsOnceItsSlicesHaveCaughtUp` | gone: turns of sliced instances, whose ends drive its input |
+| `SlicedInstancesTest.manyWindowsThatTravelTogetherStayWithinTheHeap` | passes |
+| `SlicedWindowTest.throughAGapARestartAndAClose` | passes |
+| `SlicedWindowTest.whileNodesAreAbsentAndOnceTheyAreBack` | passes |
+| `StuckRoomTest.aFewLargeOnesDoNotHoldUpItsOtherRules` | passes |
+| `StuckRoomTest.norDoesASettlerThatDiesWhileItReadsItsJournal` | passes |
+| `SubformulaChoiceTest.sparseMatchesAreAskedForAndDenseOnesAreProgressedWhereTheyAre` | gone: subformulas that travel |
+| `SubformulaChoiceTest.aHotKeyKeepsItsOneSubscriptionHoweverManyMatchesItBrings` | gone: subformulas that travel |
+| `SubformulaChoiceTest.nothingTravelsIfAnotherRuleNeedsTheSameAtomsAnyway` | gone: subformulas that travel |
+| `SubformulaChoiceTest.aVeryDenseChainTravelsToItsFirstNodeWhichAsksTheSecond` | gone: subformulas that travel |
+| `SubformulaChoiceTest.aChainThatItsSecondNodeCouldDecideAloneNeverTravels` | gone: subformulas that travel |
+| `ThreeFullNodesTest.theyFitInItsHeapAndEveryInstanceGetsItsVerdict` | passes |
+| `UnknownPastTest.theEpochsBeforeTheFirstAreAGapThatStartsNoInstances` | passes |
+| `WakingTest.thoughItComesWithAFirstGapThatTheInstanceDoesNotRead` | passes |
+| `WakingTest.thoughItIsThatOfAGap` | passes |
+| `WakingTest.thoughItComesWithNewsOfASlowNodeOutsideTheGroup` | passes |
+| `WatermarkPromiseTest.aNodeThatGoesOverItsPastDoesNotPassAnOldStateOffAsALaterOne` | passes |
+| `WatermarkPromiseTest.norDoesOneThatHadClosed` | passes |
+| `WatermarkPromiseTest.aFitThatCrossesANewSubscriptionHidesNoMatchOfTheNewFeed` | passes |
+
+## `node` and `cli`
+
+| test | on the new core |
+| --- | --- |
+| `BacktestSourcesTest.aSubformulaIsShownWithItsValuesAndItsRoute` | passes |
+| `BacktestSourcesTest.aHighCountAtAGroupDoesNotTravelOnAGuess` | gone: subformulas that travel |
+| `BacktestSourcesTest.anInstanceThatAskedForAtomsSaysSo` | passes |
+| `BacktestSourcesTest.whatIsNoInstanceIsRefused` | passes |
+| `BacktestSourcesTest.theNewCoreTellsTheSameStory` | **not run** |
+| `ExplainTest.aStoryShowsWhatWasAskedWhatCameBackAndHowTheFormulaShrank` | passes |
+| `ExplainTest.anOpenInstanceShowsWhatIsLeftToProve` | passes |
+| `ExplainTest.theSubformulaThatTravelledIsShownWithItsSettler` | gone: subformulas that travel |
+| `ExplainTest.halfACharacterIsNotTakenForAnotherText` | passes |
+| `ExplainTest.aKeyLeadsToItsEventsTheirInstancesAndTheirVerdicts` | passes |
+| `ExplainTest.whatIsNoInstanceIsRefused` | passes |
+| `ExplainTest.aMalformedInquiryIsRefused` | passes |
+| `ExplainTest.onceRetentionHasPassedTheLogStillSpeaksAndStatesComeFromTheCheckpoint` | passes |
+| `ExplainTest.aNodeThatDoesNotAnswerIsNamedAndNothingIsGuessed` | passes |
+| `ExplainTest.aRestartedOwnerDoesNotClaimThatAtomsTravelled` | gone: subformulas that travel |
+| `ExplainTest.anEventIsFoundWhileItsEpochIsOpen` | passes |
+| `ClockThrottleTest.aLedgerThatKeepsTimeIsNeverHeldAndAsksNobody` | passes |
+| `ClockThrottleTest.aLedgerThatIsAheadIsFollowedAtTheOthersPace` | passes |
+| `ClockThrottleTest.aLedgerThatCatchesUpWithTheOthersIsLetThroughAtOnce` | passes |
+| `ClockThrottleTest.closedLedgersHoldNobodyBack` | passes |
+| `ClockThrottleTest.silentOrUnreachableLedgersHoldNobodyBackForMoreThanASecond` | passes |
+| `ClockThrottleTest.ledgersThatHaveLongBeenSendingMayPauseForLonger` | passes |
+| `ClockThrottleTest.aLeapDuringASilenceDoesNotLeaveItsOwnerFarAheadOnceTheOthersSendAgain` | known bug U8, as on the old core |
+| `ClockThrottleTest.norDoesItIfEpochsAreTimesOfDay` | passes |
+| `ClockThrottleTest.thePastIsStillFedAloneThenAndLedgersThatAgreeOutvoteTheClock` | passes |
+
+Every test of these classes passes, with its input and its checks unchanged: `CommandsTest`, `TypedTimeTest`, `AlertTest`, `EpisodesTest`, `GoldenBookmarkTest`, `RuleLabelsTest`, `StallsTest`, `BacktestTest`, `PlanTextTest`, `BackupTest`, `GoldenManifestTest`, `FeedTest`, `HeapTest`, `ProcessesTest`, `RehearsalTest`, `SteadyPartTest`, `InquiryTextTest`, `StatusTextTest`, `ScriptTest`, `TraceTest`, `ApiFuzzTest`, `ApiTest`, `BackupPinsTest`, `ConsoleTest`, `CostOfRequestsTest`, `DeposedLeaderTest`, `EpochsTest`, `EventPostsTest`, `ExplainNewFormsTest`, `HaltedGroupTest`, `HungOutputTest`, `IngestLimitsTest`, `LargeEventsTest`, `LastingInstancesTest`, `LostJournalTest`, `LostSiteTest`, `MetricsTest`, `NewEventsTest`, `OpenApiTest`, `PassedOnTest`, `PythonClientTest`, `RefusalsTest`, `RelayedReadsTest`, `ReplacedLocalJournalTest`, `ReplacedMachineTest`, `SealsAreNoGuessesTest`, `ServerTest`, `TroublesTest`, `UndoneEventsTest`, `TraceBaselineTest`, `DeploymentFileTest`, `PlacementTest`, `PortPlanTest`, `AgreedClockTest`, `FolderClaimTest`, `IngestLeaseTest`, `IngestQuotaTest`, `JournalReplicaTest`, `MonitorThreadTest`, `RestoreCheckTest`, `SettlingInTest`, `HttpPortTest`, `InquiryQueueTest`, `RequestBodyTest`, `RequestMemoryTest`, `RequestTest`, `TokenQuotaTest`, `VerdictLinesTest`, `DatagramSessionTest`, `DatagramsTest`, `GoldenLinkTest`, `HeadersFuzzTest`, `LinksTest`, `UdpPathTest`, `CensusTest`, `MusterTest`, `TurnsTest`, `GoldenTokensTest`, `SecretsTest`, `SubscriptionTest`, `LookTest`.
+
+## Unit tests of `monitor`
+
+These are classed by their names and the classes that they call. Their bodies were not compared with those of the nearest tests.
+
+| test | on the new core |
+| --- | --- |
+| `CheckpointsTest.aQuietNodeTakesOneEvery300Epochs` | **not ported**: it calls the old classes. The nearest is `GoldenNodeCheckpointTest` |
+| `CheckpointsTest.aBusyNodeLeavesItsSuccessorLittleToWorkThrough` | **not ported**: it calls the old classes. The nearest is `GoldenNodeCheckpointTest` |
+| `CheckpointsTest.aHeavyOneIsNotTakenEarlyAgain` | **not ported**: it calls the old classes. The nearest is `GoldenNodeCheckpointTest` |
+| `HeapShareTest.allSharesTogetherLeaveATenthOfTheHeapOfWhichJournalsTakeHalf` | gone: pooled shares |
+| `HeapShareTest.ingestStopsWhileSavedBatchesStillFindRoom` | gone: pooled shares |
+| `HeapShareTest.whatStatesBorrowIsTakenFromInstances` | gone: pooled shares |
+| `HeapShareTest.aMonitorHasTheRoomThatTheOthersInItsProcessLeave` | gone: pooled shares |
+| `HeapShareTest.threeNodesThatWereFullFitInTheSharesOfOneProcess` | gone: pooled shares |
+| `HeapShareTest.keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst` | gone: pooled shares |
+| `HeapShareTest.statesAndObligationsDoNotBorrowTheSameUnusedRoom` | gone: pooled shares |
+| `HeapShareTest.theStatesOfAllSeatsFitInOneProcess` | gone: pooled shares |
+| `HeapShareTest.aSettlerBorrowsForAMillionObligationsFromOpenInstances` | gone: pooled shares |
+| `EpochSetTest.untilAndSinceAgreeWithTheirDefinitions` | gone: that class |
+| `EpochSetTest.unionIntersectionAndDifferenceAgreeWithBits` | gone: that class |
+| `EpochSetTest.aRunWithoutEndKeepsNoneWhenItIsShifted` | gone: that class |
+| `FlatEvaluatorTest.aFormulaHasTheTruthOfItsTimelineAndIsNotDecidedBeforeWhatItAwaits` | gone: flat code |
+| `FlatEvaluatorTest.itLeavesAWindowThatMustMoveOnToProgression` | gone: flat code |
+| `FormulaHistoryTest.itAgreesWithATimelineAfterEverySlice` | gone: slices of a window |
+| `FormulaHistoryTest.itReadsAnUnknownPastAsAGap` | gone: slices of a window |
+| `FormulaHistoryTest.aCopyReadsOnWithoutOneNodeAndLeavesItsOriginalAlone` | gone: slices of a window |
+| `FormulaHistoryTest.aResidualSaysTheSameFromTheEpochsThatItReads` | gone: slices of a window |
+| `FormulaHistoryTest.whatIsSettledTakesNoRoom` | gone: slices of a window |
+| `FormulaHistoryTest.epochsThatWaitForALaterOneTakeAboutABitEach` | gone: slices of a window |
+| `ProgressionTest.aCountComesDownAsItsWindowMovesOn` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.silenceProvesAbsenceOnlyUnderAMarkAndOutsideGaps` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.theExcludedMiddleWaitsLikeAnyOtherFormula` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.oneNodesAnswerDecidesWhileAnotherIsSilent` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.aPastOperatorUnderAFutureOneIsNotWaitedFor` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.aChainSleepsUntilItsLastLinkCouldFail` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `ProgressionTest.aResidualWithNoDeadlineDoesNotGrow` | **not ported**: it calls the old classes. The nearest is `EvaluatorTest` |
+| `VerdictCacheTest.aClaimThatCanOnlyWaitStaysTheVeryTermOfItsRule` | gone: the cache of verdicts |
+| `VerdictCacheTest.anInstanceThatSleepsWhenToldIsDecidedAsSoonAsItCanBe` | gone: the cache of verdicts |
+| `VerdictCacheTest.deeplyNestedClaimsWithNoDeadlineAreDecidedAsSoonAndDoNotBlowUp` | gone: the cache of verdicts |
+| `GapsTest.whatSeveralMonitorsOfANodeSaidAddsUpInAnyOrder` | gone: tables of gaps |
+| `GapsTest.aTableGivesAGroupTheGapsOfAllItsMembersAsSoonAsTheyAreAdded` | gone: tables of gaps |
+| `GapsTest.aTableSaysOnceThatANodeHasRestated` | gone: tables of gaps |
+| `ObligationSourceTest.aMatchUnderItsNodesWatermarkIsReportedAndNotBelieved` | **not ported**: it calls the old classes. The nearest is `SessionsTest` |
+| `ObligationSourceTest.anObligationThatWasTooLargeProvesNotEvenWhatAnEarlierSourceSaid` | **not ported**: it calls the old classes. The nearest is `SessionsTest` |
+| `WatermarksTest.aNodeHasItsOwnPairIfItIsListedAndOtherwiseTheCommonOne` | gone: that class |
+| `WatermarksTest.aGroupIsExactlyAsFarAsItsSlowestMember` | gone: that class |
+| `WatermarksTest.eachOfManyNodesHasItsOwnPairAndAGroupsSpreadHasThemAll` | gone: that class |
+| `CostlyInstancesTest.aProcessorThatIsAsFastAsItShouldBeGivesItMostOfItsTime` | **not ported**: it calls the old classes. The nearest is `CostlyRuleTest` |
+| `CostlyInstancesTest.onASlowProcessorItTakesShortTurnsAndLeavesMostOfTheTimeToOthers` | **not ported**: it calls the old classes. The nearest is `CostlyRuleTest` |
+| `CostlyInstancesTest.anInstanceThatWasDecidedInTheQueueDoesNotKeepNewsFromItsNeighbour` | **not ported**: it calls the old classes. The nearest is `CostlyRuleTest` |
+| `CostlyInstancesTest.manyTurnsMakeARuleCostlyOnlyIfEachTakesMoreThanItsLengthExplains` | **not ported**: it calls the old classes. The nearest is `CostlyRuleTest` |
+| `SharingPolicyTest.aJoinWhoseKeysNeverRepeatIsOnlySampledUntilOneDoes` | gone: that class |
+| `DigestTableTest.itFindsEachItemOnceUntilThatIsRemoved` | gone: that class |
+| `DigestsTest.equalKeysAgreeInEveryProcessWhereverTheirEventsHoldThem` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.aValueInARuleHasTheWordsOfTheSameValueInAnEvent` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.textsThatAreDividedOrOrderedDifferentlyDiffer` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.aNumberDiffersFromTheTextThatSpellsIt` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.everyBitOfAKeyChangesBothPartsOfItsDigest` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.wordsBeyondTheWidthOfAKeyAreIgnored` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `DigestsTest.anotherSecretGivesOtherDigests` | **not ported**: it calls the old classes. The nearest is `KeyDigestTest` |
+| `NodeSetTest.itContainsItsMembersAndNoOthers` | gone: that class |
+| `NodeSetTest.filteringGivesTheIntersectionOrNullIfThatIsEmpty` | gone: that class |
+| `NodeSetTest.setsWithTheSameHashAreStillToldApart` | gone: that class |
+| `NodeSetTest.itCannotBeChangedOrEmpty` | gone: that class |
+| `StructuredKeyTest.itHasTheWordsOfTheEventThatItWasMadeFrom` | gone: the old codec |
+| `StructuredKeyTest.serialNumbersShareAShape` | gone: the old codec |
+| `StructuredKeyTest.aKeyThatAShapeCannotSpellHasNone` | gone: the old codec |
+| `DictionaryCoderTest.theReaderGetsEveryValueThoughRanksChangeAndValuesAreEvicted` | gone: the old codec |
+| `DictionaryCoderTest.bothEndsStillAgreeAfterTheCountsOfUsesAreHalved` | gone: the old codec |
+| `DictionaryCoderTest.aNewValueReplacesTheRarest` | gone: the old codec |
+| `MultiplexerTest.oneMessageReachesEachShardThatThePeerBelievesIn` | gone: a hub's shards |
+| `MultiplexerTest.whatAllShardsHaveForANodeLeavesInOneMessage` | gone: a hub's shards |
+| `MultiplexerTest.noPartIsTakenWhileOneNeedsAnUnknownVersion` | gone: a hub's shards |
+| `MultiplexerTest.aHubRefusesAMalformedMessageWhole` | gone: a hub's shards |
+| `MultiplexerTest.aNodeHasNoShards` | gone: a hub's shards |
+| `MultiplexerTest.aPartThatAShardCannotReadSilencesOnlyItsSenderAndOnlyUntilARestart` | gone: a hub's shards |
+| `MultiplexerTest.aSessionThatHasReadHalfAMessageSaysNothingUntilARestart` | gone: a hub's shards |
+| `MultiplexerTest.anObligationWhoseLastAnswerCameInAnUnreadableMessageIsAskedAgain` | gone: a hub's shards |
+| `MultiplexerTest.aShardWaitsQuietlyForABlockedPeerAndThenGoesOnInOrder` | gone: a hub's shards |
+| `MultiplexerTest.aRestartDropsWhatWasPostedAndWrittenAndEachObligationComesOnce` | gone: a hub's shards |
+| `MultiplexerTest.theRestOfACancelledObligationIsReadThoughItsFirstSliceWasAFalseMatch` | gone: a hub's shards |
+| `SortedKeyCoderTest.theReaderGetsTheLeadingBitsOfEachDigestWhateverTheirLengths` | gone: the old codec |
+| `StructuredKeyCoderTest.keysOfMoreShapesThanAreRememberedComeBackUnchanged` | gone: the old codec |
+| `StructuredKeyCoderTest.keysOfMoreSeriesThanAreRememberedComeBackUnchanged` | gone: the old codec |
+| `StructuredKeyCoderTest.interleavedSerialNumbersCostUnderTwoBytesEach` | gone: the old codec |
+| `ValueCodecTest.valuesComeBackUnchangedWhetherNewRepeatedOrForgotten` | gone: the old codec |
+| `ValueCodecTest.aTextThatTheRulesMentionGoesByItsNumber` | gone: the old codec |
+| `WatermarkCodecTest.watermarksComeBackWithAllTheirExceptions` | gone: the old codec |
+| `WatermarkCodecTest.anExceptionThatCoversAMessageThatWasNeverReadIsRefused` | gone: the old codec |
+| `WatermarkCodecTest.theReaderLearnsAllGapsFromTheirChangesAlone` | gone: the old codec |
+| `WatermarkCodecTest.gapsThatHaveBeenToldAreNotToldAgain` | gone: the old codec |
+| `LateObligationTest.aMatchLongAfterTheSearchDoesNotWaitForTheJournal` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `LateObligationTest.aMemberThatIsAwayDoesNotKeepBackWhatTheOthersSay` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `LateObligationTest.aSearchEndsThoughTheMembersAreSlowInTurn` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `MessagesFuzzTest.randomDamageIsReadOrRefused` | gone: the old codec |
+| `RendezvousTest.eachMatchComesOnceAndBeforeItsWatermark` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RendezvousTest.lateObligationsAreAnsweredAsExactly` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RendezvousTest.soTheyAreWhileMembersAreAway` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.silenceIsClaimedOnlyWhereThereIsNoMatch` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.anObligationThatGoesAgainAfterAFalseMatchIsNotCoveredBeforeItsAnswer` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.aRendezvousAnswersAFingerprintThatMeetsItsOwnKeyWithoutARepeat` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.theLastAnswerAfterAFalseMatchEndsNoOtherObligation` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.aDeferredObligationIsNotCoveredByWhatItsNodeHadReachedBeforeItRestarted` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.aClosingRendezvousDoesNotGiveBackWhatWatermarksHaveEnded` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `RouterTest.aFeedThatBeginsWhileItsNodeCatchesUpIsNotCoveredByTheOldWatermark` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `BackfillTest.ownersThatCatchUpMakeItReadEachEpochOnceThoughTheirWindowsOverlap` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `BackfillTest.anOwnerThatFallsSlowlyBehindNeverMakesItReadAnEpochTwice` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.indexesWithManyLookBacksShareTheirPassesThroughTheJournal` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.deferredObligationsCostNothingWhileTheyWait` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.aNodeThatIsBehindAnswersAboutANewIndex` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.aSearchFromLongAgoReachesThePresentOfANodeThatIsBehind` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.aShortLookBackDoesNotWaitForALongOne` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.everNewIndexesDoNotStarveAnOldObligation` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.anOwnerThatStaysFarBehindDoesNotStarveAnOlderObligation` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.aReplayOfStatesReachesThePresentOfANodeThatIsBehind` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.aFeedOfThePastLeavesOutEpochsThatAreTrimmedAsItReadsThem` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.soDoesTheLoadingOfAHistory` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `CatchingUpTest.soDoesASearchOfTheJournal` | **not ported**: it calls the old classes. The nearest is `SettlingCostTest` |
+| `ExplainedStatesTest.anInquiryFollowsOnlyTheKeysThatItAsksAbout` | **not ported**: it calls the old classes. The nearest is `StatesOfAStoryTest` |
+| `HistoryTest.aWholeKeyFindsItsNewestEventsAmongThoseThatAreStillHeld` | gone: that class |
+| `HistoryTest.aFingerprintFindsAllOfOneKeyThatItFitsAndNothingOnlyIfNoneDoes` | gone: that class |
+| `HistoryTest.aKeyThatDiffersOnlyInTheLastBitsOfItsDigestIsNotFound` | gone: that class |
+| `HistoryTest.itMakesRoomByForgettingWholeEpochsAndNoMoreThanItMust` | gone: that class |
+| `OldStateFeedTest.everyKeyThatWasOnIsFedByTheEndOfItsFirstEpoch` | **not ported**: it calls the old classes. The nearest is `ForgottenStatesTest` |
+| `SettlerCheckpointTest.theSettlerGoesBackToWhatItKnewBeforeTheLostEpochs` | **not ported**: it calls the old classes. The nearest is `AcceptedLossTest` |
+| `SettlerCheckpointTest.aPastThatHadOutgrownMemoryIsWoundBackToAnEpochThatIsKept` | **not ported**: it calls the old classes. The nearest is `AcceptedLossTest` |
+| `SettlerCheckpointTest.aSnapshotAtTheEndOfAJournalIsNotMovedBeyondIt` | **not ported**: it calls the old classes. The nearest is `AcceptedLossTest` |
+| `SettlerCheckpointTest.everyViewOfAJournalPassesEveryQuestionOn` | **not ported**: it calls the old classes. The nearest is `AcceptedLossTest` |
+| `StateSnapshotTest.itFollowsEventsGapsAndRestatesAsTheStatesDo` | gone: that class |
+| `StatesAfterAPastTest.aKeyIsUnknownUntilTheFirstRestatementEvenAfterACheckpoint` | **not ported**: it calls the old classes. The nearest is `UnknownPastTest` |
+| `UpcomingWindowsTest.saysNothingOfAKeyThatIsOffAgainWhenTheWindowBegins` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `UpcomingWindowsTest.tellsAKeysValueOnceItHasReachedTheWindow` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
+| `UpcomingWindowsTest.feedsNoKeysBeforeItHasReachedTheFeedsFirstEpoch` | **not ported**: it calls the old classes. The nearest is `CoverageInvariantTest` |
