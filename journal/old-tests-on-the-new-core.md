@@ -13,7 +13,6 @@ The new core may become the default only if every test of an old bug holds on it
 | fails | 35 |
 | known bug | 12 |
 | no result | 2 |
-| not run | 1 |
 
 The simulated tests ran once, on the tree with the old core deleted, with four at a time on four busy cores and 45 s for each. So "no result" can be the machine's doing. The tests that already name the new core are not listed.
 
@@ -460,7 +459,6 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `BacktestSourcesTest.aHighCountAtAGroupDoesNotTravelOnAGuess` | gone: subformulas that travel |
 | `BacktestSourcesTest.anInstanceThatAskedForAtomsSaysSo` | passes |
 | `BacktestSourcesTest.whatIsNoInstanceIsRefused` | passes |
-| `BacktestSourcesTest.theNewCoreTellsTheSameStory` | **not run** |
 | `ExplainTest.aStoryShowsWhatWasAskedWhatCameBackAndHowTheFormulaShrank` | passes |
 | `ExplainTest.anOpenInstanceShowsWhatIsLeftToProve` | passes |
 | `ExplainTest.theSubformulaThatTravelledIsShownWithItsSettler` | gone: subformulas that travel |
