@@ -27,6 +27,9 @@ public record Crowd(int events, int states) {
 
   /** How many first bits of its keys a batch needs at this node, or 0 for whole keys. */
   int prefixBitsFor(Obligations batch) {
+    if (batch.enoughBits() > 0) {
+      return Math.max(LEAST_BITS, batch.enoughBits());
+    }
     double eventKeys = Math.scalb(1.0, events);
     double stateKeys = Math.scalb(1.0, states);
     double rivals = 1;

@@ -47,6 +47,7 @@ public final class Obligations {
   private int placed;
   private long firstEpoch = Epochs.FOREVER;
   private long lastEpoch = -1;
+  private int enoughBits;
   private boolean isPaced;
   private boolean isUrgent;
   private boolean isOverdue;
@@ -218,6 +219,19 @@ public final class Obligations {
 
   public boolean isPaced() {
     return isPaced;
+  }
+
+  /**
+   * Notes that the asker knows all the node's keys that the rows could meet, and that so many first
+   * bits tell the rows' own from the others. The session still verifies each match.
+   */
+  public void setEnoughBits(int bits) {
+    enoughBits = bits;
+  }
+
+  /** 0 if that is not known. */
+  int enoughBits() {
+    return enoughBits;
   }
 
   public boolean isMixed() {

@@ -58,6 +58,8 @@ final class Agenda {
     }
   }
 
+  private record Lane(Era era, int kind) {}
+
   private static final int BUNCH = 32;
   private static final int FORWARDED_BYTES = 64;
   private static final long DROP_MS = 400;
@@ -70,7 +72,7 @@ final class Agenda {
   private final Set<Group> withGaps = new HashSet<>();
   private final List<RoutedBatch> open = new ArrayList<>();
   private final List<RoutedBatch> awake = new ArrayList<>();
-  private final Map<Era, Forwarding> unsent = new LinkedHashMap<>();
+  private final Map<Lane, Forwarding> unsent = new LinkedHashMap<>();
   private final Rounds rounds = new Rounds();
   private long dueMs = Long.MAX_VALUE;
   private final Present present = new Present();
@@ -92,13 +94,23 @@ final class Agenda {
 
   /** Has one node asked about some epochs of a row. */
   void forward(RoutedBatch batch, int row, int node, long from, long to) {
-    Forwarding forwarding =
-        batch.reader != null
-            ? batch.reader.forwarding()
-            : unsent.computeIfAbsent(batch.era(), era -> new Forwarding(this, era));
-    forwarding.add(batch, row, node, from, to);
+    order(batch, Forwarding.WINDOWS).add(batch, row, node, from, to, 0);
+  }
+
+  /** The same for an epoch in which it has fed the key, which so many first bits set apart. */
+  void fetch(RoutedBatch batch, int row, int node, long epoch, int bits) {
+    order(batch, Forwarding.FETCHES).add(batch, row, node, epoch, epoch, bits);
+  }
+
+  /** Makes room for one more forwarded row, and returns where it goes. */
+  private Forwarding order(RoutedBatch batch, int kind) {
     batch.bytes += FORWARDED_BYTES;
     batchBytes += FORWARDED_BYTES;
+    Forwarding.Reader reader = batch.readers[kind];
+    return reader != null
+        ? reader.forwarding()
+        : unsent.computeIfAbsent(
+            new Lane(batch.era(), kind), lane -> new Forwarding(this, lane.era, lane.kind));
   }
 
   /** It is an error to {@link #answer} while anything is left for this to send. */

@@ -1,5 +1,7 @@
 package obligo.engine.hub;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import obligo.model.Prefetch;
 import obligo.protocol.Matches;
 
@@ -17,16 +19,39 @@ final class FedEvents implements Rendezvous.Store {
   private final long[] newest = new long[Prefetch.BUNCH];
   private final long[] oldest = new long[Prefetch.BUNCH];
 
+  /** The first half of each key of an answer, and its row. */
+  private long[] sorted = {};
+
   FedEvents(Agenda agenda) {
     this.agenda = agenda;
   }
 
   @Override
   public void take(Matches fed) {
+    sorted = LongArrays.grow(sorted, fed.size(), 0);
     for (int at = 0; at < fed.size(); at++) {
-      int count = (int) Math.min(fed.value(at), Integer.MAX_VALUE);
-      keys.add(fed.keyHigh(at), fed.keyLow(at), fed.epoch(at), fed.node(at), count);
+      sorted[at] = (fed.keyHigh(at) & -1L << Integer.SIZE) | at;
     }
+    Arrays.sort(sorted, 0, fed.size());
+    for (int start = 0, end; start < fed.size(); start = end) {
+      end = start + 1;
+      while (end < fed.size() && commonBits(start, end) >= Integer.SIZE) {
+        end++;
+      }
+      int common =
+          Math.max(
+              start == 0 ? 0 : commonBits(start - 1, start),
+              end == fed.size() ? 0 : commonBits(start, end));
+      for (int i = start; i < end; i++) {
+        int at = (int) sorted[i];
+        int count = (int) Math.min(fed.value(at), Integer.MAX_VALUE);
+        keys.add(fed.keyHigh(at), fed.keyLow(at), fed.epoch(at), fed.node(at), common + 1, count);
+      }
+    }
+  }
+
+  private int commonBits(int one, int other) {
+    return Long.numberOfLeadingZeros(sorted[one] ^ sorted[other]);
   }
 
   @Override
@@ -121,7 +146,7 @@ final class FedEvents implements Rendezvous.Store {
     if (batch.hasEnded() || (watches.readsFields(watch) && batch.isSatisfied(row))) {
       watches.end(watch);
     } else if (watches.readsFields(watch)) {
-      fetch(watches, watch, node, epoch);
+      fetch(watches, watch, node, epoch, keys.bits(entry));
     } else if (watches.needsAny(watch)) {
       batch.addOnlyMatch(row, node, epoch);
       watches.end(watch);
@@ -133,14 +158,14 @@ final class FedEvents implements Rendezvous.Store {
   }
 
   /** A key that proves hot is asked about for all the epochs that have yet to be fed. */
-  private void fetch(Watches watches, int watch, int node, long epoch) {
+  private void fetch(Watches watches, int watch, int node, long epoch, int bits) {
     RoutedBatch batch = watches.batch(watch);
     int row = watches.row(watch);
     if (!watches.mayFetch(watch)) {
       askFrom(watches, watch, node, keys.newestEpoch() + 1);
     }
     if (epoch < batch.askedFrom(row, node)) {
-      agenda.forward(batch, row, node, epoch, epoch);
+      agenda.fetch(batch, row, node, epoch, bits);
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * a search of recent epochs stops at the first entry that is too old.
  *
  * <pre>
- * entry | key, high 64 | key, low 32 | earlier entry 32 | epoch 64 | node 32 | count 32 |
+ * entry | key, high 64 | key, low 32 | earlier entry 32 | epoch 64 | node 24 | bits 8 | count 32 |
  * </pre>
  *
  * <p>An entry is named by its number's low half. After 2^32 more, an unused name can lead into
@@ -42,7 +42,8 @@ final class FedKeys {
   private long linked = CHUNK;
   private long end = CHUNK;
 
-  void add(long high, int low, long epoch, int node, int count) {
+  /** So many first {@code bits} tell the key from the others that its node has in the epoch. */
+  void add(long high, int low, long epoch, int node, int bits, int count) {
     if (offset(end) == 0) {
       addChunk();
     }
@@ -56,7 +57,7 @@ final class FedKeys {
     chunk[at] = high;
     chunk[at + LOW] = (long) low << Integer.SIZE;
     chunk[at + EPOCH] = epoch;
-    chunk[at + NODE] = (long) node << Integer.SIZE | count;
+    chunk[at + NODE] = ((long) node << Byte.SIZE | bits) << Integer.SIZE | count;
     chunk[CHUNK * WIDTH] = Math.max(chunk[CHUNK * WIDTH], epoch);
   }
 
@@ -119,7 +120,11 @@ final class FedKeys {
   }
 
   int node(long entry) {
-    return (int) (word(entry, NODE) >>> Integer.SIZE);
+    return (int) (word(entry, NODE) >>> (Integer.SIZE + Byte.SIZE));
+  }
+
+  int bits(long entry) {
+    return (byte) (word(entry, NODE) >>> Integer.SIZE);
   }
 
   int count(long entry) {

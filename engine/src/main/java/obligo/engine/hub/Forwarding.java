@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Forwarding {
+  // The kinds. A fetch is about an epoch in which its node has fed the key.
+  static final int WINDOWS = 0;
+  static final int FETCHES = 1;
+
   private static final int WIDTH = 4;
   private static final int NONE = -1;
 
@@ -58,26 +62,34 @@ final class Forwarding {
 
   private final Agenda agenda;
   private final Agenda.Era era;
+  private final int kind;
   private final List<RoutedBatch> unsent = new ArrayList<>();
   private final List<Peers.Inquiry> inquiries = new ArrayList<>();
   private @Nullable RoutedBatch[] batches = {};
   private long[] orders = {};
   private int[] ordersByNode = {};
+  private int[] bitsByNode = {};
   private int end;
   private int open;
 
-  Forwarding(Agenda agenda, Agenda.Era era) {
+  Forwarding(Agenda agenda, Agenda.Era era, int kind) {
+    this.kind = kind;
     this.agenda = agenda;
     this.era = era;
   }
 
-  /** It is an error to ask a node twice about one row and epoch. */
-  void add(RoutedBatch batch, int row, int node, long from, long to) {
-    if (batch.reader == null) {
-      batch.reader = new Reader(open++);
+  /**
+   * It is an error to ask a node twice about one row and epoch.
+   *
+   * @param bits see {@link obligo.protocol.Obligations#setEnoughBits}
+   */
+  void add(RoutedBatch batch, int row, int node, long from, long to, int bits) {
+    Reader reader = batch.readers[kind];
+    if (reader == null) {
+      reader = new Reader(open++);
+      batch.readers[kind] = reader;
       unsent.add(batch);
     }
-    Reader reader = batch.reader;
     orders = LongArrays.grow(orders, end + WIDTH);
     orders[end] = (long) row << Integer.SIZE | node;
     orders[end + 1] = from;
@@ -88,6 +100,8 @@ final class Forwarding {
     end += WIDTH;
     ordersByNode = IntArrays.grow(ordersByNode, node + 1);
     ordersByNode[node]++;
+    bitsByNode = IntArrays.grow(bitsByNode, node + 1);
+    bitsByNode[node] = Math.max(bitsByNode[node], bits);
   }
 
   /** Asks the nodes. Nothing may be added afterwards. */
@@ -98,7 +112,9 @@ final class Forwarding {
         IntStream.range(0, ordersByNode.length).filter(node -> ordersByNode[node] > 0).toArray();
     MergedBatch[] byNode = new MergedBatch[ordersByNode.length];
     for (int node : members) {
-      byNode[node] = new MergedBatch(agenda, era.newBatch(node), batches, ordersByNode[node]);
+      var empty = era.newBatch(node);
+      empty.setEnoughBits(bitsByNode[node]);
+      byNode[node] = new MergedBatch(agenda, empty, batches, ordersByNode[node]);
     }
     unsent.forEach(batch -> merge(batch, byNode));
     orders = new long[0];
@@ -111,16 +127,16 @@ final class Forwarding {
       inquiries.add(peers.ask(node, byNode[node].finish(), byNode[node]));
     }
     for (RoutedBatch batch : unsent) {
-      Reader reader = requireNonNull(batch.reader);
+      Reader reader = requireNonNull(batch.readers[kind]);
       batch.legs().add(group, reader.first, reader.last, reader);
-      batch.reader = null;
+      batch.readers[kind] = null;
     }
     unsent.clear();
   }
 
   /** One batch's rows are read together, since most have left the cache by now. */
   private void merge(RoutedBatch batch, MergedBatch[] byNode) {
-    Reader reader = requireNonNull(batch.reader);
+    Reader reader = requireNonNull(batch.readers[kind]);
     Obligations rows = batch.rows();
     for (int at = reader.firstOrder; at != NONE; at = (int) orders[at + 3]) {
       int node = (int) orders[at];

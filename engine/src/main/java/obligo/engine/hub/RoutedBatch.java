@@ -23,8 +23,8 @@ final class RoutedBatch {
   /** The heap that it is counted for, until it ends. */
   long bytes;
 
-  /** Its part of the forwarding that has yet to be sent. */
-  Forwarding.@Nullable Reader reader;
+  /** Its parts of the forwardings that have yet to be sent, by their kind. */
+  final Forwarding.@Nullable Reader[] readers = new Forwarding.Reader[2];
 
   private final Obligations rows;
   private final Reply reply;
