@@ -1,18 +1,28 @@
-# P56: a few verdicts of the new core are late among healthy nodes
+# P56: a few verdicts of the new core were late among healthy nodes
 
-This is open. No verdict was wrong in any of these runs.
+No verdict was wrong in any of these runs.
 
-| where | what was late |
-| --- | --- |
-| `simulate --core new --seed 8100001 --seeds 20000` at `eca5f399`, with 198,685 faults and 10.3 million verdicts | one verdict, at 602 ms, in the healthy seed 8119272. Every other invariant held in every seed |
-| `meridian` on 40 simulated nodes | 22 verdicts, at 501 ms |
-| a random workload on 40 simulated nodes | one, at 504 ms. It may have been a false match of a fingerprint |
-| the fault check's `site-cut-spanning`, seed 210651, with 18 processes on four cores | 15, at 0.50 to 0.62 s, most while a change of rules was compiled |
+| where | what was late | cause |
+| --- | --- | --- |
+| one of 20,000 simulated seeds at `eca5f399`: 8119272 | one verdict, at 602 ms | a leap |
+| `meridian` on 40 simulated nodes | 22 verdicts, at 501 ms | a false match, in the same epoch |
+| a random workload on 40 simulated nodes | one, at 504 ms | probably a false match. A longer trace of it did not show it again |
+| the fault check's `site-cut-spanning`, seed 210651, with 18 processes on four cores | 15, at 0.50 to 0.62 s, most while a change of rules was compiled | not found |
 
-## What is known
+## The kind
 
-`--shrink` cuts seed 8119272 down to two rules. The late one has an `eventually` inside another, at two addressed nodes. Our first guess was the handover to the store, which had made
-three other seeds late. It was wrong: the verdict is just as late when instances are copied at the usual age, long after it is due. The cause has not been found. `GuardsTest` has the seed.
+An obligation was asked a second time just as its answer was due, and paid every wait for company again. A log of the seed's frames showed it within a minute.
+Our guesses had been the handover to the store, and the rule's nesting. Both were wrong.
 
-Between sites there is little slack. In the quiet stretches of that fault run, the delay from the seal had a median of 0.28 s and a 99th percentile of 0.42 to 0.47 s.
-A turn in every second epoch, a hub's round, and 40 ms for each hop and commit would add up to that, but nobody has measured the parts.
+| why it was asked again | the mend | `AskedAgainTest` before, ms |
+| --- | --- | --- |
+| The owner's ledger sealed 137 empty epochs at once. By the owner's own epoch every window was overdue, so it parked its instances, probed, and asked again | a leap counts only once something follows it | 332 |
+| A slab's last instances moved to a job at any time, which dropped the answer on its way. No seed had shown this | moves wait for the node's turn, when no answer is on its way | 300 |
+| A prefix met a wrong key | an **overdue** batch and its first answer wait for nothing. A job's batches about old instances are overdue too | 450 |
+
+Those times leave out saving, committing and serving, which take 70 to 120 ms.
+
+## What is left
+
+The fault check's run was not repeated. A changed rule's open instances are asked again, and are now overdue, so some of its verdicts may have been of this kind.
+But its processes were also short of cores, and between sites there is little slack: in its quiet stretches the 99th percentile was 0.42 to 0.47 s.

@@ -21,7 +21,8 @@ import obligo.model.Field;
  *
  * <p>A large group also feeds each index to the hubs. So an atom about one does the same wherever
  * that drops only <b>quantities</b>: fields that some atom compares by order, and that are thus
- * unlikely to name anything.
+ * unlikely to name anything. Nor do atoms with constant keys count for it. Theirs are the fields
+ * with few values, under which every member has events all the time.
  */
 final class KeySets {
   /** A shorter key may be a hot one, which is not worth the risk to save so few indexes. */
@@ -33,17 +34,33 @@ final class KeySets {
   private final Set<String> quantities = new HashSet<>();
   private final Map<Integer, Map<List<Field>, Integer>> usesByType = new HashMap<>();
 
+  /** The same, of the atoms that equate some field with the trigger's. */
+  private final Map<Integer, Map<List<Field>, Integer>> joinsByType = new HashMap<>();
+
   KeySets(List<Rule> rules) {
     for (Rule rule : rules) {
       for (Atom atom : rule.formula().atoms().toList()) {
         if (atom instanceof EventAtom events) {
-          usesByType
-              .computeIfAbsent(events.type().id(), _ -> new LinkedHashMap<>())
-              .merge(new AtomTests(atom, key -> key).keyFields(), 1, Integer::sum);
+          List<Field> fields = new AtomTests(atom, key -> key).keyFields();
+          count(usesByType, events, fields);
+          if (events.tests().stream().anyMatch(KeySets::isJoin)) {
+            count(joinsByType, events, fields);
+          }
           events.tests().forEach(this::noteQuantity);
         }
       }
     }
+  }
+
+  private static void count(
+      Map<Integer, Map<List<Field>, Integer>> byType, EventAtom atom, List<Field> key) {
+    byType
+        .computeIfAbsent(atom.type().id(), _ -> new LinkedHashMap<>())
+        .merge(key, 1, Integer::sum);
+  }
+
+  private static boolean isJoin(FieldTest test) {
+    return test instanceof FieldTest.Bound bound && bound.comparison() == Comparison.EQUAL;
   }
 
   private void noteQuantity(FieldTest test) {
@@ -62,13 +79,15 @@ final class KeySets {
         key.stream()
             .filter(field -> uses.size() <= FEW && !(isOfMany && quantities.contains(field.name())))
             .toList();
+    Map<List<Field>, Integer> votes =
+        isOfMany ? joinsByType.getOrDefault(atom.type().id(), Map.of()) : uses;
     List<Field> best = key;
-    for (var other : uses.entrySet()) {
+    for (var other : votes.entrySet()) {
       boolean fits =
           !other.getKey().isEmpty()
               && key.containsAll(other.getKey())
               && other.getKey().containsAll(needed);
-      best = fits && other.getValue() > uses.getOrDefault(best, 0) ? other.getKey() : best;
+      best = fits && other.getValue() > votes.getOrDefault(best, 0) ? other.getKey() : best;
     }
     return best;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.language.Rules;
+import obligo.model.Field;
 import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -58,9 +59,27 @@ class PlanTest {
     assertThat(indexesAmong(8, rules.formatted("price"))).as("as stores have them").hasSize(2);
   }
 
+  @Test
+  void aLargeGroupIsNotSearchedByAFieldThatOnlyConstantsName() {
+    String rules =
+        """
+    event bid(id: int, shop: int, a: int, b: int)
+    rule g on epoch expect bid(shop == 1) at all or bid(shop == 2) at all
+    rule r on t: bid at all expect bid(id == t.id) at all and bid(a == t.a) at all
+    rule s on t: bid at all expect bid(id == t.id, shop == t.shop) at all
+        rule u on t: bid at all expect not bid(id == t.id) at all
+    """;
+    var query = (Query.Events) planAmong(9, rules).rule(2).lookups().getFirst().query();
+    assertThat(query.index().key()).extracting(Field::name).containsExactly("id");
+  }
+
   private static List<Index> indexesAmong(int nodes, String rules) {
+    return planAmong(nodes, rules).indexes();
+  }
+
+  private static Plan planAmong(int nodes, String rules) {
     var names = IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList();
-    return Plan.of(Rules.compile(rules, new Topology(names, Map.of()))).indexes();
+    return Plan.of(Rules.compile(rules, new Topology(names, Map.of())));
   }
 
   @Test

@@ -23,7 +23,7 @@ final class Session {
   /** A peer's credit. The stream beneath has its own bound on what is not acknowledged. */
   private static final int CREDIT_BYTES = 1 << 20;
 
-  private static final int TURNS_TO_ASK_AGAIN = 25;
+  private static final int TURNS_TO_ASK_AGAIN = 35;
   private static final int LEAST_VOIDED_ROWS = 64;
 
   final int peer;

@@ -66,6 +66,8 @@ class GuardsTest {
     "HARSH, 2004",
     "HARSH, 2094",
     "HEALTHY, 7398",
+    "HEALTHY, 910116",
+    "HEALTHY, 910651",
     "LOSSES, 1005",
     "RENDEZVOUS, 1003",
     "RENDEZVOUS, 2001",
