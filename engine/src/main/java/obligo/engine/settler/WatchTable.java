@@ -59,7 +59,7 @@ final class WatchTable {
 
   /** Begins to seek the keys of an epoch. It may number the watches anew. */
   void begin(long epoch) {
-    if (expiredMet > 8L * size || epoch - base > NEVER / 2 || 1L << leastBits < buckets.length) {
+    if (expiredMet > 8L * size || epoch - base > NEVER / 2 || (1L << leastBits) < buckets.length) {
       dropExpired(epoch);
     }
     now = (int) (epoch - base);
@@ -173,6 +173,6 @@ final class WatchTable {
   }
 
   private int bucketOf(int firstBits) {
-    return (int) (Integer.toUnsignedLong(firstBits) * buckets.length >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(firstBits) * buckets.length) >>> Integer.SIZE);
   }
 }

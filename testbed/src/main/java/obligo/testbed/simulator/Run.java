@@ -117,12 +117,30 @@ final class Run {
     idleCheck = new IdleCheck(time, cluster, ledgers, trace);
   }
 
+  /** A session begins afresh after a malformed message, which would hide the defect behind it. */
+  private void watchForRefusals(List<Violation> violations) {
+    for (int participant = 0; participant < cluster.plan().layout().participants(); participant++) {
+      var refused = cluster.leader(participant).map(each -> each.monitor().spoiled());
+      if (refused.isPresent() && !refused.get().isEmpty()) {
+        violations.add(
+            new Violation(
+                Invariant.NO_MONITOR_FAILS,
+                cluster.nameOf(participant) + " refused a message: " + refused.get()));
+        return;
+      }
+    }
+    time.after(500, () -> watchForRefusals(violations));
+  }
+
   Result run(Auditor auditor) {
     List<Violation> violations = new ArrayList<>();
     try {
       cluster.start();
       ledgers.forEach(Ledger::sendFromTheStart);
       trouble.faults().forEach(new Saboteur(trouble, time, cluster, network, ledgers)::plan);
+      if (trouble.faults().stream().noneMatch(fault -> fault.kind() instanceof Fault.Garble)) {
+        watchForRefusals(violations);
+      }
       violations.addAll(runToRest());
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
