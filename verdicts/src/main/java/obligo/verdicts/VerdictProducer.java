@@ -205,6 +205,12 @@ public final class VerdictProducer {
     }
   }
 
+  /** Whether its {@linkplain #hasNews news} may have a verdict. */
+  public boolean hasVerdicts() {
+    return lease != null
+        && (lease.pending.changes().hasDecisions() || lease.shelved.hasUnreported());
+  }
+
   /** Whether anything has been declared, decided or checkpointed since the last record. */
   public boolean hasNews() {
     return lease != null && (!lease.pending.changes().isEmpty() || lease.shelved.hasUnreported());
