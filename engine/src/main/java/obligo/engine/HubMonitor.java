@@ -180,12 +180,17 @@ public final class HubMonitor implements Hub {
 
   /** Hands this hub's own instances and verdicts to the log. Returns when to call again. */
   private long record() {
-    if ((producer.hasNews() && nowMs >= recordAtMs) || producer.retryAtMs() <= nowMs) {
+    if (recordDueMs() <= nowMs) {
       recordAtMs = nowMs + RECORD_EVERY_MS;
       producer.drain(
           nowMs, message -> logServer.receive(self, context.self().replica(), message, nowMs));
     }
-    return Math.min(producer.retryAtMs(), producer.hasNews() ? recordAtMs : Long.MAX_VALUE);
+    return recordDueMs();
+  }
+
+  private long recordDueMs() {
+    long dueMs = recordAtMs + (producer.hasVerdicts() ? 0 : RecordTimer.IDLE_WAIT_MS);
+    return Math.min(producer.retryAtMs(), producer.hasNews() ? dueMs : Long.MAX_VALUE);
   }
 
   @Override

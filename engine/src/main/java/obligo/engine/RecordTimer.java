@@ -15,7 +15,7 @@ final class RecordTimer {
   private static final int EPOCH_MS = 100;
 
   /** A record with no verdict waits so long, and takes a ride in the second half of that. */
-  private static final int IDLE_WAIT_MS = 500;
+  static final int IDLE_WAIT_MS = 500;
 
   private long next;
   private long savedAtMs;

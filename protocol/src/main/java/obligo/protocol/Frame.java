@@ -9,6 +9,7 @@ public sealed interface Frame
         Frame.HandBack,
         Frame.Answer,
         Frame.Silence,
+        Frame.Echo,
         Frame.Follow,
         Frame.Watermark,
         Notice,
@@ -22,6 +23,12 @@ public sealed interface Frame
   record HandBack(long batch) implements Frame {}
 
   record Answer(long batch, Answers answers) implements Frame {}
+
+  /**
+   * The next answers to so many batches, which are numbered on from that of the last {@link
+   * Answer}. Each has that one's facts and coverage, for the rows of its own last matches.
+   */
+  record Echo(int batches) implements Frame {}
 
   /** A batch begins or ceases to be answered by each {@link Watermark}. */
   record Follow(long batch, boolean follows) implements Frame {}

@@ -42,6 +42,7 @@ public final class FrameCodec {
   private static final int FOLLOW = 10;
   private static final int STOP_FOLLOWING = 11;
   private static final int WATERMARK = 12;
+  private static final int ECHO = 13;
 
   private final Layout layout;
   private final ObligationsCodec obligations;
@@ -141,6 +142,10 @@ public final class FrameCodec {
         out.signed(
             followingSteps, follow.batch() == answered ? 1 : 2 * (follow.batch() - following));
         following = follow.batch();
+      }
+      case Frame.Echo echo -> {
+        writeKind(ECHO);
+        out.number(echo.batches() - 1L);
       }
       case Frame.Watermark watermark -> {
         writeKind(WATERMARK);
@@ -277,6 +282,7 @@ public final class FrameCodec {
       }
       case WATERMARK ->
           new Frame.Watermark(in.within(answers.readCoverage(in).least(), 0, Epochs.MAX));
+      case ECHO -> new Frame.Echo(1 + (int) in.within(in.number(), 0, MOST_SILENT - 1L));
       case SILENCE -> readSilence(in);
       case LASTING -> lasting.read(in);
       case LEASE ->

@@ -5,6 +5,7 @@ import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
 import obligo.protocol.Frame;
+import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ final class IncomingBatch implements Answerer.Reply {
 
   /** Whether its session lists it among those that may have such. */
   boolean isListed;
+
+  /** Those of its last written answer, if the next may be {@linkplain Echoes an echo}. */
+  @Nullable Matches lastMatches;
 
   private final Sessions sessions;
   private final Session session;

@@ -1,5 +1,7 @@
 package obligo.engine.session;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import obligo.model.BadInput;
 import obligo.protocol.Answers;
 import obligo.protocol.AnswersAhead;
@@ -30,6 +32,9 @@ final class OutgoingBatch {
 
   @Nullable Followers followers;
   int place;
+
+  /** The positions of its last few matches, for {@linkplain Echoes an echo}. */
+  int[] lastRows = IntArrays.EMPTY_ARRAY;
 
   private final boolean isOfAHub;
 
@@ -162,6 +167,11 @@ final class OutgoingBatch {
       if (answers.matches().obligation(row) >= obligations.size()) {
         throw new BadInput("An answer has a match for no obligation");
       }
+    }
+    int count = answers.matches().size();
+    if (count > 0 && count <= Echoes.MOST_MATCHES) {
+      lastRows = lastRows.length == count ? lastRows : new int[count];
+      Arrays.setAll(lastRows, answers.matches()::obligation);
     }
     order.restore(answers.matches());
     for (int row = 0; row < answers.matches().size(); row++) {

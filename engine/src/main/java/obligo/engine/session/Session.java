@@ -17,6 +17,7 @@ import obligo.protocol.Channel;
 import obligo.protocol.Coverage;
 import obligo.protocol.Frame;
 import obligo.protocol.FrameCodec;
+import org.jspecify.annotations.Nullable;
 
 /** All that two monitors forget when either restarts. */
 final class Session {
@@ -28,6 +29,11 @@ final class Session {
 
   final int peer;
   final Channel channel;
+  final Echoes echoes;
+
+  /** The peer's last answer, which it may echo. */
+  Frame.@Nullable Answer lastAnswer;
+
   final Witnesses witnesses = new Witnesses();
 
   /** What the peer has asked, by its numbers. */
@@ -72,6 +78,7 @@ final class Session {
     this.meter = meter;
     this.peer = peer;
     this.channel = channel;
+    echoes = new Echoes(channel);
   }
 
   boolean hasCredit() {
@@ -104,7 +111,7 @@ final class Session {
     } else if (answers.matches().size() > 0 || !answers.gaps().isEmpty()) {
       batch.silence = null;
       int before = channel.unsentBytes();
-      channel.write(new Frame.Answer(batch.id, answers));
+      echoes.write(batch, answers);
       meter.wroteAnswer(batch.obligations, answers.matches(), channel.unsentBytes() - before);
       return;
     }
@@ -132,6 +139,7 @@ final class Session {
   }
 
   private void writeFollow(IncomingBatch batch, boolean follows) {
+    echoes.flush();
     if (batch.silence != null) {
       // It may be what covers matches that were sent ahead.
       channel.write(new Frame.Answer(batch.id, Answers.silence(batch.silence)));
@@ -178,6 +186,7 @@ final class Session {
     while (!unasked.isEmpty() && hasRoomToAsk()) {
       write(unasked.removeFirst());
     }
+    echoes.flush();
     writeSilence();
     if (watermark >= 0) {
       channel.write(new Frame.Watermark(watermark));

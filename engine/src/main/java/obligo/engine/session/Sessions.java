@@ -378,6 +378,7 @@ public final class Sessions implements Peers {
         last.matches().size(),
         own -> {
           batch.silence = null;
+          own.echoes.flush();
           frames.forEach(own.channel::write);
         });
   }
@@ -446,7 +447,12 @@ public final class Sessions implements Peers {
           cancelled.cancel();
         }
       }
-      case Frame.Answer answer -> take(peer, answer.batch(), answer.answers());
+      case Frame.Answer answer -> {
+        with(peer).lastAnswer =
+            answer.answers().matches().size() <= Echoes.MOST_MATCHES ? answer : null;
+        take(peer, answer.batch(), answer.answers());
+      }
+      case Frame.Echo echo -> takeEchoes(peer, echo.batches());
       case Frame.HandBack handBack -> {
         OutgoingBatch asked = outgoing.get(keyOf(peer, handBack.batch()));
         if (asked != null) {
@@ -490,6 +496,19 @@ public final class Sessions implements Peers {
       if (answers.isLast()) {
         asked.stopFollowing();
         outgoing.remove(keyOf(peer, batch));
+      }
+    }
+  }
+
+  private void takeEchoes(int peer, int batches) {
+    Frame.Answer model = with(peer).lastAnswer;
+    if (model == null) {
+      throw new BadInput("An echo follows no answer");
+    }
+    for (long batch = model.batch() + 1; batch <= model.batch() + batches; batch++) {
+      OutgoingBatch asked = outgoing.get(keyOf(peer, batch));
+      if (asked != null) {
+        take(peer, batch, Echoes.expand(model.answers(), asked.lastRows));
       }
     }
   }

@@ -143,6 +143,29 @@ class SessionsTest {
   }
 
   @Test
+  void aHotKeysEpochIsToldOnceForAllBatchesAndAWrongKeyIsNoEcho() {
+    IntStream.range(0, 100).forEach(_ -> ask(NODE, 64));
+    List<Answerer.Reply> replies = List.copyOf(parties.get(NODE).replies);
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      heard.clear();
+      bytesSent = 0;
+      for (int batch = 0; batch < replies.size(); batch++) {
+        int row = batch * 37 % 64;
+        var matches = new Matches();
+        matches.add(row, NODE, epoch, 1);
+        matches.setWitness(0, epoch == 3 && batch == 50 ? 99 : Matches.NO_WITNESS);
+        replies.get(batch).send(new Answers(matches, List.of(), Coverage.of(epoch)));
+      }
+      run();
+
+      assertThat(heard).filteredOn(("match at " + epoch)::equals).hasSize(epoch == 3 ? 99 : 100);
+      if (epoch == 2) {
+        assertThat(bytesSent).isLessThan(60);
+      }
+    }
+  }
+
+  @Test
   void creditIsKeptForEachPeerAndComesBackOnceTheBytesHaveLeft() {
     Sessions asker = parties.getFirst().sessions;
     var _ = asker.ask(NODE, batchOf(100_000), new Recorder());
