@@ -35,3 +35,18 @@ Three nodes have 100 events an epoch each, nine in ten with one key, for 500 epo
 So the old core's lead does not come from parts. Most of it is packets to the hub, and the rest is that it asks a hot key once for many epochs.
 Its own [measurements](travelling-subformulas.md) show no gain from parts on the six workloads, and twice the bytes when every part travels.
 A hot key's events do not travel one by one without them either: a count, a sum, a least or a greatest value is one row for each epoch that has a match.
+
+## What a hot key costs now
+
+The same runs, after each change in turn. The group's fall in the third row came with other work on hubs.
+
+| bytes an event | `count[-30,0]` | `count[0,30]` | at a group | nested |
+| --- | --- | --- | --- | --- |
+| with watermarks, and one record a turn | 1.84 | 1.90 | 4.36 | 2.63 |
+| a node's record with no verdict waits half a second | 1.72 | 1.78 | 4.24 | 2.47 |
+| a run of batches with the same news is one `Echo` | 1.72 | 1.70 | 3.44 | 2.19 |
+| ended epochs are told lazily if every rule has a triggering event | 1.14 | 1.11 | 3.05 | 1.67 |
+| the old core | 1.06 | 1.16 | 3.38 | 1.44 |
+
+A look-back is still answered in full for each epoch's instances, so it costs its window in counts. We suppose that the rest of the nested rule's excess is its instances going to catch-up to be folded, and asking their past again.
+An owner that kept one obligation for a hot key across epochs would end both.

@@ -16,7 +16,7 @@ It has three paths over one logic: live, catch-up and durable. `InstanceState` h
 | `engine.live` | `LivePath`, `Slab`, `Outlook` | a node's new instances | [the live path](the-live-path.md) |
 | `engine.catchup` | `EventOwner`, `Paths`, `Job`, `ParkedInstances` | the moves between paths; instances that are recovered, have several steps or wait for long | [catch-up](catch-up-in-the-new-core.md) |
 | `engine.global` | `GlobalOwner` | `on epoch` and `on start`, at hubs | [global rules](global-rules-in-the-new-core.md) |
-| `engine.settler` | `Settler` | answers for one node, from an index of its journal | [settlers](settling-by-what-is-owed.md) |
+| `engine.settler` | `Settler` | answers for one node, from an index of its journal | [settlers](settling-by-what-is-owed.md), [the join](a-settler-that-pays-by-the-match.md) |
 | `engine.hub` | `Router` | answers for a group or a thin flow, by forwarding or from the members' feeds | [hubs](groups-at-hubs.md), [their tables](tables-and-time-at-hubs.md), [rounds](rounds-and-thin-flows.md) |
 | `engine.durable`, `engine.store` | `DurablePath` | old instances, as rows of a store | [the durable path](the-durable-path.md) |
 

@@ -1,5 +1,7 @@
 # Settling by what is owed
 
+The sorted runs and the bounds below have since been [replaced](a-settler-that-pays-by-the-match.md).
+
 **The problem.** In the asynchronous prototype a job read the settlers' journals for its whole range, and again while any window stayed open. One restart of a median node
 made the cluster read 35 to 156 million events, for a trace of 18 million. That was the first risk of the new core.
 

@@ -96,6 +96,7 @@ public final class HubMonitor implements Hub {
               membership.admit(nodes);
               IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
+              sessions.addPlan(plan);
               sessions.add(() -> context.planCache().vocabularyOf(version));
             });
     checkpoints =

@@ -102,6 +102,7 @@ public final class NodeMonitor implements Monitor {
                 settler.addStates(plan.ruleSet().states(), version.start());
               }
               settler.addPlan(plan);
+              sessions.addPlan(plan);
               urgent.addPlan(plan);
               sessions.add(() -> cache.vocabularyOf(version));
             });

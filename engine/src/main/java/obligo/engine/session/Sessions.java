@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import obligo.language.Trigger;
 import obligo.model.BadInput;
 import obligo.model.Layout;
+import obligo.planner.Plan;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Channel;
@@ -61,6 +63,9 @@ public final class Sessions implements Peers {
     void enclose(int peer, Consumer<byte[]> logMessages);
   }
 
+  /** News that no verdict waits for leaves within so long. */
+  private static final int UNAWAITED_MS = 2_000;
+
   /** A cancellation decides nothing, so it waits this long for a packet to ride on. */
   private static final int CANCEL_WAIT_MS = 300;
 
@@ -105,6 +110,7 @@ public final class Sessions implements Peers {
 
   private final Turns turns;
   private final ThinFlows flows;
+  private boolean areEndsAwaited;
   private long falseMatches;
   private long behindUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
@@ -198,8 +204,23 @@ public final class Sessions implements Peers {
     var _ = turns.release(nowMs, this::release);
   }
 
+  /** From a version with a rule that no event triggers, hubs must hear at once of ended epochs. */
+  public void addPlan(Plan plan) {
+    areEndsAwaited |=
+        plan.ruleSet().rules().stream()
+            .anyMatch(rule -> !(rule.trigger() instanceof Trigger.OnEvent));
+  }
+
   public void notify(int peer, Notice notice) {
-    send(peer, notice, layout.isHub(self) ? 0 : Turns.LONGEST_WAIT_MS);
+    if (notice instanceof Notice.Ended ended
+        && !ended.anyClosed()
+        && !areEndsAwaited
+        && peer != self) {
+      with(peer).channel.write(notice);
+      transport.sendBy(peer, nowMs + UNAWAITED_MS);
+    } else {
+      send(peer, notice, layout.isHub(self) ? 0 : Turns.LONGEST_WAIT_MS);
+    }
   }
 
   @Override
