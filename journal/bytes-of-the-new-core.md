@@ -73,6 +73,8 @@ Meridian with 40 nodes has 22 verdicts at 501 ms, before and after these changes
 
 ## What to do next
 
+Later work is in [a hub's tables](tables-and-time-at-hubs.md) and [when nodes write](when-nodes-write.md).
+
 The gains are estimates from the tally.
 
 | step | bytes an event |
