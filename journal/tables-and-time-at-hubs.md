@@ -18,6 +18,9 @@ All figures are single runs of the simulator with unlimited processors, on a bus
 | **Constant keys have no vote** in shortening a large group's key. Rules of `on epoch` had made `advertiser` the commonest, so one obligation became 200 rows | 20.48 to 19.15, with a change of the codecs in between |
 | **The present is the median node's epoch** (`Present`). On `grid`, idle ledgers seal in advance, and every answer named the other nodes as late | that had been 20% of a hub's time on `grid` at full size. It no longer shows with 128 nodes |
 
+At full size `(auction, visit)` was still cut to `visit`, which nobody fed, so 250,000 rows a second were forwarded with an auction as text: 2.2 bytes an event by the tally.
+Votes are therefore counted over all types. That was checked in the plan, and not by a run.
+
 Smaller groups and single nodes keep their keys, since stores have rows under those.
 
 ## At full size

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Formula.Atom;
@@ -21,8 +22,8 @@ import obligo.model.Field;
  *
  * <p>A large group also feeds each index to the hubs. So an atom about one does the same wherever
  * that drops only <b>quantities</b>: fields that some atom compares by order, and that are thus
- * unlikely to name anything. Nor do atoms with constant keys count for it. Theirs are the fields
- * with few values, under which every member has events all the time.
+ * unlikely to name anything. And it goes by the fields that join the most atoms of any type with
+ * their triggers, since a key that many members have is costly there.
  */
 final class KeySets {
   /** A shorter key may be a hot one, which is not worth the risk to save so few indexes. */
@@ -34,17 +35,19 @@ final class KeySets {
   private final Set<String> quantities = new HashSet<>();
   private final Map<Integer, Map<List<Field>, Integer>> usesByType = new HashMap<>();
 
-  /** The same, of the atoms that equate some field with the trigger's. */
-  private final Map<Integer, Map<List<Field>, Integer>> joinsByType = new HashMap<>();
+  /** By the names of their key's fields, the atoms of any type that join with the trigger. */
+  private final Map<List<String>, Integer> joins = new HashMap<>();
 
   KeySets(List<Rule> rules) {
     for (Rule rule : rules) {
       for (Atom atom : rule.formula().atoms().toList()) {
         if (atom instanceof EventAtom events) {
           List<Field> fields = new AtomTests(atom, key -> key).keyFields();
-          count(usesByType, events, fields);
+          usesByType
+              .computeIfAbsent(events.type().id(), _ -> new LinkedHashMap<>())
+              .merge(fields, 1, Integer::sum);
           if (events.tests().stream().anyMatch(KeySets::isJoin)) {
-            count(joinsByType, events, fields);
+            joins.merge(namesOf(fields), 1, Integer::sum);
           }
           events.tests().forEach(this::noteQuantity);
         }
@@ -52,11 +55,8 @@ final class KeySets {
     }
   }
 
-  private static void count(
-      Map<Integer, Map<List<Field>, Integer>> byType, EventAtom atom, List<Field> key) {
-    byType
-        .computeIfAbsent(atom.type().id(), _ -> new LinkedHashMap<>())
-        .merge(key, 1, Integer::sum);
+  private static List<String> namesOf(List<Field> key) {
+    return key.stream().map(Field::name).toList();
   }
 
   private static boolean isJoin(FieldTest test) {
@@ -79,15 +79,12 @@ final class KeySets {
         key.stream()
             .filter(field -> uses.size() <= FEW && !(isOfMany && quantities.contains(field.name())))
             .toList();
-    Map<List<Field>, Integer> votes =
-        isOfMany ? joinsByType.getOrDefault(atom.type().id(), Map.of()) : uses;
+    ToIntFunction<List<Field>> votes =
+        fields -> isOfMany ? joins.getOrDefault(namesOf(fields), 0) : uses.getOrDefault(fields, 0);
     List<Field> best = key;
-    for (var other : votes.entrySet()) {
-      boolean fits =
-          !other.getKey().isEmpty()
-              && key.containsAll(other.getKey())
-              && other.getKey().containsAll(needed);
-      best = fits && other.getValue() > votes.getOrDefault(best, 0) ? other.getKey() : best;
+    for (List<Field> other : uses.keySet()) {
+      boolean fits = !other.isEmpty() && key.containsAll(other) && other.containsAll(needed);
+      best = fits && votes.applyAsInt(other) > votes.applyAsInt(best) ? other : best;
     }
     return best;
   }
