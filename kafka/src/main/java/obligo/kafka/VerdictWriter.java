@@ -134,6 +134,7 @@ final class VerdictWriter implements Runnable {
       subscriber.forEachBlock((_, _) -> subscriber.close());
       return true;
     } catch (CursorRefused _) {
+      // That is the answer to the question.
       return false;
     }
   }

@@ -62,8 +62,10 @@ record OldCluster(Deployment deployment) {
       socket.connect(new InetSocketAddress(process.host(), process.ports().http()), PATIENCE_MS);
       return Port.OPEN;
     } catch (ConnectException _) {
+      // A refusal is the answer that a restore needs.
       return Port.CLOSED;
     } catch (IOException _) {
+      // The restore is refused, and names the machine.
       return Port.SILENT;
     }
   }

@@ -68,6 +68,7 @@ final class ArchiveIndex implements AutoCloseable {
     try {
       return FileSummary.mayHold(subject(file), probe);
     } catch (IOException unusable) {
+      // The search reads the file itself, and its summary is made again.
       later(file, true);
       return true;
     }
@@ -100,6 +101,7 @@ final class ArchiveIndex implements AutoCloseable {
     try {
       return FileSummary.read(subject(file));
     } catch (IOException unusable) {
+      // A summary holds nothing that its file does not.
       return make(file);
     }
   }
