@@ -21,7 +21,7 @@ The next checkpoint comes from such a replay too. A rule that always looks beyon
 
 ## What each change gains
 
-Shares of the monitors' samples in `Settler.step`, with the coding of its answers, on `orders` with 40 nodes, 200,000 events a second and 5,000 rules. Each is one profile on a busy machine, with the rest of the core unchanged.
+Shares of the monitors' samples in `Settler.step`, with the coding of its answers, on `orders` with 40 nodes, 200,000 events a second and 5,000 rules. Each is one profile on a busy machine, with the rest of the core unchanged. The versions were not timed alternately, nor at full size.
 
 | | the whole run | seconds 5 to 14 | of which answering |
 | --- | --- | --- | --- |
