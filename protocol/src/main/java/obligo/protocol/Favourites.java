@@ -1,11 +1,10 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import obligo.model.Prefetch;
 
 /**
- * The four values that have lately come most in each of many situations. Situations are hashed and
- * may share a list, so a value is only ever a guess. Both ends of a session keep it alike.
+ * The four values that have lately come most in each of many situations. Situations whose low bits
+ * are alike share a list, so a value is only ever a guess. Both ends of a session keep it alike.
  */
 final class Favourites {
   static final int WAYS = 4;
@@ -34,7 +33,7 @@ final class Favourites {
     if (lists.length == 0) {
       lists = new long[size];
     }
-    return HashCommon.mix(situation) & (size - 1);
+    return situation & (size - 1);
   }
 
   /** A value of more than 16 bits is always {@link #ABSENT}. */

@@ -1,5 +1,7 @@
 package obligo.protocol;
 
+import obligo.model.Prefetch;
+
 /**
  * Codes the keys of one direction of a session, each in the cheapest form that it has.
  *
@@ -50,6 +52,17 @@ final class KeyCodec {
   private short[] placesInRing = {};
 
   private int nextInRing;
+
+  /**
+   * Whether this message has spelt a key, and how many that are likely new went in the exchange.
+   */
+  private boolean hasSpelt;
+
+  private int likelyNew;
+
+  /** Whether the hub has lately had to ask for keys anyway, so that one more costs no delay. */
+  private boolean isExchanging;
+
   private long lastPrefix;
 
   /** A step between two of this batch's prefixes is expected to have about so many bits. */
@@ -84,6 +97,9 @@ final class KeyCodec {
 
   /** Keys are cheapest in the order of their ranks: all others first, and then series by series. */
   long rankOf(long keyHigh, int keyLow) {
+    if (isExchanged && placesInRing.length > 0) {
+      Prefetch.keep(recentHighs[placesInRing[(int) keyHigh & (placesInRing.length - 1)]]);
+    }
     int number = serials.numberOf(KeyDigest.series(keyHigh, keyLow));
     if (number != SeriesCodec.UNKNOWN) {
       return (number + 1L) << Integer.SIZE | Integer.toUnsignedLong(keyLow);
@@ -91,6 +107,15 @@ final class KeyCodec {
     return isExchanged
         ? Integer.toUnsignedLong(KnownKeys.fingerprintOf(keyHigh))
         : keyHigh >>> Integer.SIZE;
+  }
+
+  /** The writer calls this at the end of each message. */
+  void endMessage(MessageWriter out) {
+    if (hasSpelt) {
+      isExchanging = out.keys.size() / 2 - likelyNew > 2 * Fingerprints.FEW_KEYS;
+    }
+    hasSpelt = false;
+    likelyNew = 0;
   }
 
   /** Of the last key. */
@@ -115,6 +140,8 @@ final class KeyCodec {
     int number = serials.numberOf(series);
     int distance = number == SeriesCodec.UNKNOWN && prefixBits <= 0 ? findRecent() : -1;
     int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
+    hasSpelt |= form == SPELT || form == OUTRIGHT;
+    likelyNew += form == SPELT && prefixBits == LIKELY_NEW ? 1 : 0;
     out.nibble(forms, lastForms[kind & (lastForms.length - 1)], form);
     lastForms[kind & (lastForms.length - 1)] = (byte) form;
     switch (form) {
@@ -152,7 +179,7 @@ final class KeyCodec {
     } else if (serials.followsAnother(series, low)) {
       return number == SeriesCodec.UNKNOWN ? OPENING : SERIAL;
     }
-    return prefixBits > 0 ? PREFIX : prefixBits == LIKELY_NEW ? OUTRIGHT : SPELT;
+    return prefixBits > 0 ? PREFIX : prefixBits == LIKELY_NEW && !isExchanging ? OUTRIGHT : SPELT;
   }
 
   private void spell(MessageWriter out, boolean inExchange) {

@@ -114,9 +114,17 @@ public final class Matches {
       if (place.length == 1) {
         setNode(row, Facts.ANY_NODE);
       } else if (node(row) != Facts.ANY_NODE) {
-        setNode(row, Objects.checkIndex(Arrays.binarySearch(place, node(row)), place.length));
+        setNode(row, placeOf(node(row), place));
       }
     }
+  }
+
+  private static int placeOf(int node, int[] place) {
+    // A group's nodes are mostly neighbours.
+    int guess = node - place[0];
+    return guess >= 0 && guess < place.length && place[guess] == node
+        ? guess
+        : Objects.checkIndex(Arrays.binarySearch(place, node), place.length);
   }
 
   /** Undoes {@link #shortenNodes}. Throws {@link BadInput} if a place has no such member. */

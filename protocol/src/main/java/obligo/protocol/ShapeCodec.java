@@ -2,6 +2,7 @@ package obligo.protocol;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import obligo.planner.Need;
 
 /**
@@ -47,13 +48,15 @@ final class ShapeCodec {
   /** Queries are numbered commonest first, and so many have odds of their own. */
   private static final int COMMON = 8;
 
+  private static final int FOLLOWER_LISTS = 512;
+
   final QueriesCodec queries;
 
-  private final Favourites followers = new Favourites(256);
+  private final Favourites followers = new Favourites(FOLLOWER_LISTS);
   private final Favourites usualTerms = new Favourites(256);
 
   /** By list of followers, whether its last two rows began with a new key. */
-  private final byte[] endings = new byte[256];
+  private final byte[] endings = new byte[FOLLOWER_LISTS];
 
   private final Odds heads = new Odds(3 * 5);
   private final Odds ranks = new Odds(3 * (COMMON + 1));
@@ -247,7 +250,7 @@ final class ShapeCodec {
 
   /** List 0 is for the queries that a key begins with. */
   private int listAfterLast() {
-    return Math.max(1, followers.listOf(query << Short.SIZE | terms));
+    return Math.max(1, followers.listOf(HashCommon.murmurHash3(query << Short.SIZE | terms)));
   }
 
   private int listOfTerms(int link) {

@@ -1,6 +1,6 @@
 package obligo.protocol;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
 /**
@@ -21,6 +21,7 @@ final class TextCodec {
   private static final int LONG = 0;
   private static final int SHORT = 1;
   private static final int KNOWN = 2;
+  private static final int CODE = 0xFFFF;
   private static final int WIDE_CHARACTER = 0xFF;
 
   /** A text that has so many characters of a pattern is of its kind, and takes its place. */
@@ -31,7 +32,10 @@ final class TextCodec {
 
   private String[] texts = {};
   private int size;
-  private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(0);
+
+  /** By hash, the upper half of a text's hash and then its code. Only the writer has it. */
+  private int[] byHash = new int[8];
+
   private final Odds codes = new Odds();
   private final Odds choices = new Odds();
   private final Odds stems = new Odds(2);
@@ -41,17 +45,41 @@ final class TextCodec {
   private final Odds characters = new Odds(2);
 
   long prefetch() {
-    return codes.prefetch() + numbers.size() + texts.length;
+    return codes.prefetch() + byHash.length + texts.length;
   }
 
   void write(MessageWriter out, String text) {
-    int code = text.length() > LONGEST_SHORT ? LONG : numbers.getOrDefault(text, SHORT);
-    out.rank(codes, 0, code);
-    if (code == LONG) {
+    if (text.length() > LONGEST_SHORT) {
+      out.rank(codes, 0, LONG);
       writeLong(out, text);
-    } else if (code == SHORT) {
+      return;
+    }
+    int entry = byHash[slotOf(text)];
+    out.rank(codes, 0, entry == 0 ? SHORT : entry & CODE);
+    if (entry == 0) {
       writeShort(out, text);
-      numbers.put(text, KNOWN + size - 1);
+      fileLast();
+    }
+  }
+
+  /** Where a text is filed, or else where it would be. */
+  private int slotOf(String text) {
+    int hash = HashCommon.murmurHash3(text.hashCode());
+    for (int slot = hash; ; slot++) {
+      int entry = byHash[slot & (byHash.length - 1)];
+      if (entry == 0
+          || (((entry ^ hash) & ~CODE) == 0 && texts[(entry & CODE) - KNOWN].equals(text))) {
+        return slot & (byHash.length - 1);
+      }
+    }
+  }
+
+  private void fileLast() {
+    boolean isAfresh = size == 1 || byHash.length < 2 * texts.length;
+    byHash = isAfresh ? new int[2 * texts.length] : byHash;
+    for (int number = isAfresh ? 0 : size - 1; number < size; number++) {
+      byHash[slotOf(texts[number])] =
+          (HashCommon.murmurHash3(texts[number].hashCode()) & ~CODE) | (KNOWN + number);
     }
   }
 
@@ -128,7 +156,7 @@ final class TextCodec {
     patterns[place] = text;
     if (size == MOST_TEXTS) {
       size = 0;
-      numbers.clear();
+
     } else if (size == texts.length) {
       texts = Arrays.copyOf(texts, Math.max(4, 2 * size));
     }
