@@ -218,7 +218,7 @@ public final class FrameCodec {
       throw new IllegalStateException("A message needs a frame");
     }
     writeKind(END);
-    keys.endMessage(out);
+
     MessageWriter message = out;
     out = NO_MESSAGE;
     hasFrames = false;

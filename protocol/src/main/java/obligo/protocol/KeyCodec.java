@@ -53,16 +53,6 @@ final class KeyCodec {
 
   private int nextInRing;
 
-  /**
-   * Whether this message has spelt a key, and how many that are likely new went in the exchange.
-   */
-  private boolean hasSpelt;
-
-  private int likelyNew;
-
-  /** Whether the hub has lately had to ask for keys anyway, so that one more costs no delay. */
-  private boolean isExchanging;
-
   private long lastPrefix;
 
   /** A step between two of this batch's prefixes is expected to have about so many bits. */
@@ -109,15 +99,6 @@ final class KeyCodec {
         : keyHigh >>> Integer.SIZE;
   }
 
-  /** The writer calls this at the end of each message. */
-  void endMessage(MessageWriter out) {
-    if (hasSpelt) {
-      isExchanging = out.keys.size() / 2 - likelyNew > 2 * Fingerprints.FEW_KEYS;
-    }
-    hasSpelt = false;
-    likelyNew = 0;
-  }
-
   /** Of the last key. */
   long high() {
     return high;
@@ -140,8 +121,7 @@ final class KeyCodec {
     int number = serials.numberOf(series);
     int distance = number == SeriesCodec.UNKNOWN && prefixBits <= 0 ? findRecent() : -1;
     int form = distance >= 0 ? RECENT : formOf(series, number, prefixBits);
-    hasSpelt |= form == SPELT || form == OUTRIGHT;
-    likelyNew += form == SPELT && prefixBits == LIKELY_NEW ? 1 : 0;
+
     out.nibble(forms, lastForms[kind & (lastForms.length - 1)], form);
     lastForms[kind & (lastForms.length - 1)] = (byte) form;
     switch (form) {
@@ -179,7 +159,7 @@ final class KeyCodec {
     } else if (serials.followsAnother(series, low)) {
       return number == SeriesCodec.UNKNOWN ? OPENING : SERIAL;
     }
-    return prefixBits > 0 ? PREFIX : prefixBits == LIKELY_NEW && !isExchanging ? OUTRIGHT : SPELT;
+    return prefixBits > 0 ? PREFIX : prefixBits == LIKELY_NEW ? OUTRIGHT : SPELT;
   }
 
   private void spell(MessageWriter out, boolean inExchange) {

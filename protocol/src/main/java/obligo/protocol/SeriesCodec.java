@@ -17,6 +17,7 @@ import obligo.model.Prefetch;
 final class SeriesCodec {
   static final int UNKNOWN = -1;
 
+  private static final int NO_STEP = Integer.MAX_VALUE;
   private static final int MOST_SERIES = 1 << 11;
 
   /** Batches fall into so many classes, by how many series there are for each of their keys. */
@@ -66,7 +67,7 @@ final class SeriesCodec {
             0,
             SPARSITIES - 1);
     current = series.isEmpty() ? UNKNOWN : 0;
-    lastStep = Short.MAX_VALUE;
+    lastStep = NO_STEP;
   }
 
   int numberOf(long ofKey) {
@@ -118,8 +119,10 @@ final class SeriesCodec {
         number - current + (number < current ? series.size() : 0L));
     stayed = number == current ? 1 : 0;
     int step = low - lastLows.set(number, low);
-    if (upperOf(step) == 0) {
-      out.number(lowerSteps, contextOfLower(number), 1L + ((step << 1) ^ (step >> Short.SIZE)));
+    boolean ascends = ascends(number);
+    if (upperOf(step) == 0 && (step >= 0 || !ascends)) {
+      int code = ascends ? step : (step << 1) ^ (step >> Short.SIZE);
+      out.number(lowerSteps, contextOfLower(number), 1L + code);
     } else {
       out.number(lowerSteps, contextOfLower(number), 0);
       out.signed(upperSteps, 0, upperOf(step));
@@ -137,10 +140,10 @@ final class SeriesCodec {
     number -= number < series.size() ? 0 : series.size();
     stayed = number == current ? 1 : 0;
     int code = (int) in.number(lowerSteps, contextOfLower(number)) - 1;
-    int step =
-        code >= 0
-            ? (code >>> 1) ^ -(code & 1)
-            : ((int) in.signed(upperSteps, 0) << Short.SIZE) + (int) in.signed(upperSteps, 1);
+    int step = ascends(number) ? code : (code >>> 1) ^ -(code & 1);
+    if (code < 0) {
+      step = ((int) in.signed(upperSteps, 0) << Short.SIZE) + (int) in.signed(upperSteps, 1);
+    }
     lastStep = (short) step;
     int low = lastLows.getInt(number) + step;
     lastLows.set(number, low);
@@ -152,8 +155,13 @@ final class SeriesCodec {
     return series.getLong(current);
   }
 
+  /** Whether a key continues a stretch of its series, where a step needs no sign. */
+  private boolean ascends(int number) {
+    return number == current && lastStep != NO_STEP;
+  }
+
   private int contextOfLower(int number) {
-    return number != current ? 0 : 1 + Math.min(widthOf(lastStep) / 4, 2);
+    return !ascends(number) ? 0 : 1 + Math.min(widthOf(lastStep) / 4, 2);
   }
 
   private static int upperOf(int step) {
