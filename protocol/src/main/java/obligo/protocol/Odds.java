@@ -42,7 +42,7 @@ final class Odds {
   static {
     for (int lane = 1; lane < SYMBOLS; lane++) {
       int shift = lane % LANES * Short.SIZE;
-      EVEN[lane / LANES] |= (long) lane * TOTAL / SYMBOLS << shift;
+      EVEN[lane / LANES] |= ((long) lane * TOTAL / SYMBOLS) << shift;
       for (int goal = 0; goal < GOALS.length / WORDS; goal++) {
         long rise = TOTAL - SYMBOLS * LEAST + (1L << (goal / SYMBOLS)) - 1;
         GOALS[goal * WORDS + lane / LANES] |=
