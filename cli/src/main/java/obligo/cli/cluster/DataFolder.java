@@ -212,13 +212,13 @@ public record DataFolder(Path path) {
     DurableFiles.replace(
         copy.resolve("rules.obl"),
         workload.sources().stream().map(RuleFile::text).collect(joining("\n", "", "\n")));
-    copySources(workload);
+    copySources(workload, Sources.of(workload));
   }
 
-  private void copySources(WorkloadFolder workload) throws IOException {
+  private void copySources(WorkloadFolder workload, Sources sources) throws IOException {
     Path copy = path.resolve(WORKLOAD).resolve(Sources.FILE);
     Optional<String> text = workload.sourcesJson();
-    for (Path settings : Sources.of(workload).settingsFilesIn(workload.path())) {
+    for (Path settings : sources.settingsFilesIn(workload.path())) {
       DurableFiles.replaceSecret(
           copy.resolveSibling(settings.getFileName()), Files.readString(settings));
     }
@@ -235,7 +235,7 @@ public record DataFolder(Path path) {
    */
   private void updateSources(WorkloadFolder given) throws IOException {
     WorkloadFolder own = WorkloadFolder.loadStored(Path.of(deployment().rules()));
-    Sources wanted = Sources.of(given);
+    Sources wanted = asProcessesRead(given, own);
     Sources kept = Sources.of(own);
     if (!wanted.nodes().equals(kept.nodes())
         || !wanted.nodesWithTopics().equals(kept.nodesWithTopics())) {
@@ -243,7 +243,22 @@ public record DataFolder(Path path) {
           path
               + " holds a cluster in which other nodes have sources, or of other kinds; keep those, or use another --data");
     }
-    copySources(given);
+    copySources(given, wanted);
+  }
+
+  /** Processes read the file by the first rules, so later nodes and groups mean nothing in it. */
+  private static Sources asProcessesRead(WorkloadFolder given, WorkloadFolder own) {
+    try {
+      return given
+          .sourcesJson()
+          .map(it -> Sources.fromText(it, own.ruleSet()))
+          .orElse(Sources.NONE);
+    } catch (BadInput e) {
+      throw new BadInput(
+          "%s must fit the cluster's first nodes, groups and events, in %s: %s"
+              .formatted(given.path().resolve(Sources.FILE), own.path(), e.getMessage()),
+          e);
+    }
   }
 
   private static boolean isDeclared(EventType event, RuleSet rules) {

@@ -109,7 +109,8 @@ public final class RulesCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      RuleSet rules = WorkloadFolder.loadAnyForms(folder).ruleSet();
+      WorkloadFolder workload = WorkloadFolder.loadAnyForms(folder);
+      RuleSet rules = workload.ruleSet();
       var operator = new Operator(cluster.endpoints());
       int from = base != null ? base : versions(operator).version();
       RuleChange planned = post(operator, from, rules, true);
@@ -119,6 +120,11 @@ public final class RulesCommand implements Subcommand {
       }
       describe(planned);
       sayIfQueued(operator);
+      List<String> joining = planned.difference().nodes().joining();
+      if (!joining.isEmpty() && workload.sourcesJson().isPresent()) {
+        System.err.println(
+            "an added node has no source, whatever sources.json says: rules that read it wait for its batches");
+      }
       if (dryRun) {
         System.out.println("nothing was applied; the rules stay at version " + from);
         return 0;
@@ -127,7 +133,6 @@ public final class RulesCommand implements Subcommand {
         throw new BadInput(
             "those rules judge nothing until then, and journals grow to hold that much; if that is fine, add --allow-late-start");
       }
-      List<String> joining = planned.difference().nodes().joining();
       if (!joining.isEmpty() && cluster.folder().isPresent()) {
         new NewNodes(cluster.folder().orElseThrow(), machine).start(joining);
       }

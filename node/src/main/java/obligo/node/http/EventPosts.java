@@ -92,8 +92,8 @@ final class EventPosts {
     }
     int node =
         host.cluster()
-            .vocabulary()
-            .topology()
+            .seats()
+            .names()
             .number(name)
             .orElseThrow(() -> Problem.notFound("there is no node " + name));
     if (host.cluster().sources().at(node).isEmpty()) {

@@ -1,0 +1,63 @@
+package obligo.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Cluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with a source at its first node resumes from a folder whose topology has moved on. */
+class DataFolderTest {
+  @TempDir Path own;
+  @TempDir Path data;
+
+  @BeforeEach
+  void create() throws IOException {
+    Files.writeString(own.resolve("rules.obl"), "event sale(id: int)");
+    up("{'nodes': ['till', 'bank'], 'groups': {'shops': ['till']}}", "till");
+  }
+
+  @Test
+  void aNodeMayHaveBeenAddedBeforeTheOneWithTheSource() throws IOException {
+    up("{'nodes': ['web', 'till', 'bank']}", "till");
+
+    assertThat(nodesWithSources()).containsExactly(0);
+  }
+
+  @Test
+  void aFileThatProcessesWouldMisreadIsRefusedAndNotCopied() {
+    assertThatThrownBy(
+            () -> up("{'nodes': ['till', 'bank'], 'groups': {'late': ['till']}}", "late"))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("the cluster's first nodes");
+    assertThatThrownBy(() -> up("{'nodes': ['bank', 'till']}", "bank"))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("other nodes have sources");
+
+    assertThat(nodesWithSources()).containsExactly(0);
+  }
+
+  private void up(String topology, String place) throws IOException {
+    Files.writeString(own.resolve("topology.json"), topology.replace('\'', '"'));
+    Files.writeString(
+        own.resolve("sources.json"),
+        "{'sources': [{'from': 'http', 'at': '%s', 'time': 'arrival'}]}"
+            .formatted(place)
+            .replace('\'', '"'));
+    var folder = new DataFolder(data);
+    var _ = folder.prepare(WorkloadFolder.load(own), folder.settingsOrDefault(), Set.of());
+  }
+
+  private List<Integer> nodesWithSources() {
+    return Cluster.of(new DataFolder(data).deployment()).sources().nodes();
+  }
+}
