@@ -2,6 +2,7 @@ package obligo.language;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,8 +14,8 @@ import obligo.model.Deferred;
 import obligo.model.Schema;
 
 /**
- * Every rule set that has been in force, oldest first. They share their nodes and states, and each
- * has the events of the one before, under the same numbers.
+ * Every rule set that has been in force, oldest first. Each has the nodes, states and events of the
+ * one before, under the same numbers.
  */
 public record Rulebook(List<Version> versions) {
   /**
@@ -113,6 +114,19 @@ public record Rulebook(List<Version> versions) {
   /** See {@link Version#ruleSet}. */
   public RuleSet newest() {
     return versions.getLast().ruleSet();
+  }
+
+  /** The first epoch of each state that the first version lacks, by its name. */
+  public Map<String, Long> addedStates() {
+    Map<String, Long> starts = new HashMap<>();
+    for (Version version : versions) {
+      version
+          .ruleSet()
+          .states()
+          .forEach(state -> starts.putIfAbsent(state.name(), version.start()));
+    }
+    version(1).ruleSet().states().forEach(state -> starts.remove(state.name()));
+    return starts;
   }
 
   public Version inForceAt(long epoch) {

@@ -18,6 +18,7 @@ import obligo.logic.Facts;
 import obligo.logic.Glossary;
 import obligo.logic.Mentions;
 import obligo.logic.Occurrence;
+import obligo.model.Topology;
 
 /**
  * The atoms of a rule that cannot be asked until the event of a {@code some} or an {@code every}
@@ -40,6 +41,11 @@ public record Steps(
 
   public boolean isEmpty() {
     return templates.isEmpty();
+  }
+
+  /** An event may name a node that was added after this version of the rule. */
+  public Place placeOf(int node) {
+    return new Place.Named(Topology.nameAmong(nodes, node), List.of(node));
   }
 
   RulePlan extend(RulePlan rule, Facts facts) {
@@ -98,7 +104,7 @@ public record Steps(
     if (place instanceof Place.OfBound(var event, var field)
         && bindings.read(new Value.BoundField(event, field))
             instanceof Conditions.Exact(Literal.Word(long node))) {
-      place = new Place.Named(nodes.get((int) node), List.of((int) node));
+      place = placeOf((int) node);
     }
     return new Lookup(
         slot,

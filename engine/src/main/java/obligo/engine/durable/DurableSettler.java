@@ -166,7 +166,7 @@ final class DurableSettler {
     int[] nodes = source.nodes();
     if (source.settler() != context.node()
         || nodes.length != cursor.through().nodes()
-        || nodes[nodes.length - 1] >= context.layout().nodes()) {
+        || nodes[nodes.length - 1] >= context.layout().capacity()) {
       throw new BadInput("An owner's cursor is about what this node does not answer for");
     }
     end(caller);

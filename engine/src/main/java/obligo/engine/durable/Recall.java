@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.Recollection;
+import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.logic.Formula;
@@ -81,7 +82,7 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
       answers.addAll(byNode.values());
     }
     return new Recollection.Row(
-        version,
+        new Vocabulary(version.schema(), context.plans().rulebook().newest().topology()),
         instance.rule,
         context.node(),
         instance.id.epoch(),

@@ -72,9 +72,7 @@ final class StoredSteps {
         template.query(),
         List.of(),
         template.parameters(),
-        node < 0
-            ? template.place()
-            : new Place.Named(rule.steps().nodes().get(node), List.of(node)),
+        node < 0 ? template.place() : rule.steps().placeOf(node),
         template.first(),
         template.last(),
         template.need(),

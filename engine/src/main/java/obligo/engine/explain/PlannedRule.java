@@ -21,7 +21,12 @@ public final class PlannedRule implements ExplainedRule {
   private final Window reach;
 
   public PlannedRule(RuleSet among, Rule rule) {
-    this(among.topology(), PlanCache.compile(among.withRules(List.of(rule))).rule(0));
+    this(among, rule, among.topology());
+  }
+
+  /** The same, where events may name nodes that a later topology has added. */
+  public PlannedRule(RuleSet among, Rule rule, Topology names) {
+    this(names, PlanCache.compile(among.withRules(List.of(rule))).rule(0));
   }
 
   PlannedRule(Topology topology, RulePlan plan) {

@@ -5,7 +5,6 @@ import java.util.Map;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.formats.EventJson;
 import obligo.formats.Vocabulary;
-import obligo.language.RuleSet;
 import obligo.logic.Formula;
 import obligo.model.EpochOffset;
 import obligo.model.Epochs;
@@ -30,7 +29,7 @@ public record Recollection(@Nullable Map<String, Object> trigger, @Nullable Inst
 
   /** A stored instance, with what is left of its formula after all that has been answered. */
   public record Row(
-      RuleSet version,
+      Vocabulary vocabulary,
       RulePlan rule,
       int node,
       long epoch,
@@ -40,7 +39,7 @@ public record Recollection(@Nullable Map<String, Object> trigger, @Nullable Inst
       List<Answered> answers) {}
 
   public static Recollection of(Row row, EpochOffset offset) {
-    var rule = new PlannedRule(row.version.topology(), row.rule);
+    var rule = new PlannedRule(row.vocabulary.topology(), row.rule);
     var subject = new ExplainedInstance(rule, row.node, row.epoch, row.index, row.trigger, offset);
     List<Question> questions = rule.proofOf(subject).questions();
     long newest = row.answers.stream().mapToLong(Answered::through).reduce(row.epoch, Math::max);
@@ -60,8 +59,7 @@ public record Recollection(@Nullable Map<String, Object> trigger, @Nullable Inst
             List.of(
                 "The journals cannot tell this story. It comes from the state store of %s, which keeps what is left to prove, and not each match."
                     .formatted(subject.nameOf(row.node))));
-    var vocabulary = new Vocabulary(row.version.schema(), row.version.topology());
-    return new Recollection(new EventJson(vocabulary).members(row.trigger), story);
+    return new Recollection(new EventJson(row.vocabulary).members(row.trigger), story);
   }
 
   private static InstanceHistory.Obligation shown(

@@ -38,17 +38,29 @@ public final class InquiredStates implements StateReader {
   private long closedFrom = Epochs.FOREVER;
 
   public static Opener opener(long digestSecret) {
+    return opener(digestSecret, Map.of());
+  }
+
+  /** The same, with the first epoch of each state that was added to the running cluster. */
+  public static Opener opener(long digestSecret, Map<String, Long> addedAt) {
     return (declared, keys, journal, hasPast) ->
-        new InquiredStates(digestSecret, declared.states(), keys, journal, hasPast);
+        new InquiredStates(digestSecret, declared.states(), addedAt, keys, journal, hasPast);
   }
 
   private InquiredStates(
-      long secret, List<State> declared, List<Key> keys, SavedEpochs journal, boolean hasPast) {
+      long secret,
+      List<State> declared,
+      Map<String, Long> addedAt,
+      List<Key> keys,
+      SavedEpochs journal,
+      boolean hasPast) {
     digest = new KeyDigest(secret);
     this.keys = keys;
     isTrimmed = journal.first() > 0;
     var saved = new NodeStates(journal, digest, hasPast);
     var none = new NodeStates(journal, digest, hasPast);
+    addedAt.forEach(saved::beginAt);
+    addedAt.forEach(none::beginAt);
     Set<StateKey> chosen = Set.copyOf(keys.stream().map(this::digestOf).toList());
     journal
         .checkpoint()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +41,7 @@ final class NodeStates {
   private final KeyDigest digest;
   private final boolean hasPast;
   private final Map<String, State> declared = new LinkedHashMap<>();
+  private final Map<String, Long> addedAt = new HashMap<>();
   private final BitSet eventTypes = new BitSet();
 
   /** After a restart this may have states whose declarations have not come yet. */
@@ -63,10 +65,10 @@ final class NodeStates {
    * Has a state that was added to a running cluster begin at an epoch, unknown. A ledger that
    * restated before then did not speak of it.
    */
-  void beginAt(State state, long epoch) {
-    histories.computeIfAbsent(
-        state.name(),
-        _ -> StateHistory.startingAt(Math.max(epoch, journal.first()), Matches.UNKNOWN));
+  void beginAt(String state, long epoch) {
+    if (!declared.containsKey(state)) {
+      addedAt.put(state, epoch);
+    }
   }
 
   /**
@@ -76,7 +78,7 @@ final class NodeStates {
     declared.put(state.name(), state);
     eventTypes.set(state.from().id());
     eventTypes.set(state.to().id());
-    long first = Math.max(0, journal.first());
+    long first = Math.max(addedAt.getOrDefault(state.name(), 0L), journal.first());
     int value = hasPast || first > 0 ? Matches.UNKNOWN : Matches.OFF;
     histories.computeIfAbsent(state.name(), _ -> StateHistory.startingAt(first, value));
     followed =
@@ -92,6 +94,7 @@ final class NodeStates {
     if (checkpoint != null) {
       earlier.restore(checkpoint);
     }
+    addedAt.forEach(earlier::beginAt);
     declared.values().forEach(earlier::declare);
     return earlier;
   }

@@ -174,7 +174,7 @@ public final class Settler implements Answerer {
 
   /** Comes before {@link #addPlan} for a version after the first, which starts at that epoch. */
   public void addStates(List<State> declared, long start) {
-    declared.forEach(state -> states.beginAt(state, start));
+    declared.forEach(state -> states.beginAt(state.name(), start));
   }
 
   @Override

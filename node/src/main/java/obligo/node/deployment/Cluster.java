@@ -51,9 +51,9 @@ public record Cluster(
     byte[] formerDigest) {
 
   /** Reads states from the checkpoints of this cluster's core. */
-  public StateReader.Opener stateReaders() {
+  public StateReader.Opener stateReaders(Rulebook newest) {
     return core == Core.NEW
-        ? InquiredStates.opener(enginePlans.digestSecret())
+        ? InquiredStates.opener(enginePlans.digestSecret(), newest.addedStates())
         : OldStateReader::new;
   }
 

@@ -335,13 +335,14 @@ public final class Host implements AutoCloseable {
 
   /** The last version that any replica here has heard of. It may have to be compiled first. */
   public RuleSet newestRules() {
+    return newestRulebook().newest();
+  }
+
+  public Rulebook newestRulebook() {
     return replicas.values().stream()
         .map(Replica::rulebook)
         .max(Comparator.comparingInt(Rulebook::version))
-        .orElse(cluster.rulebook())
-        .versions()
-        .getLast()
-        .ruleSet();
+        .orElse(cluster.rulebook());
   }
 
   public String name() {

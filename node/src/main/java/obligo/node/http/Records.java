@@ -133,7 +133,7 @@ final class Records {
         lookups,
         journal,
         cluster.offset(),
-        cluster.stateReaders(),
+        cluster.stateReaders(host.newestRulebook()),
         mayGoOn);
   }
 

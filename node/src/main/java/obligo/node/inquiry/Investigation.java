@@ -86,7 +86,7 @@ public final class Investigation {
     }
     rule =
         sources.core() == Core.NEW
-            ? new PlannedRule(version.ruleSet(), named)
+            ? new PlannedRule(version.ruleSet(), named, sources.vocabulary().topology())
             : new SingleRulePlan(version.ruleSet(), named);
   }
 
