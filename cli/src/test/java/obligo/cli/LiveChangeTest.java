@@ -52,11 +52,14 @@ class LiveChangeTest {
       rule answered on q: ask at all expect eventually[0,1] reply(id == q.id) at q.of
       """;
   private static final String WITH_A_STATE =
-      RULES
+      RULES.replace("reply(id: int)", "reply(note: text?, id: int)")
           + """
           state open(desk) from opened to shut
           rule staffed on q: ask at all expect open(desk == 1) at q.of
           """;
+
+  private static final String WITH_A_FIELD_READ =
+      WITH_A_STATE + "rule noted on q: ask at a expect reply(id == q.id, note == \"even\") at q.of";
 
   @TempDir Path folder;
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -75,7 +78,7 @@ class LiveChangeTest {
   }
 
   @Test
-  void aNodeAndAStateAreAddedAndANodeIsRetiredThoughProcessesAreKilled() throws Exception {
+  void aNodeAFieldAndAStateAreAddedAndANodeIsRetiredThoughProcessesAreKilled() throws Exception {
     write(RULES, "a", "b", "c");
     List<String> expected;
     try (LocalCluster cluster = up();
@@ -95,7 +98,8 @@ class LiveChangeTest {
       ledgers.get("new").endThrough(epoch - 1, Batch.End.SEAL).join();
       asked = "new";
 
-      write(WITH_A_STATE, "new", "a", "c");
+      tradeUntil(() -> epoch > joined + 20);
+      write(WITH_A_FIELD_READ, "new", "a", "c");
       long retired = tradeUntilStartOf(threads.submit(this::apply));
       tradeUntil(() -> epoch > retired + 5);
       for (Ledger ledger : ledgers.values()) {
@@ -122,7 +126,7 @@ class LiveChangeTest {
   private LocalCluster up() throws IOException, InterruptedException {
     LocalCluster cluster =
         LocalCluster.start(
-            WorkloadFolder.load(folder.resolve("rules")),
+            WorkloadFolder.loadAnyForms(folder.resolve("rules")),
             folder.resolve("data"),
             Settings.DEFAULT.withCore(Core.NEW),
             Set.of());
@@ -179,7 +183,9 @@ class LiveChangeTest {
     if (node.equals(asked)) {
       events.add(ledger.event("opened").set("desk", 1).build());
       for (int index = 1; index < ASKS_AN_EPOCH; index++) {
-        events.add(ledger.event("reply").set("id", firstId + index).build());
+        var reply = ledger.event("reply").set("id", firstId + index);
+        events.add(
+            (node.equals("new") && index % 2 == 0 ? reply.set("note", "even") : reply).build());
       }
     }
     var _ = ledger.seal(events);
@@ -199,6 +205,10 @@ class LiveChangeTest {
               ask.epoch,
               ask.index,
               ask.index == 0 ? Verdict.BROKEN : Verdict.MET));
+      if (ask.epoch >= retired && ask.node.equals("a")) {
+        boolean isNoted = ask.index > 0 && ask.index % 2 == 0;
+        all.add(gist("noted", "a", ask.epoch, ask.index, isNoted ? Verdict.MET : Verdict.BROKEN));
+      }
       if (ask.epoch >= joined) {
         all.add(gist("staffed", ask.node, ask.epoch, ask.index, Verdict.MET));
       }

@@ -191,7 +191,8 @@ public final class Ledger implements AutoCloseable {
             .type(type)
             .or(() -> newestVocabulary().schema().type(type))
             .orElseThrow(() -> new BadInput("the type " + Json.quote(type) + " is not declared"));
-    return new EventBuilder(declared, this::numberOf);
+    return new EventBuilder(
+        declared, this::numberOf, () -> newestVocabulary().schema().type(declared.id()));
   }
 
   /** Sends the last events of the current epoch, and seals it. */

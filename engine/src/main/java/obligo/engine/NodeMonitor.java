@@ -25,6 +25,7 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
+import obligo.model.Schema;
 import obligo.model.TranslatedEpochs;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Lasting;
@@ -64,6 +65,7 @@ public final class NodeMonitor implements Monitor {
   private Notice.@Nullable Ended toldEnded;
   private long toldLowWatermark;
   private long plannedBefore = Epochs.FOREVER;
+  private Schema schema;
   private long nowMs;
   private Consumer<Standing> watcher = _ -> {};
 
@@ -74,7 +76,8 @@ public final class NodeMonitor implements Monitor {
     this.durability = durability;
     hub = context.layout().hubOf(self);
     producer = context.newProducer();
-    var types = new AddedTypes(() -> producer.rulebook().versions().getLast().ruleSet().schema());
+    schema = context.rulebook().firstSchema();
+    var types = new AddedTypes(() -> schema);
     journal = new TranslatedEpochs(stored, types::numbered);
     List<State> states = context.rulebook().version(1).ruleSet().states();
     settler =
@@ -98,6 +101,7 @@ public final class NodeMonitor implements Monitor {
             context.rulebook(),
             cache,
             (version, plan) -> {
+              schema = plan.ruleSet().schema();
               if (version.number() > 1) {
                 settler.addStates(plan.ruleSet().states(), version.start());
               }

@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -26,38 +26,63 @@ public final class AddedTypes {
   private static final int FIRST_CODE = 1 << 24;
 
   private final Supplier<Schema> newest;
-  private Map<Integer, Integer> numbers = Map.of();
+  private final Map<Integer, EventForms> byStoredType = new HashMap<>();
+  private boolean hasAddedFields;
   private @Nullable Schema indexed;
 
-  /** The schema is asked for only when a code is new. It may grow, but may not change otherwise. */
+  /** The schema is asked for for each batch. It may grow, but may not change otherwise. */
   public AddedTypes(Supplier<Schema> newest) {
     this.newest = newest;
   }
 
   /** A batch of a schema, as a journal must hold it. */
   public static Batch coded(Batch batch, Schema first, Schema schema) {
-    Map<Integer, Integer> codes = new HashMap<>();
-    return retyped(
+    if (!schema.isLaterThan(first)) {
+      return batch;
+    }
+    Map<Integer, UnaryOperator<Event>> byType = new HashMap<>();
+    return mapped(
         batch,
-        type -> type >= first.types().size(),
-        type -> codes.computeIfAbsent(type, unused -> codeOf(schema.type(type))));
+        event ->
+            event.type() < 0
+                ? event
+                : byType
+                    .computeIfAbsent(event.type(), id -> storing(schema.type(id), first))
+                    .apply(event));
   }
 
-  /** The number by which a journal names a type. */
-  public static int storedType(EventType type, Schema first) {
-    return type.id() < first.types().size() ? type.id() : codeOf(type);
+  /** Makes events of a type what a journal must hold. */
+  public static UnaryOperator<Event> storing(EventType type, Schema first) {
+    int storedType = type.id() < first.types().size() ? type.id() : codeOf(type.form(0));
+    var forms = new EventForms(type);
+    return event -> forms.stored(event, storedType);
   }
 
-  /** A journal's batch as rules read it. Events whose declaration is not known are undeclared. */
+  /**
+   * A journal's batch as rules read it, with each event in its newest {@linkplain EventForms form}.
+   * Events whose declaration is not known are undeclared.
+   */
   public Batch numbered(Batch batch) {
-    return retyped(batch, type -> type >= FIRST_CODE, this::numberOf);
+    follow(newest.get());
+    return hasAddedFields
+            || batch.events().stream().anyMatch(it -> it.type() >= EventForms.EXTENDED)
+        ? mapped(batch, this::read)
+        : batch;
+  }
+
+  /** Of the fields that were added to events, or 0 if there are none. It fits in a JSON number. */
+  public static long digestOfFields(Schema schema) {
+    return schema.types().stream()
+        .filter(type -> !type.added().isEmpty())
+        .mapToLong(AddedTypes::codeOf)
+        .sum();
   }
 
   /** Throws {@link BadInput} if journals could not tell two of these types apart. */
   public static void requireDistinct(Schema schema) {
     Map<Integer, EventType> byCode = new HashMap<>();
     for (EventType type : schema.types()) {
-      EventType other = byCode.put(codeOf(type), type);
+      EventType other = byCode.put(codeOf(type.form(0)), type);
       if (other != null) {
         throw new BadInput(
             "the events '%s' and '%s' happen to have the same digest; give the new one another name"
@@ -67,16 +92,28 @@ public final class AddedTypes {
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare two schemas is to read all of them.
-  private int numberOf(int code) {
-    if (!numbers.containsKey(code) && newest.get() != indexed) {
-      indexed = newest.get();
-      numbers = new HashMap<>();
-      indexed.types().forEach(type -> numbers.put(codeOf(type), type.id()));
+  private void follow(Schema schema) {
+    if (schema == indexed) {
+      return;
     }
-    return numbers.getOrDefault(code, Event.UNDECLARED.type());
+    indexed = schema;
+    hasAddedFields = schema.addedFields() > 0;
+    byStoredType.clear();
   }
 
-  private static int codeOf(EventType type) {
+  private Event read(Event stored) {
+    if (byStoredType.isEmpty()) {
+      for (EventType type : Objects.requireNonNull(indexed).types()) {
+        var forms = new EventForms(type);
+        byStoredType.put(type.id(), forms);
+        byStoredType.put(forms.digest(0), forms);
+      }
+    }
+    EventForms forms = byStoredType.get(EventForms.storedTypeOf(stored));
+    return forms == null ? Event.UNDECLARED : forms.read(stored);
+  }
+
+  static int codeOf(EventType type) {
     var declaration = new StringBuilder(type.name());
     type.fields()
         .forEach(
@@ -90,23 +127,8 @@ public final class AddedTypes {
     return FIRST_CODE + Math.floorMod(digest, Integer.MAX_VALUE - 1 - FIRST_CODE);
   }
 
-  private static Batch retyped(Batch batch, IntPredicate changes, IntUnaryOperator newType) {
-    // Both kinds of change are to the higher types.
-    int highest = -1;
-    for (int i = 0; i < batch.events().size(); i++) {
-      highest = Math.max(highest, batch.events().get(i).type());
-    }
-    if (!changes.test(highest)) {
-      return batch;
-    }
-    List<Event> events =
-        batch.events().stream()
-            .map(
-                event ->
-                    changes.test(event.type())
-                        ? as(newType.applyAsInt(event.type()), event)
-                        : event)
-            .toList();
+  private static Batch mapped(Batch batch, UnaryOperator<Event> change) {
+    List<Event> events = batch.events().stream().map(change).toList();
     return new Batch(
         batch.epoch(),
         batch.offset(),
@@ -115,9 +137,5 @@ public final class AddedTypes {
         batch.through(),
         batch.restate(),
         batch.close());
-  }
-
-  private static Event as(int type, Event event) {
-    return type < 0 ? Event.UNDECLARED : new Event(type, event.words(), event.texts());
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * batch = flags epoch offset (through - epoch) count event*      all varints
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
+ *       | 2^24 type form field*       one that has added fields: see {@link EventForms}
  * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
  *         a decimal is its int. An optional field is 0 and then its value, or 1 if it is absent
  * </pre>
@@ -39,6 +40,10 @@ public final class BatchBytes {
 
   private final EventType[] types;
   private final Field[][] fieldsOfType;
+
+  /** Null for a type that has gained no fields. */
+  private final @Nullable EventForms[] forms;
+
   private final int nodes;
   private final BitSet numbersOfHubs = new BitSet();
   private final boolean takesLaterTypes;
@@ -53,8 +58,12 @@ public final class BatchBytes {
     this.types = schema.types().toArray(EventType[]::new);
     this.fieldsOfType =
         Arrays.stream(types)
-            .map(type -> type.fields().toArray(Field[]::new))
+            .map(type -> type.form(0).fields().toArray(Field[]::new))
             .toArray(Field[][]::new);
+    this.forms =
+        Arrays.stream(types)
+            .map(type -> type.added().isEmpty() ? null : new EventForms(type))
+            .toArray(EventForms[]::new);
     this.nodes = nodes;
   }
 
@@ -129,6 +138,15 @@ public final class BatchBytes {
   }
 
   public void writeEvent(Event event, ByteWriter out) {
+    EventForms own = event.type() >= 0 && event.type() < forms.length ? forms[event.type()] : null;
+    int form = own == null ? 0 : own.earliestFor(event);
+    if (own != null && form > 0) {
+      out.writeVarint(EventForms.EXTENDED + 1L);
+      out.writeVarint(event.type());
+      out.writeVarint(own.digest(form));
+      writeFields(event, own.form(form).fields().toArray(Field[]::new), out);
+      return;
+    }
     out.writeVarint(event.type() + 1L);
     if (event.type() < 0) {
       return;
@@ -137,7 +155,11 @@ public final class BatchBytes {
       writeWithLengths(event, out);
       return;
     }
-    for (Field field : fieldsOfType[event.type()]) {
+    writeFields(event, fieldsOfType[event.type()], out);
+  }
+
+  private static void writeFields(Event event, Field[] fields, ByteWriter out) {
+    for (Field field : fields) {
       if (field.isOptional()) {
         out.writeVarint(event.words()[field.absenceSlot()]);
       }
@@ -145,6 +167,22 @@ public final class BatchBytes {
         write(event, field, out);
       }
     }
+  }
+
+  /**
+   * For a {@linkplain #stored stored} event that must come back with just the fields that it has.
+   */
+  public void writeInItsForm(Event event, ByteWriter out) {
+    int id = event.type();
+    if (id >= 0 && id < types.length && event.words().length != types[id].wordCount()) {
+      writeEvent(EventForms.wrapped(event, id, 0), out);
+    } else {
+      writeEvent(event, out);
+    }
+  }
+
+  public Event readInItsForm(ByteReader in) {
+    return EventForms.unwrapped(readEvent(in));
   }
 
   /** Strings of bytes, one of which is in every encoded event that has this value in this field. */
@@ -210,16 +248,38 @@ public final class BatchBytes {
   }
 
   private Event readEvent(ByteReader in, @Nullable String[] recentTexts) {
-    int id = in.readBelow(takesLaterTypes ? Integer.MAX_VALUE : types.length + 1) - 1;
+    int id = in.readInt() - 1;
     if (id < 0) {
       return Event.UNDECLARED;
     }
     if (id >= types.length) {
-      return readWithLengths(id, in);
+      return takesLaterTypes ? readWithLengths(id, in) : readLaterForm(id, in, recentTexts);
     }
-    Event event = types[id].blank();
+    EventForms own = forms[id];
+    return own == null
+        ? readFields(types[id].blank(), fieldsOfType[id], in, recentTexts)
+        : types[id].fit(readFields(own.form(0).blank(), fieldsOfType[id], in, recentTexts));
+  }
+
+  private Event readLaterForm(int mark, ByteReader in, @Nullable String[] recentTexts) {
+    if (mark != EventForms.EXTENDED) {
+      throw in.bad("a number is too large for a type");
+    }
+    int id = in.readBelow(types.length);
+    EventForms own = forms[id];
+    int number = own == null ? -1 : own.withDigest(in.readVarint());
+    if (own == null || number < 0) {
+      throw new NotDeclared("an event has fields that " + types[id].name() + " does not declare");
+    }
+    EventType form = own.form(number);
+    return types[id].fit(
+        readFields(form.blank(), form.fields().toArray(Field[]::new), in, recentTexts));
+  }
+
+  private Event readFields(
+      Event event, Field[] fields, ByteReader in, @Nullable String[] recentTexts) {
     long[] words = event.words();
-    for (Field field : fieldsOfType[id]) {
+    for (Field field : fields) {
       if (field.isOptional() && in.readBelow(2) == 1) {
         field.leaveOutOf(event);
         continue;

@@ -1,11 +1,13 @@
 package obligo.formats;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -33,17 +35,23 @@ public final class EventBuilder {
     }
   }
 
-  private final EventType type;
+  private final Supplier<EventType> newest;
+  private EventType type;
   private final Function<String, OptionalInt> nodes;
-  private final Event event;
-  private final boolean[] given;
+  private Event event;
+  private boolean[] given;
 
   public EventBuilder(EventType type, Topology topology) {
-    this(type, topology::number);
+    this(type, topology::number, () -> type);
   }
 
-  /** {@code nodes} gives the number of each node by its name. */
-  public EventBuilder(EventType type, Function<String, OptionalInt> nodes) {
+  /**
+   * {@code nodes} gives the number of each node by its name. {@code newest} is asked for a field
+   * that the type lacks.
+   */
+  public EventBuilder(
+      EventType type, Function<String, OptionalInt> nodes, Supplier<EventType> newest) {
+    this.newest = newest;
     this.type = type;
     this.nodes = nodes;
     this.event = type.blank();
@@ -58,6 +66,10 @@ public final class EventBuilder {
    */
   public EventBuilder set(String field, @Nullable Object value) {
     int place = placeOf(field);
+    if (place < 0) {
+      widenTo(newest.get());
+      place = placeOf(field);
+    }
     if (place < 0) {
       throw new BadInput(type.name() + " has no field \"" + field + "\"");
     }
@@ -78,6 +90,16 @@ public final class EventBuilder {
       }
     }
     return event;
+  }
+
+  private void widenTo(EventType later) {
+    type = later;
+    event =
+        new Event(
+            type.id(),
+            Arrays.copyOf(event.words(), type.wordCount()),
+            Arrays.copyOf(event.texts(), type.textCount()));
+    given = Arrays.copyOf(given, type.fields().size());
   }
 
   /** The place of a field in the declaration, or -1. */

@@ -34,6 +34,9 @@ public final class SchemaJson {
           out.writeArrayPropertyStart("events");
           for (EventType type : vocabulary.schema().types()) {
             out.writeStartObject().writeStringProperty("name", type.name());
+            if (!type.added().isEmpty()) {
+              out.writeNumberProperty("added_fields", type.added().size());
+            }
             out.writeArrayPropertyStart("fields");
             for (Field field : type.fields()) {
               out.writeStartObject().writeStringProperty("name", field.name());
@@ -54,7 +57,13 @@ public final class SchemaJson {
       for (Json field : event.get("fields").elements()) {
         fields.put(field.get("name").text(), fieldType(field.get("type")));
       }
-      types.add(EventType.declare(types.size(), event.get("name").text(), fields));
+      long added = event.find("added_fields").map(Json::integer).orElse(0L);
+      if (added < 0 || added > fields.size()) {
+        throw event.bad("has fewer fields than were added");
+      }
+      types.add(
+          EventType.declare(types.size(), event.get("name").text(), fields)
+              .firstDeclaredWith(fields.size() - (int) added));
     }
     return new Vocabulary(
         new Schema(List.copyOf(types)),

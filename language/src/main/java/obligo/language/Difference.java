@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeSet;
 import obligo.model.BadInput;
 import obligo.model.EventType;
+import obligo.model.Field;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
@@ -15,6 +15,7 @@ import obligo.model.Topology;
  * What a change from one rule set to another comes to. The lists hold names, mostly of rules.
  *
  * @param declared the events that are new
+ * @param fields those that are new, each after its event and a dot
  * @param states those that are new
  * @param changed those that ask something else, or ask it of other nodes
  * @param reworded those of which only the description or the labels differ
@@ -22,6 +23,7 @@ import obligo.model.Topology;
  */
 public record Difference(
     List<String> declared,
+    List<String> fields,
     List<String> states,
     List<String> added,
     List<String> changed,
@@ -61,6 +63,7 @@ public record Difference(
     }
     return new Difference(
         declared,
+        newFields(before.schema(), after.schema()),
         newStates(before.states(), after.states()),
         added,
         changed,
@@ -74,6 +77,7 @@ public record Difference(
   Difference abandoning(List<String> names) {
     return new Difference(
         declared,
+        fields,
         states,
         added,
         changed,
@@ -92,7 +96,8 @@ public record Difference(
   }
 
   public boolean changesNothing() {
-    return List.of(declared, states, added, changed, reworded, removed, groups, abandoned).stream()
+    return List.of(declared, fields, states, added, changed, reworded, removed, groups, abandoned)
+        .stream()
         .allMatch(List::isEmpty);
   }
 
@@ -115,7 +120,7 @@ public record Difference(
   /** Journals hold events by number, and nothing of a field that was not declared. */
   private static List<String> newEvents(Schema before, Schema after) {
     for (EventType old : before.types()) {
-      if (!after.type(old.name()).equals(Optional.of(old))) {
+      if (after.type(old.name()).filter(it -> it.hasAllOf(old)).isEmpty()) {
         throw new BadInput(
             ("the event '%s' is changed or missing, but journals hold it as it was declared; keep"
                     + " that, and declare the new form under another name")
@@ -123,6 +128,22 @@ public record Difference(
       }
     }
     return after.types().stream().skip(before.types().size()).map(EventType::name).toList();
+  }
+
+  private static List<String> newFields(Schema before, Schema after) {
+    List<String> names = new ArrayList<>();
+    for (EventType old : before.types()) {
+      List<Field> all = after.type(old.id()).fields();
+      for (Field field : all.subList(old.fields().size(), all.size())) {
+        if (!field.isOptional()) {
+          throw new BadInput(
+              "the event '%s' is changed: its saved events lack '%s', so put a ? after that field's type"
+                  .formatted(old.name(), field.name()));
+        }
+        names.add(old.name() + "." + field.name());
+      }
+    }
+    return names;
   }
 
   /** Checkpoints hold the values of a state under its name. */

@@ -29,6 +29,7 @@ class DifferenceTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of("grouped"),
                 List.of("told"),
                 List.of(),

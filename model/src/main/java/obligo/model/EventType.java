@@ -1,19 +1,25 @@
 package obligo.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
- * A declared event.
+ * A declared event. It stays equal to itself when fields are added, so that no rule or state counts
+ * as changed by that.
  *
  * @param id its place in the {@link Schema}
  * @param wordCount the length of an event's words
  * @param textCount the length of an event's texts
+ * @param firstFields how many it was first declared with. The others were added to a running
+ *     cluster
  */
-public record EventType(int id, String name, List<Field> fields, int wordCount, int textCount) {
+public record EventType(
+    int id, String name, List<Field> fields, int wordCount, int textCount, int firstFields) {
   /** An event whose fields are all required, and may hold any value of their types. */
   public static EventType of(int id, String name, Map<String, FieldType> fields) {
     Map<String, DeclaredType> declared = new LinkedHashMap<>();
@@ -37,7 +43,66 @@ public record EventType(int id, String name, List<Field> fields, int wordCount, 
         case INT, BOOL, NODE -> words++;
       }
     }
-    return new EventType(id, name, List.copyOf(fields), words, texts);
+    return new EventType(id, name, List.copyOf(fields), words, texts, fields.size());
+  }
+
+  public EventType firstDeclaredWith(int count) {
+    return new EventType(id, name, fields, wordCount, textCount, count);
+  }
+
+  public List<Field> added() {
+    return fields.subList(firstFields, fields.size());
+  }
+
+  /** As it was when only so many fields had been added. */
+  public EventType form(int added) {
+    if (firstFields + added == fields.size()) {
+      return this;
+    }
+    LinkedHashMap<String, DeclaredType> declared = new LinkedHashMap<>();
+    fields
+        .subList(0, firstFields + added)
+        .forEach(field -> declared.put(field.name(), field.declared()));
+    return declare(id, name, declared).firstDeclaredWith(firstFields);
+  }
+
+  /** An event of any of its forms, with just these fields. */
+  public Event fit(Event event) {
+    int had = event.words().length;
+    if (had == wordCount) {
+      return event;
+    }
+    var fitted =
+        new Event(
+            event.type(),
+            Arrays.copyOf(event.words(), wordCount),
+            Arrays.copyOf(event.texts(), textCount));
+    for (Field field : added()) {
+      if (field.absenceSlot() >= had) {
+        field.leaveOutOf(fitted);
+      }
+    }
+    return fitted;
+  }
+
+  /** Whether this is that type, perhaps with more fields at its end. */
+  public boolean hasAllOf(EventType other) {
+    return equals(other)
+        && fields.size() >= other.fields.size()
+        && fields.subList(0, other.fields.size()).equals(other.fields);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof EventType that
+        && id == that.id
+        && name.equals(that.name)
+        && fields.subList(0, firstFields).equals(that.fields.subList(0, that.firstFields));
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(id, name, fields.subList(0, firstFields));
   }
 
   /** An event of this type for its maker to fill in. Its texts are null until then. */

@@ -26,8 +26,10 @@ public record Field(String name, DeclaredType declared, int slot, int absenceSlo
     return absenceSlot >= 0;
   }
 
+  /** Also if the event is from before the field was added. */
   public boolean isAbsentIn(Event event) {
-    return absenceSlot >= 0 && event.words()[absenceSlot] != 0;
+    return absenceSlot >= 0
+        && (absenceSlot >= event.words().length || event.words()[absenceSlot] != 0);
   }
 
   /** Leaves this optional field out of an event that is being made. */

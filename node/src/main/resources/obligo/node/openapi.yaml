@@ -710,9 +710,10 @@ components:
         late_rules: {$ref: "#/components/schemas/LateRules"}
         difference:
           type: object
-          required: [declared, states, added, changed, reworded, removed, groups, abandoned]
+          required: [declared, fields, states, added, changed, reworded, removed, groups, abandoned]
           properties:
             declared: {$ref: "#/components/schemas/Names"}
+            fields: {$ref: "#/components/schemas/Names"}
             states: {$ref: "#/components/schemas/Names"}
             added: {$ref: "#/components/schemas/Names"}
             changed: {$ref: "#/components/schemas/Names"}
@@ -910,6 +911,7 @@ components:
             type: object
             required: [name, fields]
             properties:
+              added_fields: {type: integer, description: How many of its last fields were added to the running cluster.}
               name: {type: string}
               fields:
                 type: array
@@ -1212,6 +1214,7 @@ components:
         recovered: {type: boolean}
         progressed_through: {type: integer, format: int64}
         logged_through: {type: integer, format: int64, description: The last epoch whose instances the log has acknowledged.}
+        known_fields: {type: object, description: From which epoch on its journal holds the fields that were added., properties: {digest: {type: integer, format: int64}, from_epoch: {type: integer, format: int64}}}
         unlogged_ms: {type: integer, format: int64, description: How long its oldest record has waited for the log's acknowledgement.}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}

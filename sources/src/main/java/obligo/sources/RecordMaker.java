@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import obligo.formats.AddedTypes;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteWriter;
@@ -35,7 +36,11 @@ public final class RecordMaker {
   record Parts(
       @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
 
-  private record Declared(EventType type, int storedType, boolean changesState) {}
+  private record Declared(
+      EventType type,
+      UnaryOperator<Event> stored,
+      UnaryOperator<Event> inFirstForm,
+      boolean changesState) {}
 
   private final Source source;
   private final Topology topology;
@@ -64,7 +69,11 @@ public final class RecordMaker {
     for (EventType type : vocabulary.schema().types()) {
       declared.put(
           type.name(),
-          new Declared(type, AddedTypes.storedType(type, first), ofStates.contains(type.name())));
+          new Declared(
+              type,
+              AddedTypes.storing(type, first),
+              AddedTypes.storing(type.form(0), first),
+              ofStates.contains(type.name())));
     }
   }
 
@@ -99,14 +108,12 @@ public final class RecordMaker {
           : passedOver(type, parts, nowMs);
     }
     Event event = fields.apply(known.type);
-    if (known.storedType != event.type()) {
-      event = new Event(known.storedType, event.words(), event.texts());
-    }
     return new SourceRecord(
         timeNs(parts, nowMs),
         known.type.name(),
-        event,
-        id(parts, event),
+        known.stored.apply(event),
+        // A record that is sent again after a field was declared is still the same.
+        id(parts, known.inFirstForm.apply(event)),
         known.changesState,
         restates,
         node(parts));

@@ -48,6 +48,11 @@ public interface Journal {
   /** Adds to its {@link #recovery}, if this replica leads. Gives whether that is committed. */
   CompletableFuture<Boolean> save(Recovery more);
 
+  KnownFields knownFields();
+
+  /** Completes with whether that is committed. */
+  CompletableFuture<Boolean> save(KnownFields fields);
+
   /**
    * Whether a witness outside the group has shown, since this replica started, that the group lacks
    * no epochs but those whose loss is accepted. The gate keeps that true from then on.

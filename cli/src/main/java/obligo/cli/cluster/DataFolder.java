@@ -265,8 +265,15 @@ public record DataFolder(Path path) {
     return rules
         .schema()
         .type(event.name())
-        .map(EventType::fields)
-        .equals(Optional.of(event.fields()));
+        .filter(
+            now ->
+                event.fields().stream()
+                    .allMatch(
+                        field ->
+                            now.field(field.name())
+                                .filter(it -> it.declared().equals(field.declared()))
+                                .isPresent()))
+        .isPresent();
   }
 
   private void requireSameCluster(RuleSet given, Settings settings) {

@@ -180,6 +180,7 @@ public final class RulesCommand implements Subcommand {
         list("- node %s in group " + group.name(), group.leaving());
       }
       list("+ event %s", difference.declared());
+      list("+ field %s", difference.fields());
       list("+ state %s", difference.states());
       list("+ rule %s", difference.added());
       list("~ rule %s", difference.changed());

@@ -46,6 +46,7 @@ public final class Declarations {
   private final Map<String, Place.Named> places = new HashMap<>();
 
   private final Map<String, Integer> eventNumbers = new HashMap<>();
+  private final Map<String, EventType> earlier = new HashMap<>();
   private final Map<String, Integer> stateNumbers = new HashMap<>();
 
   /** Zero until it is declared, or all the files have been read. */
@@ -66,6 +67,7 @@ public final class Declarations {
   public static Declarations after(RuleSet base, Topology topology) {
     var declared = new Declarations(topology);
     base.schema().types().forEach(event -> declared.eventNumbers.put(event.name(), event.id()));
+    base.schema().types().forEach(event -> declared.earlier.put(event.name(), event));
     base.states().forEach(state -> declared.stateNumbers.put(state.name(), state.id()));
     return declared;
   }
@@ -125,7 +127,17 @@ public final class Declarations {
       }
     }
     event.field().forEach(field -> requireOutside(fields.keySet(), field));
-    events.put(name, EventType.declare(number(name, eventNumbers), name, fields));
+    // Fields keep their places, wherever a new one is written.
+    EventType before = earlier.get(name);
+    for (Field kept : before == null ? List.<Field>of() : before.fields().reversed()) {
+      DeclaredType type = fields.get(kept.name());
+      if (type != null) {
+        fields.putFirst(kept.name(), type);
+      }
+    }
+    int first = before == null ? fields.size() : Math.min(before.firstFields(), fields.size());
+    events.put(
+        name, EventType.declare(number(name, eventNumbers), name, fields).firstDeclaredWith(first));
   }
 
   void declare(StateDeclarationContext state) {

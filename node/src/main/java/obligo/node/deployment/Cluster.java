@@ -109,8 +109,10 @@ public record Cluster(
     return switch (core) {
       case OLD -> {
         if (!change.difference().states().isEmpty()
+            || !change.difference().fields().isEmpty()
             || !change.next().topology().namesIn("all").equals(vocabulary.topology().nodes())) {
-          throw new BadInput("only the new core can add a state, or add or retire a node");
+          throw new BadInput(
+              "only the new core can add a field or a state, or add or retire a node");
         }
         yield obligo.monitor.plan.Plans.propose(base, change);
       }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
@@ -34,6 +35,7 @@ import obligo.node.report.Trouble;
 import obligo.sources.LateEvent;
 import obligo.sources.SourceStatus;
 import obligo.storage.Journal;
+import obligo.storage.KnownFields;
 import obligo.storage.Outcome;
 import obligo.storage.Recovery;
 import obligo.storage.ReplicaStatus;
@@ -63,6 +65,7 @@ public final class JournalReplica extends Replica {
   private final Journal journal;
   private final Optional<NodeSource> source;
   private final JournalLoss loss;
+  private final FieldsNote fieldsNote;
   private final AfterStandIn afterStandIn;
   private final NodeCore core;
   private final LedgersClock ledgersClock = new LedgersClock();
@@ -98,6 +101,7 @@ public final class JournalReplica extends Replica {
             cluster.offset(),
             () -> newQuota(settings),
             monitors);
+    fieldsNote = new FieldsNote(journal);
     loss = new JournalLoss(journal);
     core =
         cluster.core() == Core.NEW
@@ -137,10 +141,10 @@ public final class JournalReplica extends Replica {
     declared = schema;
   }
 
-  Schema newestSchema() {
+  public Schema newestSchema() {
     Schema heard = rulebook().versions().getLast().ruleSet().schema();
     Schema told = declared;
-    return told != null && told.types().size() > heard.types().size() ? told : heard;
+    return told != null && told.isLaterThan(heard) ? told : heard;
   }
 
   /** Present if the node keeps its own epochs. */
@@ -196,6 +200,26 @@ public final class JournalReplica extends Replica {
     return offset.internal(saved.epoch()) - monitorsEpoch > MAX_LAG_EPOCHS;
   }
 
+  @Override
+  public KnownFields knownFields() {
+    return journal.knownFields();
+  }
+
+  /** See {@link FieldsNote#during}. */
+  public <T> T whileReading(Supplier<T> request) {
+    return fieldsNote.during(request);
+  }
+
+  private long firstEpochNotHeld() {
+    return cluster
+        .sources()
+        .at(address.participant())
+        .map(
+            its ->
+                cluster.times().epochAt(System.currentTimeMillis() + its.timing().maxAheadMs()) + 1)
+        .orElse(0L);
+  }
+
   public LedgersClock ledgersClock() {
     return ledgersClock;
   }
@@ -212,6 +236,15 @@ public final class JournalReplica extends Replica {
   @Override
   void tend() {
     afterStandIn.tend();
+    core.standing()
+        .map(heard -> heard.rulebook().newest().schema())
+        .ifPresent(
+            schema -> {
+              if (schema.addedFields() > 0) {
+                noteDeclared(newestSchema()); // Its monitor may start again.
+              }
+              fieldsNote.tend(AddedTypes.digestOfFields(schema), this::firstEpochNotHeld);
+            });
     var _ = whyUnsound();
     journal.askLeaderIfChecked();
     if (!leading()) {

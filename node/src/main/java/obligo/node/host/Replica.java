@@ -21,6 +21,7 @@ import obligo.node.report.ProcessReport;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.sources.SourceStatus;
 import obligo.storage.Group;
+import obligo.storage.KnownFields;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.transport.Address;
@@ -104,6 +105,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
   /** Present if it leads a node that has a source. */
   Optional<SourceStatus> sourceStatus() {
     return Optional.empty();
+  }
+
+  public KnownFields knownFields() {
+    return KnownFields.NONE;
   }
 
   public String name() {
@@ -280,6 +285,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
                         wait.instances()))
             .toList(),
         monitor.costly(),
+        knownFields(),
         sourceStatus().orElse(null));
   }
 }

@@ -33,11 +33,7 @@ record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
     }
     long[] lookBacks = cluster.lookBacksOf(change.next());
     List<ClusterStatus.Node> nodes = status.get().nodes();
-    // The change cannot start at an epoch whose instances a node has begun under other rules.
-    long start =
-        nodes.stream()
-            .mapToLong(node -> Objects.requireNonNullElse(node.progressedThrough(), 0L) + 1)
-            .reduce(cluster.offset().firstEpoch(), Math::max);
+    long start = earliestStart(nodes, cluster);
     for (Rule rule : doubtful) {
       long firstRead = Math.max(0, start - lookBacks[rules.indexOf(rule)]);
       for (Read read : readsOf(rule)) {
@@ -49,6 +45,13 @@ record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
         requireSavedFrom(firstRead, rule, read.type, nodes.get(read.node));
       }
     }
+  }
+
+  /** A change cannot start at an epoch whose instances a node has begun under other rules. */
+  static long earliestStart(List<ClusterStatus.Node> nodes, Cluster cluster) {
+    return nodes.stream()
+        .mapToLong(node -> Objects.requireNonNullElse(node.progressedThrough(), 0L) + 1)
+        .reduce(cluster.offset().firstEpoch(), Math::max);
   }
 
   /** An added event, at a node with a source. */

@@ -59,14 +59,7 @@ final class Ingest {
       refusals = journal.refusals();
       journal.ledgersClock().note(leadOfClock(request));
       byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
-      Parsed parsed = parse(request, bytes);
-      List<NodeBatch> batches = parsed.batches();
-      requireOneNode(batches, grant);
-      Outcome outcome =
-          journal.append(batches.stream().map(NodeBatch::batch).toList(), parsed.schema()).join();
-      if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
-        journal.sample(bytes);
-      }
+      Outcome outcome = journal.whileReading(() -> save(request, bytes, journal));
       answer(request, outcome);
       refusals.clear();
       metrics.acknowledged(System.nanoTime() - startNanos);
@@ -152,6 +145,21 @@ final class Ingest {
       var _ = positionIn(request, journal.position().join());
     }
     return journal;
+  }
+
+  private Outcome save(Request request, byte[] bytes, JournalReplica journal) {
+    if (!isBinary(request)) {
+      schemas.requireFieldsOf(journal, request);
+    }
+    Parsed parsed = parse(request, bytes);
+    List<NodeBatch> batches = parsed.batches();
+    requireOneNode(batches, request.grant());
+    Outcome outcome =
+        journal.append(batches.stream().map(NodeBatch::batch).toList(), parsed.schema()).join();
+    if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
+      journal.sample(bytes);
+    }
+    return outcome;
   }
 
   private Parsed parse(Request request, byte[] body) {

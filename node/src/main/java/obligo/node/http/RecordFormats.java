@@ -40,6 +40,7 @@ final class RecordFormats {
   <T> T read(Request request, int node, Function<RecordJson, T> reading, Predicate<T> passesOver) {
     RequestMemory memory = request.memory();
     long undecoded = memory.reserved();
+    host.journal(node).ifPresent(journal -> schemas.requireFieldsOf(journal, request));
     Vocabulary known = schemas.heardOf().vocabulary();
     while (true) {
       T records = reading.apply(format(node, known));

@@ -169,6 +169,7 @@ final class Rulebooks {
     if (base.number() == rulebook.version()) {
       new AddedEvents(host.cluster(), () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
+      new AddedFields(host.cluster(), status, token).requireSavedSinceRead(amendment);
     }
     if (difference.changesNothing() || isDryRun) {
       if (base.number() != rulebook.version()) {

@@ -3,9 +3,12 @@ package obligo.node.http;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import obligo.formats.AddedTypes;
 import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
 import obligo.formats.NotDeclared;
@@ -15,6 +18,7 @@ import obligo.language.RuleSet;
 import obligo.model.Schema;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
+import obligo.node.host.JournalReplica;
 
 /**
  * The declared events, as far as this process knows. A declaration is never undone, so it takes
@@ -43,6 +47,10 @@ final class Schemas {
   private final Leaders leaders;
   private final AnswerLimit showing = AnswerLimit.of("the schema");
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
+
+  /** Digests of added fields that {@link #known} has, or has had. */
+  private final Set<Long> fieldsKnown = new CopyOnWriteArraySet<>(Set.of(0L));
+
   private volatile Readers known;
   private volatile long askedMs;
   private volatile long incarnation;
@@ -61,6 +69,21 @@ final class Schemas {
       request.send(204, "application/json", "");
     } else {
       showing.json(request, () -> SchemaJson.toText(readers.vocabulary()));
+    }
+  }
+
+  /** Learns of every field that a journal is trusted to hold, lest one be dropped as payload. */
+  void requireFieldsOf(JournalReplica journal, Request request) {
+    Schema heard = journal.newestSchema();
+    if (heard.addedFields() > known.schema().addedFields()) {
+      var _ = learn(new Vocabulary(heard, known.vocabulary().topology()));
+    }
+    long noted = journal.knownFields().digest();
+    if (!fieldsKnown.contains(noted)) {
+      if (AddedTypes.digestOfFields(heardOf().schema()) != noted) {
+        var _ = confirmed(request);
+      }
+      fieldsKnown.add(noted);
     }
   }
 
@@ -118,6 +141,7 @@ final class Schemas {
   private synchronized void followIncarnation() {
     long now = host.incarnation();
     if (incarnation != 0 && incarnation != now) {
+      fieldsKnown.retainAll(Set.of(0L));
       known = new Readers(host.cluster().vocabulary());
     }
     incarnation = now;

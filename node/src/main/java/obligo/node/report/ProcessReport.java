@@ -7,6 +7,7 @@ import java.util.Map;
 import obligo.model.Position;
 import obligo.node.link.Traffic;
 import obligo.sources.SourceStatus;
+import obligo.storage.KnownFields;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,7 @@ public record ProcessReport(
       boolean logged,
       List<Wait> waits,
       Map<String, Long> costly,
+      KnownFields knownFields,
       @Nullable SourceStatus source) {
 
     /** Whether every instance through that epoch has its verdict in the log, and none is open. */

@@ -9,6 +9,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
 import obligo.node.link.Traffic;
+import obligo.storage.KnownFields;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,7 @@ class CensusTest {
             false,
             List.of(),
             Map.of(),
+            KnownFields.NONE,
             null);
     var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import obligo.formats.EventForms;
 import obligo.model.Batch;
 import obligo.model.Batch.End;
 import obligo.model.Event;
@@ -154,7 +155,7 @@ public final class Admission {
   private void compareEvents(Batch batch, Batch whole) throws Refusal {
     int overlap = Math.min(batch.events().size(), whole.events().size() - batch.offset());
     for (int i = 0; i < overlap; i++) {
-      if (!batch.events().get(i).equals(whole.events().get(batch.offset() + i))) {
+      if (!EventForms.agree(batch.events().get(i), whole.events().get(batch.offset() + i))) {
         throw contradiction(batch, "event " + (batch.offset() + i) + " differs");
       }
     }

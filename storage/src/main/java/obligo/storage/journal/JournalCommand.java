@@ -8,6 +8,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.SourceJournal;
 import obligo.storage.state.CommitPart;
@@ -24,6 +25,7 @@ import obligo.storage.state.CommitPart;
  *         | header released SEAL keepFromStamp length position through frontier batch*
  *         | header released RECOVERY rankOffset acceptedBefore
  *         | header released CHANGES part bytes
+ *         | header released FIELDS digest fromEpoch
  * </pre>
  *
  * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
@@ -37,7 +39,8 @@ final class JournalCommand {
     POST,
     SEAL,
     RECOVERY,
-    CHANGES;
+    CHANGES,
+    FIELDS;
 
     static Kind read(ByteReader in) {
       return values()[in.readBelow(values().length)];
@@ -146,6 +149,12 @@ final class JournalCommand {
   static byte[] recovery(long released, Recovery recovery) {
     ByteWriter out = begin(released, Kind.RECOVERY);
     recovery.write(out);
+    return out.toByteArray();
+  }
+
+  static byte[] fields(long released, KnownFields fields) {
+    ByteWriter out = begin(released, Kind.FIELDS);
+    fields.write(out);
     return out.toByteArray();
   }
 

@@ -21,6 +21,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
@@ -109,6 +110,7 @@ final class JournalMachine implements Machine {
   private final Queue<Expected> expected = new ArrayDeque<>();
   private final ReadCommands lastRead;
   private Frontier frontier;
+  private volatile KnownFields knownFields = KnownFields.NONE;
   private Recovery recovery = Recovery.NONE;
   private long first;
   private long released;
@@ -152,6 +154,7 @@ final class JournalMachine implements Machine {
       if (version >= 4) {
         recovery = Recovery.read(in);
         base = CommitId.read(in);
+        knownFields = in.hasMore() ? KnownFields.read(in) : KnownFields.NONE;
       }
     }
     commits =
@@ -169,6 +172,10 @@ final class JournalMachine implements Machine {
 
   synchronized Frontier frontier() {
     return frontier;
+  }
+
+  KnownFields knownFields() {
+    return knownFields;
   }
 
   synchronized Recovery recovery() {
@@ -277,6 +284,7 @@ final class JournalMachine implements Machine {
       case POST ->
           posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
       case SEAL -> takeSeal(span, in);
+      case FIELDS -> knownFields = KnownFields.read(in);
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));
       case CHANGES -> {
         if (commits.add(CommitPart.read(in), span, frontier.next().epoch())) {
@@ -370,6 +378,9 @@ final class JournalMachine implements Machine {
     checkpoint().ifPresent(state::writeBytes);
     recovery.write(state);
     commits.base().write(state);
+    if (!knownFields.equals(KnownFields.NONE)) {
+      knownFields.write(state);
+    }
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
     return Optional.of(
         new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));

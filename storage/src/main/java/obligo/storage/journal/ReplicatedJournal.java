@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
@@ -19,6 +20,7 @@ import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.storage.Journal;
 import obligo.storage.JournalStore;
+import obligo.storage.KnownFields;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.Recovery;
@@ -204,6 +206,20 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
   @Override
   public CompletableFuture<Boolean> save(Recovery more) {
+    return save(released -> JournalCommand.recovery(released, more));
+  }
+
+  @Override
+  public KnownFields knownFields() {
+    return machine.knownFields();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> save(KnownFields fields) {
+    return save(released -> JournalCommand.fields(released, fields));
+  }
+
+  private CompletableFuture<Boolean> save(LongFunction<byte[]> command) {
     return replica
         .tenure()
         .map(
@@ -211,8 +227,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
                 replica
                     .hold()
                     .passage()
-                    .thenApplyAsync(
-                        _ -> JournalCommand.recovery(releasedIn(tenure), more), replica.writer())
+                    .thenApplyAsync(_ -> command.apply(releasedIn(tenure)), replica.writer())
                     .thenCompose(tenure::submit)
                     .handle((_, failure) -> failure == null)
                     .completeOnTimeout(false, ANSWER_WITHIN_S, TimeUnit.SECONDS))

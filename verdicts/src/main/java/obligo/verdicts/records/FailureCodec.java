@@ -117,7 +117,7 @@ final class FailureCodec {
 
   void save(ByteWriter out) {
     odds().forEach(odds -> odds.save(out));
-    events.save(out, event -> format.writeEvent(event, out));
+    events.save(out, event -> format.writeInItsForm(event, out));
     texts.save(out, out::writeText);
     wordings.save(
         out,
@@ -129,7 +129,7 @@ final class FailureCodec {
 
   void load(ByteReader in) {
     odds().forEach(odds -> odds.load(in));
-    events.load(in, () -> format.readEvent(in));
+    events.load(in, () -> format.readInItsForm(in));
     texts.load(in, in::readText);
     wordings.load(in, () -> Stream.generate(in::readText).limit(in.readCount()).toList());
   }
@@ -142,7 +142,10 @@ final class FailureCodec {
     Event trigger = Objects.requireNonNullElse(given.trigger(), Event.UNDECLARED);
     return new Evidence(
         flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0 && hasOnlyNodesOf(rules, trigger))
-            ? events.code(coder, trigger, event -> event(coder, event, rules))
+            ? events.code(
+                coder,
+                coder.reading() ? trigger : rules.schema().type(trigger.type()).fit(trigger),
+                event -> event(coder, event, rules))
             : null,
         reason(coder, given.reason(), epoch));
   }

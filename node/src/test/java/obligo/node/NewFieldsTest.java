@@ -1,0 +1,87 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.engine.Core;
+import obligo.formats.Json;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A ledger that sends JSON, in which the field is payload until it is declared. */
+@Timeout(180)
+class NewFieldsTest {
+  private static final String DECLARED =
+      LocalServers.RULES.replace("reply(id: int)", "reply(id: int, fee: int?)");
+  private static final String RULE =
+      "rule paid on q: ask at a expect once[0,%d] reply(fee == 5) at a";
+  private static final String BATCH =
+      "{'node':'a','epoch':%d,'through':%d,'events':[{'type':'ask','id':1},{'type':'reply','id':1,'fee':%d}]}";
+
+  @Test
+  void noRuleReadsAFieldWhereANodeMayHaveDroppedIt(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+      assertThat(cluster.postToLeader(BATCH.formatted(0, 9, 5)).statusCode()).isEqualTo(200);
+      assertThat(apply(cluster, 1, DECLARED.replace("?", "")).body()).contains("put a ?");
+      assertThat(apply(cluster, 1, DECLARED + RULE.formatted(0)).body())
+          .contains("Apply the declaration first");
+      assertThat(apply(cluster, 1, DECLARED).body())
+          .contains("\"fields\":[\"reply.fee\"]", "\"changed\":[]");
+      assertThat(apply(cluster, 2, DECLARED + RULE.formatted(100)).body())
+          .contains("before epoch 10");
+      long start =
+          Json.parse(apply(cluster, 2, DECLARED + RULE.formatted(0)).body()).get("start").integer();
+
+      cluster.whileAllAreStopped(_ -> {});
+
+      for (String batch :
+          List.of(
+              BATCH.formatted(0, 9, 5),
+              BATCH.formatted(10, start - 1, 5),
+              BATCH.formatted(start, start, 5),
+              BATCH.formatted(start + 1, start + 1, 6))) {
+        assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
+      }
+      assertThat(cluster.postToLeader(BATCH.formatted(start, start, 6)).statusCode())
+          .isEqualTo(409);
+      Await.until(
+          "both are judged",
+          () -> cluster.get("c", "/v1/verdicts?rule=paid").body().lines().count() == 2);
+      assertThat(cluster.get("c", "/v1/verdicts?rule=paid").body())
+          .contains(
+              start + ",\"index\":0,\"verdict\":\"met\"",
+              (start + 1) + ",\"index\":0,\"verdict\":\"broken\"");
+    }
+  }
+
+  private static HttpResponse<String> apply(LocalServers cluster, int base, String rules) {
+    String body =
+        Json.write(
+            out ->
+                out.writeStartObject()
+                    .writeNumberProperty("base", base)
+                    .writeName("topology")
+                    .writeRawValue("{\"nodes\": [\"a\", \"b\", \"c\"]}")
+                    .writeArrayPropertyStart("files")
+                    .writeStartObject()
+                    .writeStringProperty("name", "rules.obl")
+                    .writeStringProperty("text", rules)
+                    .writeEndObject()
+                    .writeEndArray()
+                    .writeEndObject());
+    var request =
+        cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body));
+    List<HttpResponse<String>> answers = new ArrayList<>();
+    Await.until(
+        "the change is answered",
+        () -> answers.add(cluster.send(request)) && answers.getLast().statusCode() != 503);
+    return answers.getLast();
+  }
+}
