@@ -328,13 +328,13 @@ public final class VirtualCluster {
         : plan.ruleSet().topology().name(participant);
   }
 
-  /** Monitors that run side by side may wait for a core. A thread's own time is dearer to read. */
   /** Starts a node that is new, with an empty journal. */
   public void add(int node) {
     journals.put(node, new MemoryJournal(offset.firstEpoch()));
     lead(new Address(node, 0), 0);
   }
 
+  /** Monitors that run side by side may wait for a core. A thread's own time is dearer to read. */
   private LongSupplier stopwatch() {
     return plan.parallel() ? ThreadTime::nanos : System::nanoTime;
   }

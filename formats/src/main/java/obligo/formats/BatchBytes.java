@@ -263,7 +263,7 @@ public final class BatchBytes {
 
   private Event readLaterForm(int mark, ByteReader in, @Nullable String[] recentTexts) {
     if (mark != EventForms.EXTENDED) {
-      throw in.bad("a number is too large for a type");
+      throw in.bad((mark + 1) + " is above the limit of " + types.length);
     }
     int id = in.readBelow(types.length);
     EventForms own = forms[id];

@@ -5,9 +5,8 @@ import static java.util.Collections.synchronizedMap;
 import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.WeakHashMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import obligo.engine.shapes.Shapes;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -22,10 +21,10 @@ import obligo.verdicts.VerdictStateMachine;
  */
 public final class PlanCache {
   private final Map<Long, Reclaimable<Plan>> byVersionId = new ConcurrentHashMap<>();
-  private final Map<Long, CompletableFuture<?>> preparations = new ConcurrentHashMap<>();
+  private final Map<Long, Boolean> isPreparedById = new ConcurrentHashMap<>();
   private final Map<Plan, Vocabulary> vocabularies = synchronizedMap(new WeakHashMap<>());
   private final Map<Plan, SoftReference<Shapes>> shapes = synchronizedMap(new WeakHashMap<>());
-  private volatile Executor spare = Runnable::run;
+  private Consumer<Runnable> spare = Runnable::run;
   private final long digestSecret;
   private final long pastEpochs;
 
@@ -52,8 +51,11 @@ public final class PlanCache {
     return pastEpochs;
   }
 
-  /** Has new versions compiled there, and not by the monitor that hears of them. */
-  public void compileOn(Executor executor) {
+  /**
+   * Has new versions compiled there, and not by the monitor that hears of them. Comes before any
+   * monitor starts.
+   */
+  public void compileOn(Consumer<Runnable> executor) {
     spare = executor;
   }
 
@@ -65,10 +67,17 @@ public final class PlanCache {
 
   /** Sets about that, and says whether it is over. If it failed, so will the monitor that asks. */
   boolean isPrepared(Rulebook.Version version) {
-    return preparations
-        .computeIfAbsent(
-            version.id(), _ -> CompletableFuture.runAsync(() -> prepare(version), spare))
-        .isDone();
+    if (isPreparedById.putIfAbsent(version.id(), false) == null) {
+      spare.accept(
+          () -> {
+            try {
+              prepare(version);
+            } finally {
+              isPreparedById.put(version.id(), true);
+            }
+          });
+    }
+    return isPreparedById.getOrDefault(version.id(), false);
   }
 
   public Vocabulary vocabularyOf(Plan plan) {

@@ -91,7 +91,7 @@ public final class AddedNodes {
             .thenComparing(it -> shares(it, chosen, ProcessSpec::machine))
             .thenComparing(it -> !spansSites && !it.site().equals(own.site()))
             .thenComparing(ProcessSpec::role)
-            .thenComparing(it -> seats.heldBy(it.name()).size());
+            .thenComparingInt(it -> seats.heldBy(it.name()).size());
     while (chosen.size() < mode.seats()) {
       chosen.add(
           deployment.processes().stream()
