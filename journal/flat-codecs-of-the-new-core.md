@@ -34,13 +34,13 @@ With 400 nodes and 2,000,000 events a second, in the fifth second:
 
 | bytes an event | before | after | the gate |
 | --- | --- | --- | --- |
-| `orders` | not run to the end | 19.1, after the first four changes | 17.5 |
+| `orders` | not run to the end | 19.1 after the first four changes. 17.75 after all, and after others to records, turns and hubs; 17.35 in the sixth second | 17.5 |
 | `ads` | 30.8 | 24.7, before the last three. Part of the gain is the hubs' own | 22.7 |
 
 On `ads`, about 2.4 of what is left is random texts that hubs pass on as arguments, 37 times as many as owners send them.
 
 Two fresh seeds with 64 nodes: `random` 9301 takes 15.16 bytes an event against the old core's 13.76, which is 1.10 times. `random-addressed` 9302 takes 7.34 against 9.15.
-The old core here is that of the same commit.
+The old core here is that of the same commit. A later run of each with the oracle had no wrong verdict, and none slower than 414 ms.
 
 ## The floor
 
