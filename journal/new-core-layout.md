@@ -13,7 +13,7 @@ It has three paths over one logic: live, catch-up and durable. `InstanceState` h
 | `engine` | `NodeMonitor.step`, `HubMonitor` | the order of work, leases, and the release of journals | |
 | `engine.session` | `Sessions` | numbers batches, asks again after a restart, keeps each peer's credit, and chooses when and by which way to write | [catch-up](catch-up-in-the-new-core.md), [rounds](rounds-and-thin-flows.md) |
 | `engine.rules`, `engine.owner` | `Plans`, `AskedBatch`, `SlowLanes`, `Handover` | versions of the rules; answers as facts; turns for costly rules | |
-| `engine.live` | `LivePath`, `Slab`, `Outlook` | a node's new instances | [the live path](the-live-path.md) |
+| `engine.live`, `engine.shapes` | `LivePath`, `Slab`, `Shapes`, `Outlook` | a node's new instances | [the live path](the-live-path.md), [a flat owner](a-flat-owner.md) |
 | `engine.catchup` | `EventOwner`, `Paths`, `Job`, `ParkedInstances` | the moves between paths; instances that are recovered, have several steps or wait for long | [catch-up](catch-up-in-the-new-core.md) |
 | `engine.global` | `GlobalOwner` | `on epoch` and `on start`, at hubs | [global rules](global-rules-in-the-new-core.md) |
 | `engine.settler` | `Settler` | answers for one node, from an index of its journal | [settlers](settling-by-what-is-owed.md), [the join](a-settler-that-pays-by-the-match.md) |

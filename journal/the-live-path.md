@@ -5,7 +5,7 @@
 Catch-up took every new instance. On `orders` it needed 18.7 µs an event where the old core needed 11.2, and the gate asks for half of the old core's. The owner was 53% of that: it evaluated each instance when it
 began and at all its news, kept alarms in a tree for each batch, and asked one obligation for each lookup of each rule. It also started no epoch while any instance had news, so one costly rule held up all of its node's others.
 
-**The live path brings the new core level with the old one, and no further. The gate's half is not reached.**
+**The live path brings the new core level with the old one, and no further. The gate's half is not reached.** [A later change](a-flat-owner.md) made it flat.
 
 ## Decisions
 
