@@ -24,5 +24,13 @@ Those times leave out saving, committing and serving, which take 70 to 120 ms.
 
 ## What is left
 
+P56 stays open for these.
+
+| where | what was late | what is known |
+| --- | --- | --- |
+| `parcels` at full size | 169 verdicts, at up to 652 ms | A log of the frames shows the office that they ask handing back hundreds of batches a second, so one of its rooms is full. A batch that comes before the office has its epoch then waits 300 ms. Most rows of those batches read a state in one epoch, but a few long ones keep the whole batch in the room. Owners could ask such states in a batch of their own, or a settler could drop the rows that are over. Neither is built, and the late instances were not followed through that log |
+| `ads` at full size | 42 verdicts, at up to 533 ms; the slowest is of epoch 0 | Not traced. The slowest verdict of `647c8a0b` there takes 549 ms |
+| `simulate --core new --mode language_healthy --seed 1171` | one, at 528 ms | Not traced |
+
 The fault check's run was not repeated. A changed rule's open instances are asked again, and are now overdue, so some of its verdicts may have been of this kind.
 But its processes were also short of cores, and between sites there is little slack: in its quiet stretches the 99th percentile was 0.42 to 0.47 s.
