@@ -92,7 +92,7 @@ class InstanceRoomTest {
 
   @Test
   void instancesThatNeverEndTakeTurnsWithThoseBehindThem() {
-    // It has two steps, so the durable path does not take it.
+
     VirtualCluster cluster =
         start("every[0,0] x: req(k == r.k) at a then always not ack(k == x.k + 1) at b");
     run(
@@ -157,6 +157,12 @@ class InstanceRoomTest {
   private VirtualCluster start(String formula) {
     var smallRoom =
         new Conditions() {
+          // Or the store would take the instances before they had had their turns.
+          @Override
+          public long durableAgeEpochs() {
+            return 100_000;
+          }
+
           @Override
           public CatchUpLimits catchUpLimits() {
             return CatchUpLimits.USUAL.withRooms(
