@@ -33,9 +33,12 @@ Leaving such an instance in the heap does not fit, since instances are handed ov
 A stored obligation about a state first reads the value at its feed's last epoch, which can be one before what the settler has kept. That gives `unknown`, and looked as if it would last.
 It does not: the first kept epoch counts as a reset, so every row is then told its value. A run with a settler that was silent for 960 epochs agreed.
 
+## H70
+
+A report's long text was stored in each instance's row, so the owner and its stand-in died. `LargeReports` now keeps it once, under its digest, and `distinct` compares the digests without reading the text.
+The same kind had three more places: events that look-backs read, the credit of a feed, and the size of a batch. The first are shared too, and the others weigh long texts.
+`DurablePathTest` shows the sharing. The weights have no test of their own, and the fix was not run on real processes.
+
 ## What remains
 
-- **H70.** A report's long text is stored in each instance's row, as `DurablePathTest` shows. On real processes the settler died first, until a message spelt each long text once. Now the owner and its stand-in do.
-  Sharing reports in the store needs users that follow folding, and an instance that loads its matches lazily.
-- A batch of 4,096 instances with as many different large arguments is still in the heap at once. That was not run.
 - While an owner is behind on its own stored instances, `status` says that they wait for the node whose answers it has yet to apply.

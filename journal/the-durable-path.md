@@ -17,7 +17,7 @@ A node with a heap of 1 GiB stopped all its rules at 194,000 to 679,000 open hol
 | obligations whose windows have passed | a sweep reads two rows for each that is added. It is 16% of opening a hold | an index by last epoch doubles the settler's disk |
 | the filter | one word for each digest, in the heap, at most 128 MiB | a call into RocksDB for every event costs microseconds |
 
-Not built: events by digest with running totals, changes of states, large groups, and rules of `on epoch`.
+Not built: events by digest with running totals, changes of states, large groups, and rules of `on epoch`. [A later entry](every-rule-durable.md) has the last two.
 
 ## Figures
 
