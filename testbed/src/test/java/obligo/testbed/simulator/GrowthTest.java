@@ -45,7 +45,8 @@ class GrowthTest implements Conditions {
       event ask(id: int, of: node) event reply(id: int) event up() event down()
       rule there on q: ask at all expect eventually[0,2] reply(id == q.id) at q.of
       rule anywhere on q: ask at all expect once[0,3] reply(id == q.id) at all
-      rule lasting on q: ask at all expect eventually[0,%d] reply(id == q.id) at q.of
+      rule lasting on q: ask at all expect eventually[0,%1$d] reply(id == q.id) at q.of
+      rule relayed on q: ask at all expect some[0,%1$d] r: ask(id == q.id) at q.of then reply(id == r.id) at r.of
       """
           .formatted(LONG);
   private static final String SECOND =
@@ -119,6 +120,17 @@ class GrowthTest implements Conditions {
         }
       }
       return Verdict.UNDECIDED;
+    }
+    if (rule.equals("relayed")) {
+      for (long later = at; later <= at + LONG; later++) {
+        Sent again = sent.get(new At(ask.of, later));
+        if (again != null
+            && again.asked == ask.asked
+            && replies(again.of, later, later, ask, false)) {
+          return Verdict.MET;
+        }
+      }
+      return Verdict.BROKEN;
     }
     boolean isMet =
         rule.equals("anywhere")
