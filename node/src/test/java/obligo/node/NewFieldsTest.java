@@ -36,6 +36,16 @@ class NewFieldsTest {
           .contains("\"fields\":[\"reply.fee\"]", "\"changed\":[]");
       assertThat(apply(cluster, 2, DECLARED + RULE.formatted(100)).body())
           .contains("before epoch 10");
+      assertThat(
+              post(
+                      cluster,
+                      2,
+                      DECLARED + RULE.formatted(0),
+                      "'a', 'b', 'c', 'd'",
+                      /* isDryRun= */ true)
+                  .statusCode())
+          .as("a dry run, which comes before a new node has a process")
+          .isEqualTo(200);
       long start =
           Json.parse(apply(cluster, 2, DECLARED + RULE.formatted(0)).body()).get("start").integer();
 
@@ -62,13 +72,19 @@ class NewFieldsTest {
   }
 
   private static HttpResponse<String> apply(LocalServers cluster, int base, String rules) {
+    return post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
+  }
+
+  private static HttpResponse<String> post(
+      LocalServers cluster, int base, String rules, String nodes, boolean isDryRun) {
     String body =
         Json.write(
             out ->
                 out.writeStartObject()
                     .writeNumberProperty("base", base)
                     .writeName("topology")
-                    .writeRawValue("{\"nodes\": [\"a\", \"b\", \"c\"]}")
+                    .writeRawValue("{'nodes': [%s]}".formatted(nodes).replace('\'', '"'))
+                    .writeBooleanProperty("dry_run", isDryRun)
                     .writeArrayPropertyStart("files")
                     .writeStartObject()
                     .writeStringProperty("name", "rules.obl")

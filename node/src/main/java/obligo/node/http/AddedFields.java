@@ -63,7 +63,9 @@ record AddedFields(Cluster cluster, Status status, String token) {
       }
     }
     long savedFrom = 0;
-    for (int node : rules.topology().numbers().toArray()) {
+    // Only a dry run has nodes without seats. They get their processes once it has passed.
+    for (int node :
+        rules.topology().numbers().filter(it -> !cluster.seats().of(it).isEmpty()).toArray()) {
       Long epoch = byNode.get(node);
       if (epoch == null) {
         throw Problem.unavailable(
