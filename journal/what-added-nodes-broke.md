@@ -10,6 +10,7 @@ The rules were random ones of the whole language, and lasting ones. Each version
 | An added state could read as off or on where it was unknown, which makes a wrong verdict | a settler that had shed the past of its states replayed a new one from the journal's start, and saved that in its checkpoint. `explain` did the same before the first checkpoint | reading |
 | `up` refused a folder with a node added before a source's, and copied a `sources.json` that the processes would misread | it compared nodes by their places in two different lists | reading |
 | No node could be added once a rule of `all` read an added field | the dry run waited for the new node to say that it saves the field, and the node was started only after the dry run | a run |
+| A process's report failed once after a field was added | the estimate of central forwarding weighed an earlier batch by the newest declarations | an error in the log of a test that passed |
 
 The second and third each lay between two changes that were made at the same time, and passed the tests of both.
 The first hid because `at q.peer` of a trigger needs no name, and no test had a second step.

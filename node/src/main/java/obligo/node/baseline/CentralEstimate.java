@@ -3,6 +3,7 @@ package obligo.node.baseline;
 import java.time.Duration;
 import java.util.function.Supplier;
 import obligo.language.RuleSet;
+import obligo.model.BadInput;
 import obligo.model.Batch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,8 +95,13 @@ public final class CentralEstimate {
     if (json != null && System.nanoTime() - payloadDueNanos >= 0) {
       request = null;
       payloadDueNanos = System.nanoTime() + BETWEEN_PAYLOADS.toNanos();
-      Baseline sent = TraceBaseline.ofFirstEvents(rules.get(), json);
-      bytesWithPayload = sent.events() > 0 ? perEvent(sent.centralBytes(), sent) : bytesWithPayload;
+      try {
+        Baseline sent = TraceBaseline.ofFirstEvents(rules.get(), json);
+        bytesWithPayload =
+            sent.events() > 0 ? perEvent(sent.centralBytes(), sent) : bytesWithPayload;
+      } catch (BadInput _) {
+        // It was acknowledged under other declarations than these. A later request is weighed.
+      }
     }
   }
 

@@ -66,8 +66,9 @@ public final class Collector {
     current.integer(1, event.type());
     int number = 2;
     if (event.type() >= 0 && event.type() < schema.types().size()) {
+      Event fitted = schema.type(event.type()).fit(event);
       for (Field field : schema.type(event.type()).fields()) {
-        write(event, field, number++);
+        write(fitted, field, number++);
       }
       if (mentioned.get(event.type())) {
         lean.message(EVENTS_FIELD, current);

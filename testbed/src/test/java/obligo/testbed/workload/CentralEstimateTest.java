@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import obligo.formats.BatchJson;
 import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
 import obligo.language.WorkloadFolder;
+import obligo.model.Topology;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.baseline.TraceBaseline;
@@ -43,6 +47,23 @@ class CentralEstimateTest {
     Baseline exact = TraceBaseline.of(folder);
     assertThat(central).isCloseTo(exact.centralBytes(), withinPercentage(5));
     assertThat(lean).isCloseTo(exact.leanCentralBytes(), withinPercentage(5));
+  }
+
+  @Test
+  void aBatchIsWeighedThoughAFieldThatItsPayloadDoesNotFitWasAddedSince() {
+    var topology = new Topology(List.of("a"), Map.of());
+    RuleSet before = Rules.compile("event sale(id: int)", topology);
+    RuleSet after = Rules.compile("event sale(id: int, fee: int?)", topology);
+    byte[] request =
+        "{'node':'a','epoch':0,'events':[{'type':'sale','id':1,'fee':'none'}]}"
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    var estimate = new CentralEstimate(() -> after);
+    estimate.saved(
+        new BatchJson(new Vocabulary(before.schema(), topology)).read(request).getFirst().batch());
+    estimate.sample(request);
+
+    assertThat(estimate.totals().bareEvents()).isEqualTo(1);
   }
 
   private static CentralEstimate.Totals watch(
