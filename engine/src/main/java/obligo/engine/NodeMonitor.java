@@ -68,6 +68,7 @@ public final class NodeMonitor implements Monitor {
   private Schema schema;
   private long nowMs;
   private Consumer<Standing> watcher = _ -> {};
+  private Runnable afterAStep = () -> {};
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Durability durability, Wire wire) {
     int self = context.self().participant();
@@ -153,11 +154,17 @@ public final class NodeMonitor implements Monitor {
               context.limits());
       return nowMs;
     }
-    long workAtMs = owner == null || durable == null ? Long.MAX_VALUE : work(owner, durable);
+    long workAtMs = owner == null || durable == null ? followStates() : work(owner, durable);
+    afterAStep.run();
     callTheLog();
     long sendAtMs = Math.min(sessions.flush(), records.dueMs());
     return Math.min(
         Math.min(sendAtMs, producer.retryAtMs()), Math.min(workAtMs, nowMs + REVIEW_EVERY_MS));
+  }
+
+  /** A ledger can set keys while the log is away, and must be refused before they fill the heap. */
+  private long followStates() {
+    return settler.followStates(context.limits().workAStep()) ? nowMs : Long.MAX_VALUE;
   }
 
   private DurablePath newDurablePath() {
@@ -265,6 +272,11 @@ public final class NodeMonitor implements Monitor {
   public KeyRoom keyRoomIn(ProcessHeap heap) {
     long most = KeyRoom.mostKeysIn(heap);
     return new KeyRoom(most, settler.typesBeyond(most));
+  }
+
+  /** The same, told at each step, with or without a lease. */
+  public void reportKeyRoom(ProcessHeap heap, Consumer<KeyRoom> listener) {
+    afterAStep = () -> listener.accept(keyRoomIn(heap));
   }
 
   /** What is open, once it has its lease. */

@@ -92,6 +92,7 @@ public final class Settler implements Answerer {
   private boolean keepsAllThePast;
 
   private boolean hasPlan;
+  private boolean hasStates;
   private boolean isIdle;
   private long longestPast;
   private long workDone;
@@ -146,6 +147,7 @@ public final class Settler implements Answerer {
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
   public void addPlan(Plan plan) {
     hasPlan = true;
+    hasStates |= !plan.ruleSet().states().isEmpty();
     isIdle = false;
     endScan();
     plan.ruleSet().states().forEach(states::declare);
@@ -232,6 +234,11 @@ public final class Settler implements Answerer {
             || (trailing != null && trailing.next() < trailingTo());
     isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
     return isLeft || journal.has(live.through() + 1);
+  }
+
+  /** A step for when nobody can ask yet, which is taken only if there are states to keep up. */
+  public boolean followStates(int budget) {
+    return hasStates && knowsItsStates() && step(budget);
   }
 
   /** For a state that a known version declares. */

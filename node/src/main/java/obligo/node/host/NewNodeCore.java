@@ -47,11 +47,8 @@ final class NewNodeCore implements NodeCore {
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);
     standing = Optional.empty();
     keyRoom = made.keyRoomIn(replica.heap);
-    made.reportTo(
-        now -> {
-          standing = Optional.of(now);
-          keyRoom = made.keyRoomIn(replica.heap);
-        });
+    made.reportKeyRoom(replica.heap, room -> keyRoom = room);
+    made.reportTo(now -> standing = Optional.of(now));
     return made;
   }
 
