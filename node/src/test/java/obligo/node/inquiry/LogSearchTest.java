@@ -90,6 +90,7 @@ class LogSearchTest implements Archive.Repairs {
   @Test
   void onlyAFinishedSearchOfAWholeLogSaysThatAnInstanceHasNoVerdict() throws IOException {
     assertThat(verdictOfLate(190, 0, () -> true)).isNull();
+    assertThat(reads).isLessThan(8);
     assertThat(verdictOfLate(190, 0, () -> false)).as("out of time").isEqualTo("unknown");
     archive.seal(10_000);
     assertThat(verdictOfLate(190, 0, () -> true)).as("with retention").isEqualTo("unknown");

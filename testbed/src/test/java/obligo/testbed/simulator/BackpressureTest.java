@@ -12,6 +12,7 @@ import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,6 +218,7 @@ class BackpressureTest {
   void instancesThatHadToLeaveMemoryAreJudgedWhenTheyCanBe(
       String place, int settler, boolean restarts) {
     SmallCluster cluster = start("at a expect eventually ack(k == r.k) at " + place);
+    long empty = Scales.bytesReachedFrom(cluster.monitor(A));
     for (int epoch = 0; epoch < 120; epoch++) {
       cluster.seal(A, requests(cluster, A));
       cluster.idle(epoch == 10 ? 700 : 0, A, B);
@@ -234,6 +236,8 @@ class BackpressureTest {
     assertThat(cluster.verdictsOf("long")).hasSize(RATE * 12).containsOnly(Verdict.MET);
     if (ON_OLD_CORE) {
       assertThat(cluster.pressure(A).openBytes()).isLessThan(HEAP_BYTES / 3);
+    } else {
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(A)) - empty).isLessThan(HEAP_BYTES / 3);
     }
   }
 

@@ -94,7 +94,7 @@ class LargeTurnTest {
   private int fillTheRoom() {
     for (int held = 0; ; held += 100) {
       long first = held;
-      if (held == 7_500 || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
+      if ((!ON_OLD_CORE && held == 7_500) || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
 
         return held;
       }

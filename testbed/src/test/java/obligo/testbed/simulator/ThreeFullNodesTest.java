@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,7 +91,9 @@ class ThreeFullNodesTest {
     while (!sending.isEmpty()) {
       for (int node = ASKER; node <= FULL.length; node++) {
         List<Event> events = events(type, 200, _ -> keys++);
-        if (sending.contains(node) && saved < most && cluster.offer(node, events)) {
+        if (sending.contains(node)
+            && (ON_OLD_CORE || saved < most)
+            && cluster.offer(node, events)) {
           saved += events.size();
         } else {
           sending.remove(node);
