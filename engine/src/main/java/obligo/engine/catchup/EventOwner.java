@@ -3,6 +3,7 @@ package obligo.engine.catchup;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -219,7 +220,10 @@ public final class EventOwner {
 
   private long declare(Batch epoch, long end, long nowMs) {
     Selection selection =
-        pending.selectionFor(pending.postponed().runs() >= MOST_POSTPONED_RUNS || postpones());
+        pending.selectionFor(
+            pending.postponed().runs() >= MOST_POSTPONED_RUNS
+                || postpones()
+                || (pending.restFrom() == 0 && wouldStopItsSlices(epoch)));
     if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
       producer.writeNews(nowMs);
     }
@@ -243,9 +247,28 @@ public final class EventOwner {
         && paths.areMostlyEndless();
   }
 
+  /** Whether its own instances with no deadline could keep its later slices waiting for good. */
+  private boolean wouldStopItsSlices(Batch epoch) {
+    var triggers = pending.triggersAt(epoch.epoch());
+    var rules = triggers.triggerCache();
+    return areTooManyToHold((long) epoch.events().size() * rules.countWithNoDeadline())
+        && areTooManyToHold(
+            epoch.events().stream()
+                .flatMapToInt(event -> Arrays.stream(triggers.rulesOf(event)))
+                .filter(rule -> !rules.hasDeadline(rule))
+                .count());
+  }
+
+  private boolean areTooManyToHold(long instances) {
+    return paths.held.partTakenBy(instances) > MOST_HELD / 2;
+  }
+
   private long resumePostponed(Batch epoch, long nowMs) {
     producer.writeNews(nowMs);
     owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), paths.instancesASlice()));
+    if (pending.postponed().restFrom() > 0) {
+      paths.outdateTheCountOfEndless(); // Or the next slices would take the room of new epochs.
+    }
     return 1L + epoch.events().size();
   }
 

@@ -80,7 +80,11 @@ final class HeldRules {
    * The heap that they take, here and in the pending set, as a part of the room for open instances.
    */
   double partOfTheRoom() {
-    return room.partTakenBy(size * HELD_BYTES);
+    return partTakenBy(size);
+  }
+
+  double partTakenBy(long instances) {
+    return room.partTakenBy(instances * HELD_BYTES);
   }
 
   boolean has(Rule rule) {

@@ -229,6 +229,10 @@ final class Paths {
     return 2 * endless > pending.openInstances();
   }
 
+  void outdateTheCountOfEndless() {
+    endlessCountedMs = nowMs - limits.graceMs();
+  }
+
   long firstOpenEpoch() {
     return LongStream.of(
             live.firstOpenEpoch(), jobs.firstOpenEpoch(), parked.firstEpoch(), held.firstEpoch())
