@@ -874,9 +874,9 @@ class DurablePathTest {
     cluster.lead(new Address(participant, random.nextInt(Address.REPLICAS)), ++term);
   }
 
-  /** The oracle knows only the basic forms, so the others are held against a run with no store. */
+  /** The verdicts are held against the oracle, and against a run with no store. */
   private void closeAndCompare(VirtualCluster cluster) {
-    close(cluster);
+    var _ = closeAndCheck(cluster);
     var inTheHeap = new DurablePathTest();
     inTheHeap.ageEpochs = Integer.MAX_VALUE;
     VirtualCluster other = inTheHeap.start(rulesText, 0);
