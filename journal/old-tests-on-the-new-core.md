@@ -7,14 +7,13 @@ The new core may become the default only if every test of an old bug holds on it
 
 | outcome | tests |
 | --- | --- |
-| passes | 725 |
+| passes | 733 |
 | gone | 88 |
 | not ported | 65 |
-| fails | 35 |
+| fails | 29 |
 | known bug | 12 |
-| no result | 2 |
 
-The simulated tests ran once, on the tree with the old core deleted, with four at a time on four busy cores and 45 s for each. So "no result" can be the machine's doing. The tests that already name the new core are not listed.
+The simulated tests ran once, on the tree with the old core deleted, with four at a time on four busy cores and 45 s for each. Those that failed or gave no result ran once more at `b00e9928`, with the old core in the tree and 60 s for each. There four of the failures passed, and so did the two that had had no result. Most figures in the rows are from the first run. The tests that already name the new core are not listed.
 
 ## How they are ported
 
@@ -31,12 +30,29 @@ mvn -q -pl testbed -am test -Dobligo.core=new -Dtest=FailoverTest -Dsurefire.fai
 - Two rows of `ReasonsTest` expect other words on the new core, which are as true.
 - `Scales` leaves out the simulated state store, which stands for a disk.
 
-Nobody but their author has checked those changes.
+### A second reading
+
+A model that wrote none of them read the lines that were changed or removed in existing tests from `75cdae7a` to `10107312`, but not the six deleted files. It found no expected verdict changed. Five checks were weaker than before or than they could be, and pass now that they are strict:
+
+- `LargeTurnTest` and `ThreeFullNodesTest` stopped at a fixed count on the old core too, so they no longer needed it to refuse anything.
+- `BackpressureTest.instancesThatHadToLeaveMemoryAreJudged…` had no upper bound on the new core's heap.
+- `LogSearchTest` had lost its bound on the reads for a verdict that is not there.
+- `DurablePathTest` held the new forms only against the same core without a store, though the oracle knows them.
+
+These stay weaker on the new core:
+
+- Six † assertions that `status` names a costly rule have no counterpart in their tests, though an operator sees that.
+- `HeapEstimateTest` is gone with the charges, but it also weighed every monitor under random rules, and that is not done for the new core.
+- `HotKeyAtAHubTest.countsThatOverflow…` and two tests of `HostileInputTest` are gone only in how they measure. The last two showed that those inputs do harm once the limits are lifted.
+
+The other uses of `@OldCoreOnly` name a mechanism that the new core lacks. The unit tests that are listed as gone were judged by their names, except that the new codec was seen to have its own tests of damaged messages.
 
 ## What it found
 
 - **A livelock.** Each rule may always open one instance. If those alone overfilled the room, they were evicted and opened again for ever. The mode `starved` showed it once its tiny heaps applied. Fixed.
-- **Keys of states killed every replica** (H12's reproduction). A ledger is now refused for them, as before. A successor with no lease does not count them yet (H81).
+- **Keys of states killed every replica** (H12's reproduction). A ledger is now refused for them, as before. A successor counts them before it has its lease too, if it knows the rules that declare its states.
+- **One large epoch stopped its node.** Its instances with no deadline filled the room for waiting ones before its last slice was declared. With ten times the test's wait, 1,600 of 5,000 verdicts had come. Such an epoch is now postponed from its first slice, as in the old core.
+  Instances with a distant deadline still do that, since only a whole epoch goes to the store. In that test the postponed ones now get no verdict meanwhile, where 1,480 of 2,000 did.
 - **A reason sorted every match of its window** to show four, so a dense rule of `on epoch` took minutes. Fixed.
 - **A hub gave 30,000 failures in one step.** After 1,024, each rule's turn is now four verdicts. Ending the step there instead made an unrelated rule late.
 - A check that no match comes for a covered epoch first fired in the simulator, for epochs before the row's own window. It now looks only inside it.
@@ -60,10 +76,21 @@ Each ran once, with the new core as the default, at whichever commit was the new
 
 The tuning `rendezvous` has no effect on the new core. So the simulator's modes of that name, and the fault check's `--rendezvous ALWAYS`, no longer force one.
 
-## Two rows to look at first
+## A partition from a history that was undone
 
-- `RestoreTest.onePartitionFromAHistoryThatWasUndone`: a partition that is put back with its memory logged two more `broken` verdicts.
-- `BackupTest.aLogGoesOnPastAChunk…` ran out of its 100 s beside other tests, and passed alone in 52 s. The cause is not known.
+In cases 7 and 8 of that test of `RestoreTest`, a restore undoes a stricter rule, and the cluster logs `met` through epoch 87. Then one partition is put back, with its memory, from the undone history. Its history is the longer one, so the control log halts, and it uses up its old grant.
+
+| core | the copy's last verdict | logged at once | last verdict once the ledgers go on |
+| --- | --- | --- | --- |
+| old | epoch 88 | none | epoch 138 in case 7, and 88 in case 8 |
+| new | epoch 86 | 87 and 88 | epoch 136 in both |
+
+All of those are `broken`: right by the undone rule, and wrong by the restored one. So a reader can see `met` and then `broken` for one instance, on either core. That is the second act under [What is assumed](../docs/promises.md#what-is-assumed), and the test allows it once the ledgers go on.
+Its first check holds on the old core only because no verdict was on its way when the copy was taken. The test is unchanged, and still fails. One that lets the cluster rest before that copy would not depend on this.
+
+## A slow backup
+
+`BackupTest.aLogGoesOnPastAChunk…` ran out of its 100 s beside other tests, and passed alone in 52 s. The cause is not known.
 
 ## Simulated clusters
 
@@ -127,7 +154,7 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `ChainTest.aChainThatHasTravelledIsFinishedByItsSecondNode` | passes |
 | `ChainTest.aChainThatHasTravelledIsFinishedOnceAnotherReplicaLeadsItsFirstNode` | passes |
 | `ChainTest.aChainIsOnTimeThoughAllItsStepsAreInOneEpoch` | passes |
-| `ChangeAsLedgersBeginTest.theFirstVerdictIsOnTimeAfterAnEarlierChange` | **fails**: [] to contain exactly (and in same order): [MET] but could not find the following elements: [MET] |
+| `ChangeAsLedgersBeginTest.theFirstVerdictIsOnTimeAfterAnEarlierChange` | passes |
 | `ChangeAsLedgersBeginTest.theFirstVerdictIsOnTimeAfterAChangeAtThatVeryMoment` | passes |
 | `ChangeAsLedgersBeginTest.everyVerdictIsOnTimeWheneverTheChangeComes` | **fails**: Expecting size of: [] to be greater than 0 but was 0 |
 | `ChangeAsLedgersBeginTest.soIsItWithSeveralPartitions` | **fails**: Expecting size of: [] to be greater than 0 but was 0 |
@@ -211,7 +238,7 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `HeavyGroupsTest.aSlicedRuleDoesNotWaitForAnAbsentNodeWhereTheOthersProveAVerdict` | passes |
 | `HostileInputTest.hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap` | **fails**: VERDICTS_ARE_ON_TIME: under HOT_KEY, at 2646 ms: Instance[rule=1, node=0, epoch=0, index=0] took 586 ms] |
 | `HostileInputTest.floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap` | **fails**: VERDICTS_ARE_ON_TIME: under FLOOD_OF_FAILURES, at 22564 ms: Instance[rule=0, node=0, epoch=198, index=60] took |
-| `HostileInputTest.longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner` | **fails**: VERDICTS_ARE_ON_TIME: under LONG_DEADLINE, at 34810 ms: the canary of epoch 320 has no verdict] |
+| `HostileInputTest.longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner` | passes |
 | `HostileInputTest.withNoLimitOnAnEpochOrOnOpenInstancesItFillsTheHeap` | passes |
 | `HostileInputTest.withNoLimitOnFailuresInFlightTheyDelayTheCanary` | gone: lifting the limits of the old core's Budget |
 | `HostileInputTest.aSubformulaThatWasGivenUpIsNotBlamedOnAGap` | **fails**: VERDICTS_ARE_ON_TIME: under DENSE_MATCHES, at 14362 ms: Instance[rule=1, node=0, epoch=118, index=0] took 502  |
@@ -246,8 +273,8 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `InstanceHeapTest.instancesThatOutgrowTheirRoomTakeTurns` | passes |
 | `InstanceHeapTest.theInstanceThatFillsTheRoomStaysUntilItIsAnswered` | passes |
 | `InstanceHeapTest.anEpochThatLaterRulesMakeTooLargeLeavesItsNodeAnswering` | passes |
-| `InstanceHeapTest.anEpochThatLaterRulesMakeTooLargeIsJudged` | **fails**: Expected size: 20000 but was: 1486 |
-| `InstanceHeapTest.aSuccessorRefusesKeysBeforeItHasHeardFromTheLog` | **fails**: Expecting value to be false but was true |
+| `InstanceHeapTest.anEpochThatLaterRulesMakeTooLargeIsJudged` | **fails**: Expected size: 20000 but was: 1486. All come within 3,000 more epochs |
+| `InstanceHeapTest.aSuccessorRefusesKeysBeforeItHasHeardFromTheLog` | passes |
 | `LargeTurnTest.aLargeInstanceThatHasLeftDoesNotStopTheTurnsOfSmallOnes` | passes |
 | `LargeTurnTest.norDoesItBesideATurnThatWaitsForADeadSettler` | passes † |
 | `LateLeaseTest.anIdleNodeTakesBackTheLeaseThatItsDeadPredecessorGotAfterIt` | passes |
@@ -256,14 +283,14 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `LogHeapTest.theOpenInstancesOfManyNodesFitInTheirPartition` | passes |
 | `LogHeapTest.aLongWindowOfOnEpochKeepsEachEpochOnce` | passes |
 | `LogHeapTest.rulesOfOnEpochWhoseMatchesDoNotFitTakeTurns` | **fails**: 12371392 to be less than: 2264922 |
-| `LogHeapTest.whatARendezvousIsFedStaysWithinItsShare` | **fails**: 4966208 to be less than: 4152360 |
+| `LogHeapTest.whatARendezvousIsFedStaysWithinItsShare` | passes |
 | `LookBackTest.journalsAreTrimmedOnceALongLookBackIsGoneAndAfterARestartToo` | passes |
 | `LookBackTest.aLookBackThatReturnsFindsAllThatItReads` | passes |
 | `LostLinkTest.verdictsComeOnceTheLinkIsBack` | passes |
 | `LostLinkTest.verdictsComeByAnotherRoute` | passes |
 | `MatchesDuringAnAbsenceTest.theInstancesOfABusyKeyAreBrokenByAHealthyNode` | passes |
 | `MatchesDuringAnAbsenceTest.soAreThoseThatNoEventTriggers` | passes |
-| `MatchesDuringAnAbsenceTest.instancesThatWaitForTheNodeLeaveRoomForNewOnes` | **no result** in time |
+| `MatchesDuringAnAbsenceTest.instancesThatWaitForTheNodeLeaveRoomForNewOnes` | passes |
 | `MatchesDuringAnAbsenceTest.soDoVeryManyWithFewCountsEach` | passes |
 | `MatchesDuringAnAbsenceTest.blocksThatWaitForTheNodeLeaveOtherRulesTheirTurns` | passes |
 | `MatchesDuringAnAbsenceTest.soTheyDoAtAHubThatRestartsWhileAllLedgersAreIdle` | passes |
@@ -329,7 +356,7 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `RestoreTest.onePartitionWithItsMemoryWhoseLedgersHaveAllClosed` | passes |
 | `RestoreTest.aPartitionOutlastsAFailoverOfAnotherAndWaitsOutALongerAbsence` | passes |
 | `RestoreTest.onePartitionWhileNoOtherAnswers` | passes |
-| `RestoreTest.onePartitionFromAHistoryThatWasUndone` | **fails**: expected: [Logged[partition=0, rule=paid, node=0, epoch=0, verdict=MET], Logged[partition=0, rule=paid, node=0 |
+| `RestoreTest.onePartitionFromAHistoryThatWasUndone` | **fails** in cases 7 and 8: [two more verdicts](#a-partition-from-a-history-that-was-undone) |
 | `RestoreTest.onePartitionWhileMonitorsThatRememberItsLaterLeasesRunOn` | passes |
 | `RestoreTest.onePartitionSeveralTimesASecond` | passes |
 | `RestoreTest.onePartitionAfterAnotherJournalHasDroppedWhatItsOwnerRead` | passes |
@@ -365,7 +392,7 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `RuleStartsTest.aLookBackOfNinetyDaysPutsOffNoOtherChangeAndMakesNoVerdictLate` | passes |
 | `RuleStartsTest.itStartsAsSoonAsAllThatItReadsIsKeptWhateverElseChanges` | passes |
 | `RuleStartsTest.oneThatWaitsOnlyALittleStartsWithItsVersion` | passes |
-| `ScoutRenewalTest.whatASilentNodeSaidLastIsUsedThoughAThirdTrailsByMoreThanASlice` | **no result** in time |
+| `ScoutRenewalTest.whatASilentNodeSaidLastIsUsedThoughAThirdTrailsByMoreThanASlice` | passes |
 | `ScoutRenewalTest.whatAHealthyNodeProvesIsOnTimeWhileAScoutIsReplaced` | passes |
 | `SettlerHeapTest.manyIndexesOfOneEventTypeShareOneRoom` | passes |
 | `SettlerHeapTest.instancesWhoseMatchesCannotFitGetTheirVerdicts` | passes |
@@ -415,8 +442,8 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `SlicedEpochTest.successorsGoOnFromTheSliceThatIsLogged` | passes |
 | `SlicedEpochTest.anInstanceWithNoDeadlineHoldsUpNoLaterSlice` | passes |
 | `SlicedEpochTest.norDoesOneForEachEvent` | passes |
-| `SlicedEpochTest.norDoMoreOfThemThanAnEpochMayHaveOpen` | **fails**: Expected size: 5000 but was: 889 |
-| `SlicedEpochTest.thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline` | **fails**: expected: 2000 but was: 1480 |
+| `SlicedEpochTest.norDoMoreOfThemThanAnEpochMayHaveOpen` | passes |
+| `SlicedEpochTest.thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline` | **fails**: expected: 2000 but was: 0. Stuck |
 | `SlicedEpochTest.aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen` | known bug U11, as on the old core |
 | `SlicedEpochTest.theSlicesGoOnOnceThoseAreAbandoned` | passes |
 | `SlicedEpochTest.aCloseLosesNoSlice` | passes |
@@ -430,7 +457,7 @@ The tuning `rendezvous` has no effect on the new core. So the simulator's modes 
 | `SlicedInstancesTest.anInstanceIsNotPutAsideForCountsThatHaveBeenDropped` | passes |
 | `SlicedInstancesTest.aNodeThatComesBackIsReadThoughAScoutHasEndedWithoutIt` | passes |
 | `SlicedInstancesTest.aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent` | passes |
-| `SlicedInstancesTest.anInstanceWithNoDeadlineLetsTheJournalsBeTrimmed` | **fails**: 1000 to be greater than: 6000 † |
+| `SlicedInstancesTest.anInstanceWithNoDeadlineLetsTheJournalsBeTrimmed` | passes † |
 | `SlicedInstancesTest.aTurnEndsOnceItsSlicesHaveCaughtUp` | gone: turns of sliced instances, whose ends drive its input |
 | `SlicedInstancesTest.manyWindowsThatTravelTogetherStayWithinTheHeap` | passes |
 | `SlicedWindowTest.throughAGapARestartAndAClose` | passes |
