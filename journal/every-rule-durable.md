@@ -30,10 +30,11 @@ Copying every instance at its age would send each backlog through the store. So 
 
 A hub has no store, so it logs its facts as runs. That frees the journals, and not its heap.
 
-## An open wrong verdict
+## A wrong verdict
 
-Seed 9174 of `changing` gives `undecided` for `met`. It has not been traced. The likely cause: a keeper deletes a row that needs any one match as soon as some member has one.
-If that match lies after the rule's last epoch, an earlier one at a slower member is never told. Asking keepers for every epoch of a row with no last epoch should mend it.
+Seed 9174 of `changing` gave `undecided` for `met`. A keeper deleted a row that needs any one match as soon as some member had one.
+If that match lay after the rule's last epoch, an earlier one at a slower member was never told. Keepers are now asked for every epoch, and an owner that folds a row keeps the earliest.
+The cause comes from reading the code, and not from a trace. The seed fails without that change, and holds with it.
 
 ## Not built
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import obligo.language.Place;
 import obligo.model.Epochs;
 import obligo.planner.Lookup;
+import obligo.planner.Need;
 import obligo.planner.Values;
 import obligo.protocol.Frontier;
 import obligo.protocol.InstanceId;
@@ -37,7 +38,7 @@ final class AskedSources {
   private final Map<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
 
   /** The numbers of a group's shares, or 0. To hash a large group for each instance would cost. */
-  private final Map<Place, int[]> sharesOfGroups = new IdentityHashMap<>();
+  private final IdentityHashMap<Place, int[]> sharesOfGroups = new IdentityHashMap<>();
 
   /** That of the batches which are being made. */
   private Weight weight = new Weight();
@@ -268,8 +269,10 @@ final class AskedSources {
     StoredInstance.Key key = instance.keyOf(lookup, digest);
     Values arguments = instance.argumentsOf(lookup, context.node());
     Obligations rows = batch.obligations();
+    // Members' matches come in any order, and a change of rules may leave only the earliest valid.
+    Need need = lookup.need() == Need.ANY && asked.nodes().length > 1 ? Need.EPOCHS : lookup.need();
     rows.add(
-        rows.number(new Question(lookup.query().name(), lookup.need())),
+        rows.number(new Question(lookup.query().name(), need)),
         key.high(),
         key.low(),
         arguments,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import obligo.engine.store.Tables;
@@ -63,7 +64,7 @@ final class Deadlines {
   /** Removes about so many of those that are due. There are fewer only if that is all. */
   List<InstanceId> take(AskedSource source, int limit) {
     Frontier through = source.heard().cursor().through();
-    if (through.equals(taken.get(source.number()))) {
+    if (Objects.equals(through, taken.get(source.number()))) {
       return List.of();
     }
     List<InstanceId> due = new ArrayList<>();

@@ -126,8 +126,8 @@ final class Judge {
       StoredInstance instance, Function<StoredSteps.Subject, @Nullable StoredInstance> stepOf) {
     known.begin(instance, owner, lastChanceOf(instance));
     RulePlan rule = instance.rule;
-    for (int slot = rule.lookups().size();
-        slot < (rule = rule.following(facts)).lookups().size(); ) {
+    int slot = rule.lookups().size();
+    for (rule = rule.following(facts); slot < rule.lookups().size(); rule = rule.following(facts)) {
       for (; slot < rule.lookups().size(); slot++) {
         StoredInstance step = stepOf.apply(steps.subjectOf(instance, rule.lookups().get(slot)));
         if (step != null) {

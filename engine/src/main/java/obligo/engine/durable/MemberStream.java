@@ -162,6 +162,7 @@ final class MemberStream {
   }
 
   /** Gives the feeds the stretch that has been looked up, if the member has answered about it. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps the whole of its array.
   void deliver() {
     if (stretch == null || !stretch.areAnsweredBy(member, lookedUp)) {
       return;

@@ -160,7 +160,9 @@ final class StoredInstance {
     matches = new Matches();
     isChanged = true;
     Long2IntMap inForce = new Long2IntOpenHashMap();
+    Long2IntMap earliest = new Long2IntOpenHashMap();
     for (int row = 0; row < all.size(); row++) {
+      earliest.mergeInt(all.obligation(row), row, (a, b) -> all.epoch(b) < all.epoch(a) ? b : a);
       if (all.epoch(row) < keepFrom.applyAsLong(all.obligation(row))
           && lookupOf(all, row).query() instanceof Query.States) {
         inForce.put(slotAndNode(all, row), row);
@@ -168,9 +170,10 @@ final class StoredInstance {
     }
     for (int row = 0; row < all.size(); row++) {
       int slot = all.obligation(row);
-      if (all.epoch(row) >= keepFrom.applyAsLong(slot)
-          || inForce.getOrDefault(slotAndNode(all, row), -1) == row
-          || lookupOf(all, row).need() == Need.ANY) {
+      if (lookupOf(all, row).need() == Need.ANY
+          ? earliest.get(slot) == row
+          : (all.epoch(row) >= keepFrom.applyAsLong(slot)
+              || inForce.getOrDefault(slotAndNode(all, row), -1) == row)) {
         matches.add(slot, all.node(row), all.epoch(row), all.value(row), all.report(row));
       }
     }

@@ -25,7 +25,7 @@ final class StoredSteps {
   private final StepOrder order;
   private final Forerunners forerunners;
   private final KeyDigest digest;
-  private final Map<RulePlan, StepReach> reaches = new IdentityHashMap<>();
+  private final IdentityHashMap<RulePlan, StepReach> reaches = new IdentityHashMap<>();
 
   StoredSteps(
       DurableContext context, InstanceTable instances, AskedSources sources, StepOrder order) {

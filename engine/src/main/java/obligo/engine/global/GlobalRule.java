@@ -146,8 +146,10 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
       askedFrom = pending.next();
     }
     // What is kept of a slot's past may call for further steps at once.
-    while (slotsAsked < (withSteps = withSteps.following(facts)).lookups().size()) {
+    withSteps = withSteps.following(facts);
+    while (slotsAsked < withSteps.lookups().size()) {
       askNewSlots(asker);
+      withSteps = withSteps.following(facts);
     }
   }
 

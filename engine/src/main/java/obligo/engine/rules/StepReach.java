@@ -94,7 +94,7 @@ public final class StepReach {
     List<Range> ranges = with(bound.get(event).fromOuter(), Range.SAME);
     for (Bound inner : bound.subList(event + 1, bound.size())) {
       Range reverse = inner.fromOuter().get(event);
-      ranges = with(ranges, new Range(reverse.ahead(), reverse.back()));
+      ranges = with(ranges, new Range(/* back= */ reverse.ahead(), /* ahead= */ reverse.back()));
     }
     return ranges;
   }

@@ -328,7 +328,7 @@ class DurablePathTest {
 
     var owner = (NodeMonitor) cluster.leader(0).orElseThrow().monitor();
     assertThat(owner.pending().orElseThrow().openInstances()).isLessThan(3 * 200);
-    assertThat(owner.status().openInstances()).isEqualTo(3 * silence);
+    assertThat(owner.status().openInstances()).isEqualTo(3L * silence);
 
     restart(cluster, 0);
     IntStream.range(0, silence)

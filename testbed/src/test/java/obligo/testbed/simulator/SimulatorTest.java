@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import obligo.cli.traffic.Sites;
+import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
@@ -82,6 +83,15 @@ class SimulatorTest {
     List<Campaign.Failure> failures = new ArrayList<>();
 
     new Campaign(Optional.of(Mode.CHANGING_HEALTHY), failures::add).run(1312, 1);
+
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aMembersMatchAfterItsRuleHasEndedHidesNoEarlierOne() {
+    List<Campaign.Failure> failures = new ArrayList<>();
+
+    new Campaign(Core.NEW, Optional.of(Mode.CHANGING), failures::add).run(9174, 1);
 
     assertThat(failures).isEmpty();
   }
