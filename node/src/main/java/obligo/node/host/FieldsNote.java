@@ -23,6 +23,7 @@ final class FieldsNote {
   }
 
   /** Runs a request, from before it looks up the declarations until its batches are saved. */
+  @SuppressWarnings("UndefinedEquals") // Each request is known by identity.
   <T> T during(Supplier<T> request) {
     var done = new CompletableFuture<Boolean>();
     requests.add(done);
