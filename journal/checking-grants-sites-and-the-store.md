@@ -1,7 +1,7 @@
 # Checking grants, sites and the store from outside
 
 **The problem.** Grants, the single commit, the journals' recovery and the new core had been run only by their authors, and several tests had changed with them.
-[docs/faults.md](../docs/faults.md#the-latest-runs) has the runs. There was time for a part of the suite, which was chosen by risk.
+[earlier-fault-runs.md](earlier-fault-runs.md#from-aa824d61-to-eca768ac-8-january-2027) has the runs. There was time for a part of the suite, which was chosen by risk.
 
 ## The fault check hardly reached the store
 

@@ -1,6 +1,6 @@
 # Earlier runs of the fault check
 
-But for [the last six sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the sections from d91ac8d on](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
 Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
@@ -500,3 +500,33 @@ With the second, f3b74da and 9f2ddbb ran side by side, twice. Once warm, the cor
 Not made at any of these commits were `absence`, `quick`, `jabs-routers`, `storm-random`, and 34 runs of `hurried`.
 Nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 The journal has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md).
+
+## From aa824d61 to eca768ac, 8 January 2027
+
+These 28 were made on 8 January 2027, on one busy machine. Each had a fresh seed and four to seven cores of its own. 24 held, and those in bold failed by lateness.
+They had 8,125,214 events and 7,705,469 instances. **No event was lost, no process died, and no verdict was wrong, early, reversed, repeated, stuck or missing.** That leaves out what `site-lost` loses on purpose.
+
+| commit | core | runs of the suite, with their seeds. Each had its options and `--crowded`, and those with a star `--loans 30` |
+| --- | --- | --- |
+| aa824d61 | old | `restore-log` 81390, `crash` 819649 |
+| aa824d61 | new | `backup`\* 831876, `pause`\* 409758, `closing` 874703, `disk`\* 485405 |
+| b16bd0da | old | `log-outage` 583420, `replace` 983741 |
+| b16bd0da | new | `loss`\* 319912 |
+| b577587d | old | `restore-log` 554635, **`backup --timed` 975060**, `restore-log-closed` 910733, `site-lost` 666386, `restore-partition` 839122 |
+| b577587d | new | `site-lost-spanning` 257837, `full`\* 639635 |
+| 6d28e1cf | new | `hubs`\* 20680 |
+| cef1c14a | old | **`storm` 993347**, `amend` 145461 |
+| cef1c14a | new | `pause`\* 892400, **`site-cut-spanning` 210651**, `storm --journal local`\* 262111, **`backup --timed`\* 689117**, `site-cut` 873021 |
+| 799a90c2 | old | `disk` 656735 |
+| 799a90c2 | new | `disk`\* 97598 |
+| eca768ac | old | `crash` 993475 |
+| eca768ac | new | `crash` 5779 |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `storm`, old core | 5,992 verdicts of one node's backlog came up to 5.7 s after all was healthy. Its 14 processes filled five cores even before the storm | open (P8, H1). The first release [failed that load once in two runs](checking-grants-sites-and-the-store.md) |
+| `site-cut-spanning`, new core | 15 verdicts took up to about 0.6 s, most of them while 18 processes on four cores took a change of rules. In quiet stretches the 99th percentile was 0.42 to 0.47 s | open (P8, P56) |
+| `backup --timed`, both cores | 14 and 21 verdicts of the first two epochs after the cold start took up to 0.77 s. None was late during a backup in peace | open (P8) |
+
+The rest of the suite, with every attack, and [the chores](../faultcheck/README.md#chores) were not run. They last held [before the control log existed](earlier-fault-runs.md#up-to-2189a70-6-january-2027).
+Nothing was run on separate machines. No scenario puts a partition back with its memory, or uses a source or Kafka.
