@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the rules that no event triggers.
  */
 public final class HubMonitor implements Hub {
+  /** A record with no verdict waits so long. */
+  private static final int IDLE_WAIT_MS = 500;
+
   /** Answers come from every node at about the same time, and one pass serves them all. */
   private static final int PROGRESS_EVERY_MS = 15;
 
@@ -190,7 +193,7 @@ public final class HubMonitor implements Hub {
   }
 
   private long recordDueMs() {
-    long dueMs = recordAtMs + (producer.hasVerdicts() ? 0 : RecordTimer.IDLE_WAIT_MS);
+    long dueMs = recordAtMs + (producer.hasVerdicts() ? 0 : IDLE_WAIT_MS);
     return Math.min(producer.retryAtMs(), producer.hasNews() ? dueMs : Long.MAX_VALUE);
   }
 

@@ -244,10 +244,6 @@ public final class NodeMonitor implements Monitor {
     long oldest = Math.min(sessions.takeOldestNews(), records.follow(journal.next(), nowMs));
     if (!producer.hasNews()) {
       records.noteWritten();
-    } else if (!producer.hasVerdicts()
-        && !journal.closed()
-        && (durable == null || !durable.awaitsTheLog())) {
-      records.noteEpochs(nowMs);
     } else {
       records.noteNews(journal.closed() ? -1 : oldest, nowMs);
     }

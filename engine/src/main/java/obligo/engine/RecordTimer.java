@@ -14,13 +14,9 @@ final class RecordTimer {
   private static final int LEAST_WAIT_MS = 10;
   private static final int EPOCH_MS = 100;
 
-  /** A record with no verdict waits so long, and takes a ride in the second half of that. */
-  static final int IDLE_WAIT_MS = 500;
-
   private long next;
   private long savedAtMs;
   private long dueMs = NEVER;
-  private long idleDueMs = NEVER;
 
   /** Notes the first epoch that the journal lacks, and returns the first that is new, if any. */
   long follow(long nextEpoch, long nowMs) {
@@ -47,24 +43,16 @@ final class RecordTimer {
     }
   }
 
-  /** Notes that only epochs and their instances wait to be written, which nobody awaits. */
-  void noteEpochs(long nowMs) {
-    idleDueMs = Math.min(idleDueMs, nowMs + IDLE_WAIT_MS);
-  }
-
   /** Whether a packet that leaves anyway should take a record along. */
   boolean mayRide(long nowMs) {
-    return dueMs() == NEVER
-        || (dueMs == NEVER && idleDueMs <= nowMs + IDLE_WAIT_MS / 2)
-        || dueMs <= nowMs + 2 * LEAST_WAIT_MS;
+    return dueMs == NEVER || dueMs <= nowMs + 2 * LEAST_WAIT_MS;
   }
 
   long dueMs() {
-    return Math.min(dueMs, idleDueMs);
+    return dueMs;
   }
 
   void noteWritten() {
-    idleDueMs = NEVER;
     dueMs = NEVER;
   }
 }

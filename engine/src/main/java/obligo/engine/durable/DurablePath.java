@@ -287,9 +287,4 @@ public final class DurablePath implements Handover {
     }
     return overlapping.isEmpty() ? Long.MAX_VALUE : overlapping.getFirst().handOverAtMs();
   }
-
-  /** Whether a commit waits for the log to have the records before it. */
-  public boolean awaitsTheLog() {
-    return stampOfTheCut != NO_CUT;
-  }
 }
