@@ -43,7 +43,7 @@ The same runs, after each change in turn. The group's fall in the third row came
 | bytes an event | `count[-30,0]` | `count[0,30]` | at a group | nested |
 | --- | --- | --- | --- | --- |
 | with watermarks, and one record a turn | 1.84 | 1.90 | 4.36 | 2.63 |
-| a node's record with no verdict waits half a second | 1.72 | 1.78 | 4.24 | 2.47 |
+| a node's record with no verdict waits half a second ([taken back](the-gate.md#a-saving-that-was-taken-back)) | 1.72 | 1.78 | 4.24 | 2.47 |
 | a run of batches with the same news is one `Echo` | 1.72 | 1.70 | 3.44 | 2.19 |
 | ended epochs are told lazily if every rule has a triggering event | 1.14 | 1.11 | 3.05 | 1.67 |
 | the old core | 1.06 | 1.16 | 3.38 | 1.44 |

@@ -33,8 +33,7 @@ Neither the live path nor catch-up saves anything. The log has what is open, and
 In the order in which we would build it:
 
 1. **The old core's tests.** [Some fail](old-tests-on-the-new-core.md) on this one.
-2. **A bound on the heap.** Backlogs and absences are bounded by counts of instances. A settler bounds its batches and matches by constants, which do not follow the heap. [Open instances have a share](room-for-open-instances.md). Nothing bounds states.
-3. **The gate's time.** The monitors take about as long as the old core's, and must take half. [The next step](the-live-path.md#the-floor-and-what-is-left) is one obligation for each event, key and place. [The bytes](bytes-of-the-new-core.md) and [the delay](p56-late-verdicts-of-the-new-core.md) miss it too.
+2. **The gate's time, bytes and delay.** [Each still misses](the-gate.md) on some workload.
+3. **A whole bound on the heap.** Instances, batches and the keys of states have their shares. One instance's matches have none, nor has the past of states that a stored rule reads.
 4. **Fairness at hubs.** A rule that is costly at its owner or [at a settler](costly-obligations-and-hot-keys.md) is late alone. One that is costly at a hub is not named, and may delay others there.
-5. **Durability for every rule.** An instance that [the durable path](../docs/durable-path.md) does not take stays in a slab or a job, and holds back the trimming of all journals while it is open. So does a parked one. A residual is lost at a restart, and made again.
-6. **What users have on the old core:** A new version of the rules is compiled on the monitor's thread, and old plans are never dropped.
+5. **Trimming behind everything.** [Every rule can be stored](every-rule-durable.md), but long look-backs, `journal: local` and a closed node's last instances hold back all journals.
