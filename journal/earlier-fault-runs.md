@@ -467,7 +467,7 @@ A second judge, written from the contract alone and not kept in the project, the
 
 [The chores](../faultcheck/README.md#chores) held too, and so did 1,000 simulated runs from seed 604118273.
 The other 49 runs of the suite were not made again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
-[docs/faults.md](../docs/faults.md#what-faults-cost) has what the faults cost in these runs.
+[A later page](fault-runs-before-the-last-check.md#what-faults-cost) has what the faults cost in these runs.
 
 ## Up to 2189a70, 6 January 2027
 

@@ -41,7 +41,7 @@ The simulator still counts 20 ms for it.
 
 ## Runs
 
-[docs/faults.md](../docs/faults.md#what-a-site-costs) has the results. By itself, the single commit took the median delay from 406 ms to 341, and the longest wait of a warm cluster from 0.69 s to 0.48. That is one run of each, with one seed, on a machine that others used.
+[A later page](fault-runs-before-the-last-check.md#what-a-site-costs) has the results. By itself, the single commit took the median delay from 406 ms to 341, and the longest wait of a warm cluster from 0.69 s to 0.48. That is one run of each, with one seed, on a machine that others used.
 
 **The check was wrong once.** The ten-minute cut (seed 786627) first failed `others-on-time`, for 5 of 85,859 verdicts, by 50 to 140 ms. Each rested on an event in a batch that left its epoch open for 300 ms more, and the check had counted from that batch.
 The contract counts from the seal. The check now does, and the same record holds. The run was not repeated.
