@@ -1,6 +1,6 @@
 # An index of the verdict log
 
-**Problem.** `--since` read the log from its start. `find` scanned it for two seconds, and guessed by bisection where an instance's verdicts lay ([U6](u6-find-denies-a-verdict.md), [W58](w58-unread-epochs-looked-empty.md)).
+**Problem.** `--since` read the log from its start. `find` scanned it for two seconds, and guessed by bisection where an instance's verdicts lay ([U6](bugs/u6-find-denies-a-verdict.md), [W58](bugs/w58-unread-epochs-looked-empty.md)).
 The log is in the order of decision, so any chunk may hold any earlier epoch, and bisection can miss a verdict.
 
 ## Options

@@ -1,6 +1,6 @@
 # Backups
 
-**Problem.** No command made a backup, and a copy of a running cluster was torn ([W57](w57-a-torn-copy.md)). Groups depend on each other in both directions, so no order of copying is enough.
+**Problem.** No command made a backup, and a copy of a running cluster was torn ([W57](bugs/w57-a-torn-copy.md)). Groups depend on each other in both directions, so no order of copying is enough.
 A verdict rests on journals' events, so journals must be the later copy. But a checkpoint or a store drops an instance once the log has its verdict, so those must be the earlier.
 A partition holds grants of the control log, which in turn remembers how far the partition had come.
 

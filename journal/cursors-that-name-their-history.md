@@ -27,7 +27,7 @@ cut the stream. Over a slow link a client would have reconnected for ever. So th
 
 **What it cannot do.** It cannot say whether an unknown id is from another cluster or from an undone history, so the message names both. Nor can it
 name the place where the histories part, since the restored log has never heard of the undone one. A virtual machine that is restored with its
-memory keeps its leader and its id. For that reason the id has since become [a hash after all](u10-one-leader-two-histories.md).
+memory keeps its leader and its id. For that reason the id has since become [a hash after all](bugs/u10-one-leader-two-histories.md).
 
 `obligo alert` pages and stops rather than reading from the start: that would page again for every rule that was ever broken, and would overwrite
 a good cursor file if the command had merely been given the wrong cluster.

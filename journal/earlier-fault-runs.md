@@ -263,18 +263,18 @@ These were made on 5 January 2027, each once, with a fresh seed and four cores o
 
 | run | what failed |
 | --- | --- |
-| `busy-restart` | after its failovers, the busy node [refused its ledger for want of room for its states](h27-a-node-had-no-room-for-its-states-past.md), and had not caught up 120 s later. This has since been fixed |
+| `busy-restart` | after its failovers, the busy node [refused its ledger for want of room for its states](bugs/h27-a-node-had-no-room-for-its-states-past.md), and had not caught up 120 s later. This has since been fixed |
 | `relapse`, `hubs`, `disk`, `amend-rivals` | just after the cold start and before any fault, verdicts took up to 7.6, 6.9, 5.8 and 9.9 s, where 5 are allowed. All were in time after every fault (P8) |
 | `crash` | after everything was killed, one node's verdicts took up to 6.9 s. It was the only node whose lead was handed back while it caught up (P8) |
 | `storm` | verdicts took up to 11.6 s after the cold start, and 8.8 s after the storm, with 11 processes (P8) |
 | `calm --timed --nodes 5 --rate 200 --lean --crowded`, which is in no suite | 22 of 5,307 verdicts took up to 0.89 s in the first 2.2 s, and one took 523 ms at 8 s (P8) |
 
-Leads are no longer handed back so early. [Run again](p8-five-epochs.md#a-lead-that-was-handed-back-too-early-fixed), most of these seeds held, but `storm`, `amend-rivals` and `calm --timed` were still late.
+Leads are no longer handed back so early. [Run again](bugs/p8-five-epochs.md#a-lead-that-was-handed-back-too-early-fixed), most of these seeds held, but `storm`, `amend-rivals` and `calm --timed` were still late.
 The cores were at least 93% busy whenever verdicts were late. In each cold start that took over 5 s, a lead was handed back to its first seat in the first seconds of the load.
 Cold starts do not seem to have become slower: with the load of `partition`, in turns, three took 1.7, 1.5 and 4.9 s at 4bc91d4, and three took 2.6, 1.0 and 1.1 s at 6b7bc85. Only the slowest of each three had a hand-back.
 
 In `replace-running` the old machine and its successor never both answered. That also held at 3b39bf1, by hand, when one seat of the log kept the old file and still heard the old machine.
-In `links`, verdicts that needed the lost link took up to 3.7 s. `log-outage` held narrowly, with 4.99 s. With local journals and seed 5151 it [was late](w5-replaced-machine-wakes-up.md).
+In `links`, verdicts that needed the lost link took up to 3.7 s. `log-outage` held narrowly, with 4.99 s. With local journals and seed 5151 it [was late](bugs/w5-replaced-machine-wakes-up.md).
 
 ### Before those
 
@@ -315,7 +315,7 @@ Four earlier runs with that load took 2.5 to 4.5 s there. No verdict was wrong o
 
 [The chores](../faultcheck/README.md#chores) held at 5383b3e. Two failed at first, and the checks were wrong: `retire` sealed an epoch that it took for a gap, and `watch` forbade writes to the verdict log, where the promise is of journals.
 Someone else has reviewed both corrections, and found them as strict as their promises. `watch` had left out `./obligo alert`, `explain` and `find`. It now has them, and held.
-The journal has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md), and those of H1 to H5 with heaps of 3 GiB.
+The journal has the runs of [six irregular workloads under overload](bugs/u2-verdicts-owed-at-full-size.md), and those of H1 to H5 with heaps of 3 GiB.
 
 ### What faults cost then
 
@@ -351,7 +351,7 @@ They had 17,491,756 events and 11,861,684 instances, and 32 held. Those in bold 
 
 | run | what failed | now |
 | --- | --- | --- |
-| `long-deadlines`, twice | a backlog drained ever more slowly, and after everything was killed its verdicts took up to 11.6 and 7.5 s, where 5 are allowed. The cores were not full | [fixed](p21-a-backlog-that-was-draining-took-turns.md) (P21). A fresh seed held at a2ff721 |
+| `long-deadlines`, twice | a backlog drained ever more slowly, and after everything was killed its verdicts took up to 11.6 and 7.5 s, where 5 are allowed. The cores were not full | [fixed](bugs/p21-a-backlog-that-was-draining-took-turns.md) (P21). A fresh seed held at a2ff721 |
 | `silent-ledger` | likewise, up to 5.4 s | the same seed held with that fix |
 | `storm` | verdicts took up to 6.0 s after the cold start, and 9.3 s after the storm, with 11 processes on full cores | open (P8) |
 | `hubs` | after leaders were killed, 190 verdicts of one node took up to 6.2 s. Its lead had just been handed back, and the cores were 98% busy | open (P8) |
@@ -361,7 +361,7 @@ The two timed runs are in no suite. Both had `--rate 200 --lean --crowded`. The 
 [The chores](../faultcheck/README.md#chores) held at e01fa7e, and so did 600 simulated runs from seed 218629831 at e5af533.
 
 The rest of the suite was not run again, and nothing was run on separate machines. No scenario puts a partition back with its memory.
-The journal also has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md).
+The journal also has the runs of [six irregular workloads under overload](bugs/u2-verdicts-owed-at-full-size.md).
 
 ### What faults cost in those runs
 
@@ -397,7 +397,7 @@ A second judge, written from the contract alone and not kept in the project, the
 | run | what failed | now |
 | --- | --- | --- |
 | `calm --timed --bursts 8000` | 178,743 of 189,458 verdicts missed five epochs, and came up to 5.3 s after their proof was sent. The cores were 98 to 100% busy | open (P8) |
-| `lulls-random`, `storm-halts`, `jabs-far-sites`, by the second judge | 14 reasons, such as `primary at r1 +0, r2 +0, r0 +0`, named a node at which the state was not on. The verdicts were right | fixed ([W27](w27-a-reason-named-a-state-that-was-off.md)) |
+| `lulls-random`, `storm-halts`, `jabs-far-sites`, by the second judge | 14 reasons, such as `primary at r1 +0, r2 +0, r0 +0`, named a node at which the state was not on. The verdicts were right | fixed ([W27](bugs/w27-a-reason-named-a-state-that-was-off.md)) |
 
 [The chores](../faultcheck/README.md#chores) held too, and so did 500 simulated runs from seed 168713.
 The cases that first showed W1 to W3, W5 to W10, W12 to W17, W19, H9 to H11, H13, H17, H18, X1 to X6, P1 and P5 were repeated by hand, and passed. That of P6 still fails.
@@ -499,7 +499,7 @@ With the second, f3b74da and 9f2ddbb ran side by side, twice. Once warm, the cor
 [The chores](../faultcheck/README.md#chores) held at 9f2ddbb. Another 32 runs of the suite last held [at f3b74da](#at-f3b74da-6-january-2027), as did the simulator.
 Not made at any of these commits were `absence`, `quick`, `jabs-routers`, `storm-random`, and 34 runs of `hurried`.
 Nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
-The journal has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md).
+The journal has the runs of [six irregular workloads under overload](bugs/u2-verdicts-owed-at-full-size.md).
 
 ## From aa824d61 to eca768ac, 8 January 2027
 

@@ -21,7 +21,7 @@ stopping would kill all three replicas after every restart. If this build reads 
 | an entry that confirms each rejection | catches failures only. A record can also be read without a failure, to other verdicts |
 | **the leader's running checksum of its verdicts and rejections, in each later command** | chosen. It costs about 8 bytes a command and one CRC of each block |
 
-The last verdicts before a pause would have no later command, so the leader writes an empty one, and [serves them only after that](u10-one-leader-two-histories.md). We started a build with two
+The last verdicts before a pause would have no later command, so the leader writes an empty one, and [serves them only after that](bugs/u10-one-leader-two-histories.md). We started a build with two
 of the coder's constants changed, and no new version, on a real cluster's data. The log's replicas stopped at entry 12 with status 2 and served
 nothing. The first build then served the same 96 verdicts at the same cursors.
 

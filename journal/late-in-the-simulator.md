@@ -14,10 +14,10 @@ For the last we first held back every obligation that was due by the node's know
 The present three cost nothing at 100 nodes: `ads` takes 15.948 bytes an event in 16,648 packets a second, and `orders` 11.440 in 20,896, both as before.
 Afterwards 600 fresh seeds each of `healthy` and `changing_healthy` held, and 1,150 of the modes with faults.
 
-**Still late then,** and [since mended](p7-restate-taken-for-fresh-news.md). In seed 2800 of `changing_healthy` the first epoch's verdicts take 507 ms. The change comes as the ledgers begin, so the partition counts as idle and names a limit
+**Still late then,** and [since mended](bugs/p7-restate-taken-for-fresh-news.md). In seed 2800 of `changing_healthy` the first epoch's verdicts take 507 ms. The change comes as the ledgers begin, so the partition counts as idle and names a limit
 with no margin. Owners are past that when they hear of it, and start again.
 
-**The audit does not know one exception.** In seed 1312 an instance of a costly rule becomes undecided when the rule is changed, as [changing rules](../docs/changing-rules.md) then said. That was a [defect](w4-a-change-of-rules-gave-up-instances.md).
+**The audit does not know one exception.** In seed 1312 an instance of a costly rule becomes undecided when the rule is changed, as [changing rules](../docs/changing-rules.md) then said. That was a [defect](bugs/w4-a-change-of-rules-gave-up-instances.md).
 The audit calls that wrong. We left it so, since an audit that excused the reason would believe any monitor that gave it.
 
 ## A review of the routers' threads

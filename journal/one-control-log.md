@@ -4,7 +4,7 @@
 the others every second, and one absent partition stopped every verdict within four seconds (P22). A declaration could be undone, so nodes held a lease on it (P30).
 Mending a partition that had gone back needed journals that might be trimmed (W39, H44, W48).
 
-Grants have since become [short, and are no longer given back](u10-grants-that-hold-in-a-copy.md).
+Grants have since become [short, and are no longer given back](bugs/u10-grants-that-hold-in-a-copy.md).
 
 **Choice.** One Raft group holds the versions and grants epochs. A log that has gone back halts, and is not mended. [docs/control-log.md](../docs/control-log.md) has the protocol.
 The options below were weighed, not built, unless a figure or a failure is given.

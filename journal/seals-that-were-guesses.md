@@ -1,6 +1,6 @@
 # Seals that were guesses
 
-**Problem.** [Plain events over HTTP](events-over-http.md) left five ways in which a source sealed an epoch that it knew too little about, and [W56](w56-ledgers-clocks.md) left clocks unchecked.
+**Problem.** [Plain events over HTTP](events-over-http.md) left five ways in which a source sealed an epoch that it knew too little about, and [W56](bugs/w56-ledgers-clocks.md) left clocks unchecked.
 The options were weighed by reasoning, and only the chosen ones were built. Each has a test in `SealsAreNoGuessesTest` or `LiveSourceTest`, which failed with its fix taken out.
 
 | guess | chosen | not chosen |

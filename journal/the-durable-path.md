@@ -38,7 +38,7 @@ Each column is **one run**, on three cores of a machine that was overloaded, and
 | bytes between nodes for a hold | 41 | 41 | 30, with newer codes. The lasting obligation is a key of 12 and a tag of about 5 | |
 
 - Disk meets the goal of 100 bytes. 100 million holds were not run, for want of disk and time.
-- The heap would not have met its goal: the pending set took 4 bytes for a hold, so 400 MB at the owner. [The log's shelf](h66-old-pending-epochs.md#the-shelf) has ended that, and most of the next cost.
+- The heap would not have met its goal: the pending set took 4 bytes for a hold, so 400 MB at the owner. [The log's shelf](bugs/h66-old-pending-epochs.md#the-shelf) has ended that, and most of the next cost.
 - A capture is 4 to 9 times its floor. In the first run a third was the settler's seek, a seventh the owner's get, and most of the rest the pending set: one verdict expands, sweeps and packs its whole epoch, at both ends.
 - An event that matches nothing misses the goal of 1.3 times. The likely cause is the 1% that pass the filter and cost a seek. That was not profiled.
 - The first failover of an owner took 10 s at 2 million holds. Recovery looked for each next epoch from the start.

@@ -20,7 +20,7 @@ public final class FirstEpochOption {
   /**
    * Decides the first instances that look back or read a state, which are otherwise undecided. It
    * is off because those verdicts are false if the watched system ran before the first epoch
-   * (journal/w54-the-time-before-the-first-epoch.md). Turn it on if the system starts with the
+   * (journal/bugs/w54-the-time-before-the-first-epoch.md). Turn it on if the system starts with the
    * cluster.
    */
   @Option(

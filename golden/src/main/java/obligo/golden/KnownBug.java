@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's id, which its file in {@code journal/} names too. */
+  /** The bug's id, which its file in {@code journal/bugs/} names too. */
   String value();
 
   /** Turns the failure into a skip. */

@@ -29,8 +29,8 @@ public final class MachineCommand implements Subcommand {
 
   /**
    * Brings a dead replica back with no operator. That gain was not measured, and has no journal
-   * entry; what one that stays dead risks is in journal/p6-one-dead-and-one-restart.md. It is off
-   * so that an operator or a test can end a process and have it stay down. Turn it on in
+   * entry; what one that stays dead risks is in journal/bugs/p6-one-dead-and-one-restart.md. It is
+   * off so that an operator or a test can end a process and have it stay down. Turn it on in
    * production.
    */
   @Option(names = "--restart", description = "Start a process again when it ends.")

@@ -61,8 +61,9 @@ public final class PlaceCommand implements Subcommand {
   List<String> witnesses = new ArrayList<>();
 
   /**
-   * Saves a machine in a third site (journal/w52-a-lost-site.md). It is off because the loss of one
-   * site then stops the log, and can lose verdicts. Turn it on only if there is no third site.
+   * Saves a machine in a third site (journal/bugs/w52-a-lost-site.md). It is off because the loss
+   * of one site then stops the log, and can lose verdicts. Turn it on only if there is no third
+   * site.
    */
   @Option(
       names = "--allow-two-sites",

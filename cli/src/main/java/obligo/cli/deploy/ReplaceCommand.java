@@ -37,9 +37,10 @@ public final class ReplaceCommand implements Subcommand {
   String host = "";
 
   /**
-   * Lets a group go on that waits for the lost replica (journal/p6-one-dead-and-one-restart.md).
-   * The time that it saves was not measured. It is off because it can lose saved events. Turn it on
-   * only if a group is halted, and the others' disks are known to be sound.
+   * Lets a group go on that waits for the lost replica
+   * (journal/bugs/p6-one-dead-and-one-restart.md). The time that it saves was not measured. It is
+   * off because it can lose saved events. Turn it on only if a group is halted, and the others'
+   * disks are known to be sound.
    */
   @Option(
       names = "--give-up",

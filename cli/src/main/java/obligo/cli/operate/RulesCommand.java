@@ -95,10 +95,11 @@ public final class RulesCommand implements Subcommand {
     boolean allowLateStart;
 
     /**
-     * Frees the room and time that a rule's open instances take (journal/p3-removing-a-rule-did-
-     * not-free-its-node.md), a gain that was not measured. It is off because verdicts that the
-     * events could prove are then lost (journal/w4-a-change-of-rules-gave-up-instances.md). Turn it
-     * on when status or a refusal names the rule, and its verdicts can be spared.
+     * Frees the room and time that a rule's open instances take
+     * (journal/bugs/p3-removing-a-rule-did-not-free-its-node.md), a gain that was not measured. It
+     * is off because verdicts that the events could prove are then lost
+     * (journal/bugs/w4-a-change-of-rules-gave-up-instances.md). Turn it on when status or a refusal
+     * names the rule, and its verdicts can be spared.
      */
     @Option(
         names = "--abandon",

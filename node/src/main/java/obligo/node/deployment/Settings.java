@@ -19,7 +19,7 @@ import obligo.transport.Address;
  *     batch sent again can be compared with it
  * @param verdictRetentionMib how much of each partition's verdicts is kept. A new cluster gets
  *     {@link #HALF_THE_DISK}. With 0, or in a file that leaves it out, everything is kept until the
- *     disk is full (journal/p54-the-log-filled-its-disk.md)
+ *     disk is full (journal/bugs/p54-the-log-filled-its-disk.md)
  * @param verdictRetentionDays verdicts that were logged longer ago are deleted, even if there is
  *     room. With 0 none is, since only an operator knows how long they are needed
  * @param undeclaredTypes whether events of undeclared types pass as payload. That spares a ledger

@@ -14,5 +14,5 @@ The default bound is 25 ms. With epochs of 100 ms, a quarter of evenly spread ca
 The wait is outside the ledger's lock, or it would move other threads' events, as in W46. It is timed once an epoch by the monotonic clock, or a clock that was set back would make every call wait.
 
 **Leaps.** A pause and a leap look alike on the wall clock, but only a pause moves the monotonic one. A lead of over 10 s halts the ledger. A smaller limit would halt it on an ordinary correction.
-The halt ends when the clock is set back. A final failure would invite a restart, and `start` has nothing to hold the clock against. It has since been given [its node's](seals-that-were-guesses.md).
+The halt ends when the clock is set back. A final failure would invite a restart, and `start` has nothing to hold the clock against. It has since been given [its node's](../seals-that-were-guesses.md).
 A suspended machine looks like a leap, and its ledger must be started again.

@@ -19,4 +19,4 @@ from the journals when the instance was decided, and searches the log there. It 
 would not bound that search, since a chunk may hold verdicts of any earlier epoch. It would take an entry for each instance.
 `LogSearchTest.aVerdictThatWasLoggedLongAfterItWasDecidedIsFound` shows it, and is expected to fail.
 
-[An index](an-index-of-the-log.md) has since replaced this search.
+[An index](../an-index-of-the-log.md) has since replaced this search.

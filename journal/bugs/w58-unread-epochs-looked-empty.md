@@ -14,4 +14,4 @@ The replay knew those epochs as unknown, but the answer had only a watermark and
 
 A scan is bounded by time, so in a long log it may stop before an old verdict. It then says where, and `--from` bisects to any part. How far two seconds reach was not measured.
 
-[An index](an-index-of-the-log.md) has since replaced this search.
+[An index](../an-index-of-the-log.md) has since replaced this search.

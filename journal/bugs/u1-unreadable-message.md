@@ -3,7 +3,7 @@
 Found by the review of `79f4c43`.
 
 **How it showed.** A message that its receiver could not decode once lost verdicts with no fault
-([recovering-from-overload.md](recovering-from-overload.md)). That defect of the coder was mended, but any other would have done the same.
+([recovering-from-overload.md](../recovering-from-overload.md)). That defect of the coder was mended, but any other would have done the same.
 
 **Cause.** Later messages are coded against earlier ones, so the receiver rightly read no more of that stream. Only a restart of either monitor began a new
 one, and nothing restarted them.

@@ -30,4 +30,4 @@ A larger quorum only makes S larger. For grants, S is the control log's machines
 
 Likewise, if every process stops before any outside the log has heard of a commit, and the log's disks go back to before it, all disks are as if the stop had come a moment sooner. Only a reader knows better, and its cursor is refused.
 
-[promises.md](../docs/promises.md#what-is-assumed) states these as assumptions. No test puts back a control log with its memory on real machines: `ControlServerTest` and `RollCallTest` check the two halves.
+[promises.md](../../docs/promises.md#what-is-assumed) states these as assumptions. No test puts back a control log with its memory on real machines: `ControlServerTest` and `RollCallTest` check the two halves.

@@ -25,7 +25,7 @@ The log packs whatever it has compacted. The old core's owners hold on to their 
 ## The shelf
 
 Pages still cost 4 bytes for each hold at both ends. At 30 million a new owner fetched 120 MB, and one verdict for an old hold expanded, swept and packed its whole epoch twice.
-[verdict-records.md](../docs/verdict-records.md#the-shelf) says what was built. The options below were weighed on paper, and only the chosen ones were built.
+[verdict-records.md](../../docs/verdict-records.md#the-shelf) says what was built. The options below were weighed on paper, and only the chosen ones were built.
 
 | question | chosen | left, and why |
 | --- | --- | --- |
@@ -53,7 +53,7 @@ Each column is **one run**, without surefire's limit on the compiler, on three c
 
 The difference in CPU between the columns is small, and may be noise. A restart probably spends its time on the up to a million verdicts that 2 MiB of log can hold. That was not profiled.
 
-`OpenHoldsBenchmark` at 30 million holds, one run with 1 GiB, against the last column in [the durable path](the-durable-path.md). Its log keeps the shelf's files in the heap. Its owner had nothing young when it failed.
+`OpenHoldsBenchmark` at 30 million holds, one run with 1 GiB, against the last column in [the durable path](../the-durable-path.md). Its log keeps the shelf's files in the heap. Its owner had nothing young when it failed.
 
 | | before | with the shelf |
 | --- | --- | --- |

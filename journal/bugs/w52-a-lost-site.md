@@ -7,7 +7,7 @@ partition and the site's journals took themselves for new. In one run, 197,871 v
 
 ## Placement
 
-Each partition now has its leader's seat in its own site, and the others in two more. [Another entry](losing-a-site.md) has what that costs.
+Each partition now has its leader's seat in its own site, and the others in two more. [Another entry](../losing-a-site.md) has what that costs.
 Giving each seat to the least loaded process failed at first: with four equal sites, the last partitions found idle processes only in their own site, and four processes got two replicas. Ties now go to the next sites in a ring.
 Journals stay in their site, since every acknowledgement would otherwise wait for another.
 
@@ -53,4 +53,4 @@ That held in one run with ledgers that sent everything again, and in one with le
 
 ## Still open
 
-Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, until [their loss is accepted](../docs/control-log.md#accepting-a-loss).
+Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, until [their loss is accepted](../../docs/control-log.md#accepting-a-loss).

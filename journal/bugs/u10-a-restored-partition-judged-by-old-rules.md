@@ -1,6 +1,6 @@
 # U10: a partition that was put back with its memory judged by old rules
 
-Found by the review of `79f4c43`. [The control log](one-control-log.md) has since replaced the fix below, and the case is open again.
+Found by the review of `79f4c43`. [The control log](../one-control-log.md) has since replaced the fix below, and the case is open again.
 
 **How it showed.** A partition was copied, the rules were changed, and the copy was put back with the memory of its machines. Its hub's rules of `on epoch`, and the nodes
 that were put back with it, were then judged by the old rules in epochs of the new. [The earlier fixes](u10-one-leader-two-histories.md) all waited for a sign of the restore, and these owners give none.

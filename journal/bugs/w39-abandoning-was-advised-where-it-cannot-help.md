@@ -14,7 +14,7 @@ A node can still have both troubles, and meet the one that abandoning mends befo
 
 A node at which no version triggers a rule in the dropped epochs now declares them as empty, and goes on. The owners that read those epochs then offer abandoning, as in H44.
 That drops no instance, since it is the very record that the node would write if it still had the events. A partition that has lost a version takes no such record: it gets the version back
-before it grants the lease, and its [horizon](one-control-log.md) holds back records until all partitions agree. The node then sees the rule, and stops.
+before it grants the lease, and its [horizon](../one-control-log.md) holds back records until all partitions agree. The node then sees the rule, and stops.
 
 **Why it stays.** For a node that triggers a rule, the lost events alone said how many instances there were. To go on would drop them with no verdict, not even `undecided`.
 
