@@ -32,3 +32,8 @@ At `9527d58` the old core kept up with the same workload in 85 cores, on another
 - The log's processes shared their machines with up to ten nodes. A machine may have been full.
 
 The processes' own logs, and each machine's load and free memory, were not kept. Keep them next time, give the log its own machines, and run both cores.
+
+## The second question
+
+**What stalls, and does it on the old core too?** Forty nodes on one machine do not stall, and a hub's work grows with the number of nodes, so it takes the same 40 machines.
+One run of each core at `718aee42` answers it, with the processes' logs, each machine's load, and a profile of a node and of a hub.
