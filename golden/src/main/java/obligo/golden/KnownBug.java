@@ -21,14 +21,18 @@ public @interface KnownBug {
   /** The bug's id, which its file in {@code journal/bugs/} names too. */
   String value();
 
+  /** "old" or "new" if only that core has the bug, so that the test must pass on the other. */
+  String core() default "";
+
   /** Turns the failure into a skip. */
   final class ExpectedFailure implements TestExecutionExceptionHandler {
     @Override
     public void handleTestExecutionException(ExtensionContext context, Throwable thrown)
         throws Throwable {
-      if (thrown instanceof AssertionError) {
-        String id = context.getRequiredTestMethod().getAnnotation(KnownBug.class).value();
-        Assumptions.abort("known bug " + id + ": " + thrown.getMessage());
+      KnownBug bug = context.getRequiredTestMethod().getAnnotation(KnownBug.class);
+      String core = System.getProperty("obligo.core", "old");
+      if (thrown instanceof AssertionError && (bug.core().isEmpty() || bug.core().equals(core))) {
+        Assumptions.abort("known bug " + bug.value() + ": " + thrown.getMessage());
       }
       throw thrown;
     }

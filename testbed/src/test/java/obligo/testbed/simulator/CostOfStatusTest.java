@@ -10,6 +10,8 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.MonitorStatus;
+import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,8 @@ class CostOfStatusTest {
   private static final int EVENTS = 2_000;
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void theInstancesThatWaitAreCountedWithoutAnObjectForEach() {
     var cluster =
         new SmallCluster(

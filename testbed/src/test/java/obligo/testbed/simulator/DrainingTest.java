@@ -5,6 +5,8 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,8 @@ class DrainingTest {
       "rule long on r: req at a expect eventually[0,864000] ack(k == r.k) at s";
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void aBacklogThatFlowsThroughAFullPeerKeepsUpWithItsAnswers() {
     var cluster = new SmallCluster(List.of("a", "s"), RULE, withShortSteps(64), 50);
     cluster.failOver(S, withShortSteps(16));

@@ -13,6 +13,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -55,17 +56,23 @@ class FailoverTest {
   private boolean isTGone;
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
     failOver(A);
   }
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void norDoesItsSettlers() {
     failOver(S);
   }
 
   /** Its successor has had no watermark yet when it first looks for nodes that are far behind. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void norDoesAnOwnersWhoseSettlerIsSlowToAnswerAtFirst() {
     settlersPauseMs = 700;
     failOver(A);
@@ -80,6 +87,8 @@ class FailoverTest {
 
   /** The holds are over four times the room. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns() {
     successorsHeapBytes = 32L << 20;
     capturesJudgedInMs = 150_000;
@@ -88,6 +97,8 @@ class FailoverTest {
 
   /** With node t alive, they take 35 s. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother() {
     VirtualCluster cluster =
         start(

@@ -15,6 +15,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -78,6 +79,8 @@ class HubRecoveryTest {
 
   /** A stand-in goes by this to keep its lead. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre() {
     start("always[0,5] not recall", Tuning.DEFAULT, 3L << 30);
     run(50);
@@ -93,6 +96,8 @@ class HubRecoveryTest {
 
   /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;
     start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
+import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -48,6 +50,8 @@ class LogHeapTest {
   }
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void anOwnerSaysThatTheLogIsFullAndAbandoningMakesRoom() {
     String prompt = "rule prompt on r: req at a expect not ack(k == r.k) at here\n";
     var cluster =
@@ -125,6 +129,8 @@ class LogHeapTest {
   }
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void rulesOfOnEpochWhoseMatchesDoNotFitTakeTurns() {
     long heap = 4 << 20;
     var cluster =

@@ -13,6 +13,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
+import obligo.golden.OnBothCores;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -52,6 +53,8 @@ class OldVersionsTest {
   }
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void aChangeOfOneRuleKeepsNoPlanOfTheOthers() throws Exception {
     runAlone(Case.ONE_RULE_CHANGES);
   }

@@ -14,6 +14,8 @@ import obligo.backtest.MemoryPartition;
 import obligo.control.Proposal;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
@@ -383,6 +385,8 @@ class RestoreTest {
     "0, true, 0",
     "1, true, 0"
   })
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory, int epochsSince) {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
@@ -607,6 +611,8 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 100})
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void allPartitionsWithARetiredNodesInstanceOpenThatHeldNoJournalBack(int ageAtTheClose) {
     String rule =
         "rule kept on s: sale(id == 40) at t1 expect always[0,5000] not refund(id == s.id) at bank";

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
+import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -95,6 +96,8 @@ class SlicedEpochTest {
 
   /** Those with a deadline wait for s, and are too many for a whole slice to join them. */
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline() {
     var cluster =
         new SmallCluster(

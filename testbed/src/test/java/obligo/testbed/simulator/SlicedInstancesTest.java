@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
+import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -30,6 +32,8 @@ class SlicedInstancesTest {
   private static final int GAP = 100;
 
   @Test
+  @OnBothCores
+  @KnownBug(value = "ported tests", core = "new")
   void anOwnerStaysWithinItsHeapWhileItCountsTheNodesOfALongPast() {
     SmallCluster cluster =
         afterADensePast(
