@@ -96,7 +96,12 @@ An epoch that an HTTP source had open at the backup is sealed again with other e
 | write every verdict again that differs | no: each met instance that the gap covers would come twice |
 | **compare triggers; and where a met verdict leaves none to compare, ask the source whether it sealed that epoch again** | built. An instance takes 64 bytes, up from 22. `InstancesTest` has the cases |
 
-Two events with equal fields in one such epoch count as one, if the topic had the verdict of only one.
+That first left out any verdict whose trigger the topic had in that epoch, at whatever index. So two events with equal fields counted as one, and the topic never got the second's verdict.
+
+| way | verdict |
+| --- | --- |
+| count equal triggers, and let each old verdict stand for one new one | no: the counts would have to be saved with every cursor. And an event that was lost for good would still stand for an equal one that came later, whose index the topic then lacks |
+| **leave a verdict out only if the index is the same too** | built. It stores nothing new, and one old verdict can stand for only one new one. The price is a repeat: an event that moved has a verdict under each of its indexes |
 
 ## Still open
 

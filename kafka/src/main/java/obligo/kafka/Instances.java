@@ -1,7 +1,5 @@
 package obligo.kafka;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -18,7 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The instances whose verdicts a topic got before a restore, in limited room. A restore can give an
- * event's index to another, so they are known by their triggers too. Met verdicts have none.
+ * event's index to another, so they are known by their triggers too. Met verdicts have none. A
+ * trigger alone never names one, since two events can be equal.
  */
 final class Instances {
   private static final int BYTES_OF_AN_INSTANCE = 64;
@@ -56,11 +55,20 @@ final class Instances {
     private long numberInGroup() {
       return epoch << Integer.SIZE | index;
     }
+
+    private long numberAndDigest() {
+      return numberInGroup() ^ digest;
+    }
   }
 
   private record Group(String rule, @Nullable String node, long era) {}
 
-  private record Members(Long2LongMap digestsByNumber, LongSet digests) {}
+  /** The numbers of those that were met and of those that were not, with the latter's triggers. */
+  private record Members(LongSet met, LongSet notMet, LongSet numbersAndDigests) {
+    Members() {
+      this(new LongOpenHashSet(1), new LongOpenHashSet(1), new LongOpenHashSet(1));
+    }
+  }
 
   private final Map<Group, Members> groups = new HashMap<>();
   private final long roomBytes;
@@ -79,15 +87,13 @@ final class Instances {
           "the topic has over %d verdicts from after a backup that was restored, and the connector needs a larger heap to leave them out"
               .formatted(size));
     }
-    Members group =
-        groups.computeIfAbsent(
-            instance.group(),
-            _ -> new Members(new Long2LongOpenHashMap(1), new LongOpenHashSet(1)));
-    boolean isNew = !group.digestsByNumber.containsKey(instance.numberInGroup());
-    isNew |=
-        group.digestsByNumber.put(instance.numberInGroup(), instance.digest) != instance.digest;
-    if (instance.digest != NO_TRIGGER) {
-      group.digests.add(instance.digest);
+    Members group = groups.computeIfAbsent(instance.group(), _ -> new Members());
+    boolean isNew;
+    if (instance.digest == NO_TRIGGER) {
+      isNew = group.met.add(instance.numberInGroup());
+    } else {
+      group.notMet.add(instance.numberInGroup());
+      isNew = group.numbersAndDigests.add(instance.numberAndDigest());
     }
     size += isNew ? 1 : 0;
     return isNew;
@@ -107,19 +113,16 @@ final class Instances {
     if (group == null) {
       return false;
     }
-    boolean hasItsIndex = group.digestsByNumber.containsKey(instance.numberInGroup());
-    if (group.digests.contains(instance.digest)) {
-      return hasItsIndex || mayHaveMoved(verdict);
-    } else if (!hasItsIndex) {
-      return false;
+    boolean isMet = instance.digest == NO_TRIGGER;
+    boolean wasMet = group.met.contains(instance.numberInGroup());
+    if (isMet ? wasMet : group.numbersAndDigests.contains(instance.numberAndDigest())) {
+      return true;
     }
-    boolean hadATrigger = group.digestsByNumber.get(instance.numberInGroup()) != NO_TRIGGER;
-    if (hadATrigger == (instance.digest != NO_TRIGGER)) {
-      // Two triggers differ, or there are none to tell the verdicts apart.
-      return !hadATrigger;
-    }
-    // One of the two is met. A gap can make that undecided, but only other events make it broken.
-    return !verdict.required("verdict").asString().equals("broken") && !mayHaveMoved(verdict);
+    boolean isOneMet = isMet ? group.notMet.contains(instance.numberInGroup()) : wasMet;
+    // A gap can make a met instance undecided, but only other events make it broken.
+    return isOneMet
+        && !verdict.required("verdict").asString().equals("broken")
+        && !mayHaveMoved(verdict);
   }
 
   private boolean mayHaveMoved(JsonNode verdict) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An epoch is a second. The source of node a has sealed those from 5 to 7 again. */
 class InstancesTest {
@@ -26,7 +28,7 @@ class InstancesTest {
     "5, 0 broken x, 0 undecided y, false",
     "5, 0 met, 0 undecided y, false",
     "5, 0 broken x, 0 met, false",
-    "5, 1 broken x, 0 undecided x, true",
+    "5, 1 broken x, 0 undecided x, false",
     "5, 0 broken x, 0 undecided x, true",
     "5, 0 met, 0 met, true",
     "4, 0 met, 0 undecided x, true",
@@ -39,6 +41,27 @@ class InstancesTest {
   void aVerdictIsLeftOutOnlyIfItsEventHadOne(long epoch, String old, String now, boolean leftOut) {
     written.add(Instances.Instance.of(line(epoch, old)));
     assertThat(written.hasThatOf(line(epoch, now))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest(name = "in epoch {0}")
+  @ValueSource(longs = {4, 5})
+  void oneVerdictDoesNotStandForTwoEqualEvents(long epoch) {
+    written.add(Instances.Instance.of(line(epoch, "0 broken x")));
+    written.add(Instances.Instance.of(line(epoch, "1 broken y")));
+
+    assertThat(List.of("0 broken x", "1 broken x", "2 broken x"))
+        .filteredOn(now -> written.hasThatOf(line(epoch, now)))
+        .containsExactly("0 broken x");
+  }
+
+  @Test
+  void anIndexKeepsAllItsEventsOverSeveralRestores() {
+    List<String> old = List.of("0 met", "0 broken x", "0 broken y");
+    assertThat(old).allMatch(it -> written.add(Instances.Instance.of(line(5, it))));
+
+    assertThat(old).allMatch(it -> written.hasThatOf(line(5, it)));
+    assertThat(old).noneMatch(it -> written.add(Instances.Instance.of(line(5, it))));
+    assertThat(written.hasThatOf(line(5, "0 broken z"))).isFalse();
   }
 
   @Test
