@@ -21,6 +21,20 @@ It follows the furthest of the other ledgers through the usual throttle, so one 
 **A wrong model.** The first `site.pml` had one process that leads the partition, and held. But each seat has its own deployment file, and one with the old file can come to lead after the successor has begun. Its stand-in would declare a gap over acknowledged events.
 With two seats the model shows it. The successor now hears no lease until every seat has said that it stands in no more. The fault check had not found this, since its processes share one file.
 
+## A gap is logged before it is told
+
+A stand-in's gap was kept nowhere, yet its monitor told peers of it at once. If the successor took the lease before the record had committed, those epochs were open to the ledger again, and an instance had been `undecided` for a gap that never was.
+The model had checked only that no acknowledged event lies in a *logged* gap.
+
+| option | why or why not |
+| --- | --- |
+| hold back the stand-in's packets | those for its hub carry both the records and the answers |
+| stop the settler at the last logged epoch | the old core's owner declares nothing that its settler has not read |
+| each seat tells the successor how far it had got | a seat that restarts has forgotten |
+| **declare the epochs first, and grow the journal once that has committed** | chosen. Both cores already cope with a log that is ahead of the journal |
+
+It costs what needs a lost node one commit and up to 200 ms. `LostSiteTest` checks at every epoch that no stand-in has read further than it has logged.
+
 ## The gate
 
 The record must work when the control log is itself at the gate, so `lose-site` tells every process as well, and each keeps it on its disk. To the links a lost process is one that has been replaced, so it stops if it wakes.

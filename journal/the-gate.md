@@ -62,7 +62,7 @@ We guessed that a saga's query made every hold urgent. Marking only the sagas' o
 A node's record with no verdict waited half a second, which saved 0.12 to 0.16 bytes an event on a hot key. But the log is the witness of how far a journal had come.
 `LostSiteTest` then saw a lost node's successor begin at an epoch that its stand-in had already told a peer to be a gap. A commit of the store waited for that record too, which made a verdict late.
 
-Without the wait, a stand-in still answers its peers before the log has its epochs. If its successor takes the lease in between, an instance stays `undecided` although the ledger may yet send that epoch. The cure is to answer only for logged epochs.
+Without the wait, a stand-in still answers its peers before the log has its epochs. If its successor takes the lease in between, an instance stays `undecided` although the ledger may yet send that epoch. The cure is to answer only for logged epochs, which [was then built](losing-a-site.md#a-gap-is-logged-before-it-is-told).
 
 ## What the whole language found in the simulator
 

@@ -34,6 +34,7 @@ import obligo.protocol.Obligations;
 import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
+import obligo.verdicts.LoggedGap;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class NodeMonitor implements Monitor {
   private final int hub;
   private final SavedEpochs journal;
   private final VerdictProducer producer;
+  private final LoggedGap gap;
   private final Settler settler;
   private final UrgentQueries urgent = new UrgentQueries();
   private final Plans plans;
@@ -77,6 +79,7 @@ public final class NodeMonitor implements Monitor {
     this.durability = durability;
     hub = context.layout().hubOf(self);
     producer = context.newProducer();
+    gap = new LoggedGap(producer);
     schema = context.rulebook().firstSchema();
     var types = new AddedTypes(() -> schema);
     journal = new TranslatedEpochs(stored, types::numbered);
@@ -275,6 +278,11 @@ public final class NodeMonitor implements Monitor {
   /** The same, told at each step, with or without a lease. */
   public void reportKeyRoom(ProcessHeap heap, Consumer<KeyRoom> listener) {
     afterAStep = () -> listener.accept(keyRoomIn(heap));
+  }
+
+  /** For a stand-in: see {@link LoggedGap#extendTo}. */
+  public long logGapBefore(long end) {
+    return owner == null ? 0 : gap.extendTo(end, nowMs);
   }
 
   /** What is open, once it has its lease. */

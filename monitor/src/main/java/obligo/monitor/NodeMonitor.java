@@ -49,6 +49,7 @@ import obligo.monitor.time.FlushPolicy;
 import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
+import obligo.verdicts.LoggedGap;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
@@ -80,6 +81,7 @@ public final class NodeMonitor implements Monitor {
   private final FlushPolicy policy;
   private final Plans plans;
   private final VerdictProducer producer;
+  private final LoggedGap gap;
   private final Settler settler;
   private final SettledEpochs settled;
   private final LocalSource local;
@@ -120,6 +122,7 @@ public final class NodeMonitor implements Monitor {
     var types = new AddedTypes(() -> plans.rulebook().versions().getLast().ruleSet().schema());
     journal = new TranslatedEpochs(stored, types::numbered);
     producer = Reports.open(context);
+    gap = new LoggedGap(producer);
     settler = new Settler(self, journal, plans, tuning, budget, this::judge);
     settled = new SettledEpochs(journal, budget.bytesFor(HeapShare.SETTLED_EPOCHS));
     local = new LocalSource(settler, gaps, context.traffic()::lateMatch);
@@ -306,6 +309,16 @@ public final class NodeMonitor implements Monitor {
             evaluator.costlyRules(),
             /* knowsAllInstances= */ true,
             policy.nowMs());
+  }
+
+  /** For a stand-in: see {@link LoggedGap#extendTo}. */
+  public long logGapBefore(long end) {
+    if (owner == null) {
+      return 0;
+    }
+    long logged = gap.extendTo(end, policy.nowMs());
+    owner.passOverDeclaredEpochs();
+    return logged;
   }
 
   /** What is open, once it has recovered. */

@@ -16,6 +16,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.host.Depth;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -163,7 +164,20 @@ class LostSiteTest {
   /** Ends one more epoch, and sends the first again. */
   private HttpResponse<String> tradeAtC(LocalServers cluster) {
     save(cluster, "{'node':'c','epoch':%d}".formatted(++epoch));
+    assertThatStandInsReadOnlyWhatIsLogged(cluster);
     return cluster.postToLeader("{'node':'c','epoch':0,'events':[{'type':'ask','id':2}]}");
+  }
+
+  /** A successor would open any later epoch to the ledger, though peers took it for a gap. */
+  private static void assertThatStandInsReadOnlyWhatIsLogged(LocalServers cluster) {
+    for (String process : OTHERS) {
+      for (var replica : cluster.server(process).host().report(Depth.GLANCE).replicas()) {
+        var lead = replica.lead();
+        if (lead != null && WEST.contains(replica.name())) {
+          assertThat(lead.savedThrough()).isLessThanOrEqualTo(lead.loggedThrough());
+        }
+      }
+    }
   }
 
   private static int askAt(LocalServers cluster, String node, int at) {

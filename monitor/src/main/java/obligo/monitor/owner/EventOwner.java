@@ -211,6 +211,11 @@ public final class EventOwner {
     evaluator.sentSubformulas().forgetBefore(pending.next());
   }
 
+  /** Catches up with empty epochs that were declared for it. */
+  public void passOverDeclaredEpochs() {
+    evaluator.advanceTo(pending.next() - 1);
+  }
+
   /** The subformulas that it has sent for an event's instances. Empty if it does not know. */
   public Optional<List<SentSubformulas.Entry>> subformulasSent(long epoch, int index) {
     return epoch < pending.firstIncomplete()

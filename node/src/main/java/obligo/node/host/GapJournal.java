@@ -21,8 +21,7 @@ final class GapJournal implements SavedEpochs {
     return new Batch(from, offset, List.of(), Batch.End.GAP, through, false, false);
   }
 
-  /** Any thread may call it. */
-  synchronized void growTo(long end) {
+  void growTo(long end) {
     if (end > next) {
       next = end;
       inbox.wake();

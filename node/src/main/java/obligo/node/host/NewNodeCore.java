@@ -75,6 +75,11 @@ final class NewNodeCore implements NodeCore {
   }
 
   @Override
+  public long logGapBefore(long end) {
+    return running().map(monitor -> monitor.logGapBefore(end)).orElse(0L);
+  }
+
+  @Override
   public Travel travel(String rule, long epoch, int index) {
     return Travel.UNKNOWN;
   }

@@ -29,6 +29,9 @@ interface NodeCore {
   /** What is open, once it has recovered. For the monitor's own thread. */
   Optional<PendingInstances> pending();
 
+  /** See {@link obligo.verdicts.LoggedGap#extendTo}. For the monitor's own thread. */
+  long logGapBefore(long end);
+
   /** Where an instance's subformulas were sent. For the monitor's own thread. */
   Travel travel(String rule, long epoch, int index);
 

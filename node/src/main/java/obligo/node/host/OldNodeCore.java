@@ -60,6 +60,11 @@ final class OldNodeCore implements NodeCore {
   }
 
   @Override
+  public long logGapBefore(long end) {
+    return running().map(monitor -> monitor.logGapBefore(end)).orElse(0L);
+  }
+
+  @Override
   public Travel travel(String rule, long epoch, int index) {
     return running()
         .map(owner -> SentParts.of(owner, rule, epoch, index, replica.cluster::nameOf))

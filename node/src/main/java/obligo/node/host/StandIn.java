@@ -1,10 +1,10 @@
 package obligo.node.host;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import obligo.engine.Core;
-import obligo.engine.Standing;
 import obligo.engine.Tuning;
 import obligo.engine.heap.ProcessHeap;
 import obligo.engine.store.MemoryStateStore;
@@ -56,11 +56,14 @@ final class StandIn extends Replica {
 
   /** The other nodes have ended the epochs before this one, as monitors count. */
   void keepUpWith(long present) {
-    GapJournal gap = journal;
-    if (gap != null) {
-      long logged = core.standing().map(Standing::nextEpoch).orElse(0L);
-      gap.growTo(cluster.offset().external(Math.max(present, logged)));
-    }
+    var _ = monitors.ask(_ -> growTowards(present), PATIENCE);
+  }
+
+  /** Its monitor tells others of what it reads, so it reads only what the log has committed. */
+  private long growTowards(long present) {
+    long logged = core.logGapBefore(present);
+    Objects.requireNonNull(journal).growTo(cluster.offset().external(logged));
+    return logged;
   }
 
   /** Only the partition's leader may outrank the lease of the lost journal, or of a stand-in. */
