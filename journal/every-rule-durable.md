@@ -36,8 +36,14 @@ Seed 9174 of `changing` gave `undecided` for `met`. A keeper deleted a row that 
 If that match lay after the rule's last epoch, an earlier one at a slower member was never told. Keepers are now asked for every epoch, and an owner that folds a row keeps the earliest.
 The cause comes from reading the code, and not from a trace. The seed fails without that change, and holds with it.
 
+## A closed node
+
+Its last 300 epochs never came of age, so one open instance there held back all journals until its deadline. They are now copied 300 epochs' time after the close. Copying them at once would send the end of every `backtest` through the store.
+Its cursors also counted as owing its last epoch for ever. A first draft counted them as owing nothing, which on paper would have released the floor of a step that was not yet answered. They now count as those of a node at the last possible epoch.
+
 ## Not built
 
 - **Journals behind long look-backs.** The table of events would become the only copy, so a rule's start would have to know which indexes exist.
-- **`journal: local`.** The journals are the only second copy of such a store.
+  To trim just the journals that no look-back reads is no simpler. A change of rules logs one number for what all journals have kept, and a new rule that reads no further back starts at once, at any node. A number for each node is a new format level.
+- **`journal: local`.** The journals are the only second copy of such a store. Those that no open instance reads could go, but the cluster has one low watermark.
 - **A bitmap for `on epoch`** (H3, H56, P40), and running totals.

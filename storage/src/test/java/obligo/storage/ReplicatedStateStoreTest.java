@@ -177,6 +177,31 @@ class ReplicatedStateStoreTest {
     }
   }
 
+  /** A file in the folder's place fails the store's writes, as a full disk would. */
+  @Test
+  void aFullDiskRefusesEventsAndACommitWaitsUntilItCanBeWritten() throws Exception {
+    cluster = Journals.cluster(root, 1);
+    cluster.tuning = settings -> settings.withReserveBytes(Long.MAX_VALUE);
+    cluster.startAll();
+    StateStore store = open();
+    Files.createFile(storeAt(0));
+    var isSaved = new AtomicBoolean();
+
+    store.commit(changes(1, 8), () -> isSaved.set(true));
+
+    Cluster.await("it says why", () -> cluster.at(0).store().whyLacking().isPresent());
+    assertThat(monitorThread).isEmpty();
+    assertThat(cluster.at(0).append(List.of(Journals.epoch(0))).join())
+        .isInstanceOfSatisfying(
+            Outcome.Unavailable.class,
+            refusal -> assertThat(refusal.reason()).startsWith("the disk is nearly full"));
+
+    Files.delete(storeAt(0));
+    monitorThread.take().run();
+    assertThat(isSaved).isTrue();
+    assertThat(commitsIn(store)).isEqualTo(1);
+  }
+
   private void start(int seats) {
     cluster = Journals.cluster(root, seats).startAll();
   }

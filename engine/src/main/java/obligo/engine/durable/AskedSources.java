@@ -212,10 +212,18 @@ final class AskedSources {
   long firstOwedEpoch() {
     long first = Epochs.FOREVER;
     for (AskedSource asked : all()) {
-      long ofTheUnanswered = context.plans().firstReadFrom(asked.heard().firstIncomplete().epoch());
+      long ofTheUnanswered = firstReadFrom(asked.heard().firstIncomplete());
       first = Math.min(first, Math.min(ofTheUnanswered, asked.heard().firstOwedEpoch()));
     }
     return first;
+  }
+
+  /** Steps may still follow a closed node's last instance, so this is never {@code FOREVER}. */
+  private long firstReadFrom(InstanceId instance) {
+    long last = context.journal().next() - 1;
+    return context.journal().closed() && !instance.isBefore(StepOrder.afterInstancesOf(last))
+        ? Epochs.MAX
+        : context.plans().firstReadFrom(instance.epoch());
   }
 
   boolean haveAnsweredBefore(InstanceId end) {

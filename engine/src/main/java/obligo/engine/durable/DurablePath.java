@@ -54,6 +54,7 @@ public final class DurablePath implements Handover {
   private final Tables tables;
   private final VerdictProducer producer;
   private final PendingInstances pending;
+  private final long ageMs;
   private final long commitEveryMs;
   private final long handOverWithinMs;
   private final Intake intake;
@@ -74,6 +75,7 @@ public final class DurablePath implements Handover {
   private long lowWatermark;
   private long stampOfTheCut = NO_CUT;
   private long cutAtMs;
+  private long closedAtMs = Long.MAX_VALUE;
   private long nowMs;
   private long workDone;
 
@@ -84,6 +86,7 @@ public final class DurablePath implements Handover {
     this.producer = producer;
     tables = context.tables();
     pending = producer.pending();
+    ageMs = context.durability().ageEpochs() * epochMs;
     long commitEveryEpochs =
         Math.min(context.durability().ageEpochs(), MOST_EPOCHS_BETWEEN_COMMITS);
     commitEveryMs = Math.min(commitEveryEpochs * epochMs, MOST_MS_BETWEEN_COMMITS);
@@ -184,7 +187,7 @@ public final class DurablePath implements Handover {
     long settleAtMs = settler.step(ROWS_A_STEP, nowMs);
     boolean isLeft = false;
     intake.noteDeclared(pending.firstUndeclared(), nowMs);
-    long oldEnough = pending.firstUndeclared() - context.durability().ageEpochs();
+    long oldEnough = endOfTheOld();
     if (tables.hasRoom() && !producer.congested()) {
       int work = owner.step(ROWS_A_STEP);
       work += recopier.step(ROWS_A_STEP);
@@ -206,6 +209,13 @@ public final class DurablePath implements Handover {
         Math.min(handedOver, intake.nextChangeAfter(shelved.firstUnexamined())),
         epoch -> rule -> intake.takes(epoch, rule));
     return isLeft ? nowMs : dueMs;
+  }
+
+  /** A closed node has no later epochs, so its last instances come of age by the clock. */
+  private long endOfTheOld() {
+    closedAtMs = context.journal().closed() ? Math.min(closedAtMs, nowMs) : Long.MAX_VALUE;
+    boolean areAllOld = closedAtMs <= nowMs - ageMs;
+    return pending.firstUndeclared() - (areAllOld ? 0 : context.durability().ageEpochs());
   }
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */

@@ -23,13 +23,20 @@ import obligo.planner.QueryName;
 import obligo.protocol.KeyDigest;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link EventTable} up to date with the journal, and with the rules that need it. */
+/**
+ * Keeps the {@link EventTable} up to date with the journal, and with the rules that need it. It
+ * also files the epochs of an owner's backlog, each of whose batches would have them all scanned
+ * again.
+ */
 final class EventFiler {
   /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
   private static final long MOST_LAG_EPOCHS = 30;
 
   private static final int ROWS_A_SWEEP = 512;
   private static final int SWEPT_FOR_A_ROW = 2;
+
+  /** To file an epoch costs about as much as so many scans of it. */
+  private static final int SCANS_A_FILING = 8;
 
   /** Events are filed by an index, and kept whole only for queries that test or report them. */
   private record Filing(QueryName index, boolean keepsEvents) {
@@ -50,6 +57,17 @@ final class EventFiler {
   /** What a long look-back reads, and the last version of the rules with such a one. */
   private record Wanted(Filing filing, Index index, int version) {}
 
+  /** An index that no look-back wants, and that is filed only up to an epoch. */
+  private static final class Backlog {
+    final Wanted index;
+    long scannedEpochs;
+    long end;
+
+    Backlog(Wanted index) {
+      this.index = index;
+    }
+  }
+
   private final DurableContext context;
   private final EventTable table;
   private final JournalReader journal;
@@ -57,8 +75,12 @@ final class EventFiler {
   private final Names<Filing> names;
   private final Map<Filing, FiledIndex> filed = new HashMap<>();
   private final Map<Filing, Wanted> wanted = new LinkedHashMap<>();
+  private final Map<Filing, Backlog> backlogs = new LinkedHashMap<>();
   private @Nullable BatchBytes codec;
   private long owedToTheSweep;
+
+  /** The table was found empty, with all that was filed before this epoch. */
+  private long sweptBefore;
 
   EventFiler(DurableContext context, EventTable table) {
     this.context = context;
@@ -83,7 +105,25 @@ final class EventFiler {
 
   /** Whether there is nothing to file or to find. */
   boolean isIdle() {
-    return wanted.isEmpty();
+    return wanted.isEmpty() && filed.isEmpty();
+  }
+
+  boolean isForALookBack(Query.Events query) {
+    return wanted.containsKey(Filing.of(query));
+  }
+
+  /** Notes that the journal is about to be scanned for a query, from one epoch up to another. */
+  void noteScan(Query.Events query, long from, long end) {
+    Backlog backlog =
+        backlogs.computeIfAbsent(
+            Filing.of(query), filing -> new Backlog(new Wanted(filing, query.index(), 0)));
+    backlog.scannedEpochs += end - from;
+    long unfiled = end - Math.max(backlog.end, context.journal().first());
+    if (backlog.scannedEpochs >= SCANS_A_FILING * unfiled) {
+      backlog.scannedEpochs = 0;
+      backlog.end = context.journal().next();
+      var _ = stateOf(backlog.index);
+    }
   }
 
   @Nullable FiledIndex filed(Query.Events query) {
@@ -103,8 +143,8 @@ final class EventFiler {
   int step(int budget) {
     long end = context.journal().next() - Math.min(MOST_LAG_EPOCHS, longEpochs() / 2);
     int work = 0;
+    List<Wanted> indexes = inUse();
     if (context.journal().next() >= longEpochs()) {
-      List<Wanted> indexes = inUse();
       // Those that are furthest on go first, so that a new index holds up no other.
       indexes.sort((one, other) -> Long.compare(stateOf(other).next, stateOf(one).next));
       for (int i = 0, after; i < indexes.size(); i = after) {
@@ -115,10 +155,30 @@ final class EventFiler {
         work += file(indexes.subList(i, after), end, budget - work);
       }
     }
-    return work + sweep();
+    for (Backlog backlog : backlogs.values()) {
+      work += backlog.end == 0 ? 0 : file(List.of(backlog.index), backlog.end, budget - work);
+    }
+    return work + sweep() + (indexes.isEmpty() ? sweepTheLastRows() : 0);
   }
 
-  private long longEpochs() {
+  /** New rows earn the sweep its turns, so without this the last would stay for good. */
+  private int sweepTheLastRows() {
+    long end = 0;
+    for (FiledIndex index : filed.values()) {
+      end = Math.max(end, index.next);
+    }
+    if (end <= sweptBefore || end > context.journal().first() || !context.tables().hasRoom()) {
+      return 0;
+    }
+    boolean begins = table.beginsASweep();
+    owedToTheSweep += ROWS_A_SWEEP;
+    int read = sweep();
+    sweptBefore = begins && read == 0 ? end : sweptBefore;
+    return read;
+  }
+
+  /** A shorter window never has events filed. */
+  long longEpochs() {
     return 2 * context.durability().ageEpochs();
   }
 

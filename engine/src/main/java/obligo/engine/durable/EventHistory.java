@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.settler.Settler;
 import obligo.engine.store.Row;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -25,16 +27,19 @@ import obligo.protocol.Obligations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before a node's settler, and answers the distant past of long look-backs from the store.
- * The settler then takes the batch from there, so it need not read days of the journal. The store
- * is only an index of the journal: whatever it lacks, the settler still finds.
+ * Stands before a node's settler, and answers the distant past of long look-backs and backlogs from
+ * the store. The settler then takes the batch from there, so it need not read days of the journal.
+ * The store is only an index of the journal: whatever it lacks, the settler still finds.
  */
 final class EventHistory implements Answerer {
   /** Rows that the filter rules out cost about this much less than a read. */
   private static final int ROWS_A_UNIT = 16;
 
+  /** A backlog's batch that takes more has busy keys, which the settler answers bit by bit. */
+  private static final int MOST_WORK_FOR_A_BACKLOG = 1 << 16;
+
   private final DurableContext context;
-  private final Answerer settler;
+  private final Settler settler;
   private final EventTable table;
   private final EventFiler filer;
   private final Map<QueryName, Query> queries = new HashMap<>();
@@ -42,7 +47,7 @@ final class EventHistory implements Answerer {
   private int version;
   private long workDone;
 
-  EventHistory(DurableContext context, Answerer settler) {
+  EventHistory(DurableContext context, Settler settler) {
     this.context = context;
     this.settler = settler;
     table = new EventTable(context.tables());
@@ -54,10 +59,30 @@ final class EventHistory implements Answerer {
     followRules();
     long through = filer.isIdle() || Feed.isFeed(batch) ? -1 : reachFor(batch);
     if (through <= Math.max(answeredThrough, batch.firstEpoch() - 1)) {
-      settler.accept(batch, answeredThrough, reply);
+      passOn(batch, answeredThrough, reply);
     } else {
       searches.add(new Search(batch, answeredThrough, through, reply));
     }
+  }
+
+  private void passOn(Obligations batch, long answeredThrough, Reply reply) {
+    long first = Math.max(answeredThrough + 1, context.journal().first());
+    long end = Math.min(settler.firstIndexed(), context.journal().next());
+    if (Math.max(first, batch.firstEpoch()) < end && !Feed.isFeed(batch)) {
+      var noted = new BitSet();
+      for (int row = 0; row < batch.size(); row++) {
+        int question = batch.question(row);
+        long from = Math.max(first, batch.from(row));
+        long to = Math.min(end - 1, batch.to(row));
+        if (to - from >= filer.longEpochs()
+            && !noted.get(question)
+            && queryOf(batch, question) instanceof Query.Events query) {
+          noted.set(question);
+          filer.noteScan(query, from, to + 1);
+        }
+      }
+    }
+    settler.accept(batch, answeredThrough, reply);
   }
 
   /** Does about so much work on filing, and as much on searching. True if any may be left. */
@@ -132,6 +157,7 @@ final class EventHistory implements Answerer {
 
     private int row;
     private boolean endsAWindow;
+    private long work;
 
     Search(Obligations batch, long answeredThrough, long through, Reply reply) {
       this.batch = batch;
@@ -149,7 +175,7 @@ final class EventHistory implements Answerer {
           Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
           endsAWindow |= batch.to(row) <= through;
           searchedFrom.merge(batch.question(row), from, Math::min);
-          workDone +=
+          int cost =
               table.find(
                   query.index(),
                   filedOf(batch.question(row)).number,
@@ -158,6 +184,12 @@ final class EventHistory implements Answerer {
                   from,
                   to,
                   (event, epoch, position) -> add(query, event, epoch, position));
+          workDone += cost;
+          work += cost;
+          if (work > MOST_WORK_FOR_A_BACKLOG && !hasALookBack()) {
+            settler.accept(batch, answeredThrough, reply);
+            return true;
+          }
         }
         workDone += row % ROWS_A_UNIT == 0 ? 1 : 0;
       }
@@ -170,9 +202,14 @@ final class EventHistory implements Answerer {
         reply.send(new Answers(matches, gaps, isLast ? Coverage.EVERYTHING : Coverage.of(through)));
       }
       if (through < batch.lastEpoch()) {
-        settler.accept(batch, through, reply);
+        passOn(batch, through, reply);
       }
       return true;
+    }
+
+    private boolean hasALookBack() {
+      return searchedFrom.keySet().stream()
+          .anyMatch(question -> filer.isForALookBack(requireNonNull(queryOf(batch, question))));
     }
 
     /** Returns whether the row needs more. */

@@ -103,6 +103,11 @@ final class EventTable {
     }
   }
 
+  /** Whether the next rows to be swept are the first. */
+  boolean beginsASweep() {
+    return sweepFrom.length == 0;
+  }
+
   /** Reads the next rows in turn, and deletes those before an epoch. Returns how many it read. */
   int sweep(long before, int limit) {
     List<Row> rows = tables.scanSaved(Table.EVENTS, sweepFrom, Keys.end(), limit);

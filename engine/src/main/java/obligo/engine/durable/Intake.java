@@ -73,6 +73,9 @@ final class Intake {
 
   /** Whether it will take anything from this epoch on, unless the rules change or a node fails. */
   boolean expectsMore(long epoch) {
+    if (context.journal().closed() && epoch >= context.journal().next()) {
+      return false;
+    }
     return lasting.isAnyLastingAt(epoch)
         || lasting.isAnyLastingAt(Epochs.MAX)
         || firstParked < Epochs.FOREVER;

@@ -264,6 +264,11 @@ public final class Settler implements Answerer {
     return journal.eventsRead();
   }
 
+  /** A batch that asks about an earlier epoch waits for a scan of the journal. */
+  public long firstIndexed() {
+    return index.first();
+  }
+
   /** The heap that the index of recent epochs takes, by estimate. */
   public long indexBytes() {
     return index.bytes();

@@ -103,6 +103,10 @@ public record Settings(
     return changed(copy -> copy.journal = mode);
   }
 
+  public Settings withVerdictRetentionMib(long mib) {
+    return changed(copy -> copy.verdictRetentionMib = mib);
+  }
+
   public Settings withUndeclaredTypes(boolean allowed) {
     return changed(copy -> copy.undeclaredTypes = allowed);
   }
@@ -148,6 +152,7 @@ public record Settings(
   /** A copy of these settings that can be changed. */
   private final class Builder {
     JournalMode journal = journal();
+    long verdictRetentionMib = verdictRetentionMib();
     boolean undeclaredTypes = undeclaredTypes();
     boolean clientTls = clientTls();
     boolean insecure = insecure();

@@ -32,6 +32,9 @@ import picocli.CommandLine.Option;
     },
     footer = {"", "Example:", "  ./obligo bench days --nodes 4 --holds 1000000"})
 public final class DaysCommand implements Subcommand {
+  /** Each verdict is checked as it comes, and the stores need the disk. */
+  private static final long KEPT_VERDICTS_MIB = 512;
+
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   int nodes = 12;
 
@@ -129,6 +132,7 @@ public final class DaysCommand implements Subcommand {
     Settings settings =
         Settings.DEFAULT
             .withCore(Core.NEW)
+            .withVerdictRetentionMib(KEPT_VERDICTS_MIB)
             .withLimits(
                 IngestLimits.DEFAULT
                     .with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX)

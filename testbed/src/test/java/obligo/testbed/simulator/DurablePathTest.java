@@ -31,6 +31,7 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.formats.Format;
 import obligo.golden.Golden;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -455,6 +456,38 @@ class DurablePathTest {
         .isBetween(100_000L, 400_000L);
   }
 
+  /** Every other hold has been captured while its ledger was away, long after its own epoch. */
+  @Test
+  void aBacklogCostsItsSettlerNoScanForEachBatchAndLeavesNoEventFiled() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    int epochs = 200;
+    int captures = 1_000;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      LongStream ids = LongStream.range(0, captures);
+      ids = epoch == epochs - 1 ? ids.map(id -> 2 * id) : ids.map(id -> -1 - id);
+      save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, ids)));
+    }
+    // These push them out of the settler's index.
+    int end = epochs + 1_000;
+    IntStream.range(epochs, end).forEach(epoch -> save(cluster, 1, Batch.sealed(epoch, List.of())));
+    IntStream.range(0, end).forEach(epoch -> save(cluster, 2, Batch.sealed(epoch, List.of())));
+    cluster.runFor(1_000);
+
+    for (int epoch = 0; epoch < end; epoch++) {
+      List<Event> holds = epoch < epochs ? events(HOLD, LongStream.of(epoch)) : List.of();
+      save(cluster, 0, Batch.sealed(epoch, holds));
+      cluster.runFor(epochMs);
+    }
+
+    assertThat(log.keySet()).hasSize(epochs / 2).allMatch(instance -> instance.epoch() % 2 == 0);
+    assertThat(log.values()).allMatch(logged -> logged.verdict() == Verdict.MET);
+    assertThat(cluster.leader(1).orElseThrow().monitor().workDone())
+        .isLessThan(20L * epochs * captures);
+    IntStream.range(end, end + 500).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    assertThat(rows(cluster, Table.EVENTS)).isZero();
+  }
+
   /** One epoch's matches use up the credit that only the owner's next commit gives back. */
   @ParameterizedTest(name = "epochs of {0} ms, burst in epoch {1}")
   @CsvSource({"100, 61", "100, 66", "2000, 61", "2000, 66"})
@@ -702,6 +735,60 @@ class DurablePathTest {
         .containsExactly(new MonitorStatus.Wait(1, 39, Map.of("r", 100L)));
   }
 
+  /** The refund comes before the capture that calls for it, at a node that was never asked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClosedNodesLastInstancesHoldNoJournalBack(boolean closesTheSettler) {
+    VirtualCluster cluster =
+        start(
+            """
+            rule plain on h: hold at a expect eventually[0,9000] capture(id == h.id) at b
+            rule stepped on h: hold at a expect some[0,9000] c: capture(id == h.id) at b
+              then once[0,30] refund(id == c.id + c.amount) at c
+            """,
+            0);
+    seal(cluster, 0, 0, events(HOLD, 3));
+    save(cluster, 0, Batch.closing(cluster.journal(0).position()));
+    for (int epoch = 1; epoch < EPOCHS; epoch++) {
+      save(cluster, 1, Batch.sealed(epoch, List.of()));
+      save(cluster, 2, Batch.sealed(epoch, events(REFUND, epoch == EPOCHS - 20 ? 3 : 0)));
+      cluster.runFor(epochMs);
+    }
+    assertThat(cluster.journal(1).first()).isGreaterThan(EPOCHS - 70);
+
+    restart(cluster, 0);
+    save(cluster, 1, Batch.sealed(EPOCHS, events(CAPTURE, 3)));
+    if (closesTheSettler) {
+      save(cluster, 1, Batch.closing(cluster.journal(1).position()));
+    }
+    cluster.runFor(3_000);
+
+    assertThat(log.values()).hasSize(6).allMatch(logged -> logged.verdict() == Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("look-backs")
+  void aLongLookBackHoldsBackOnlyTheJournalThatItReads() {
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect not once[1,9000] hold(id == h.id) at here", 0);
+
+    IntStream.range(0, EPOCHS).forEach(epoch -> seal(cluster, epoch, 0, events(HOLD, 1)));
+
+    assertThat(cluster.journal(2).first()).isGreaterThan(EPOCHS - 70);
+  }
+
+  @Test
+  @KnownBug("local journals")
+  void anOpenInstanceHoldsBackOnlyTheLocalJournalsThatItReads() {
+    hasLocalJournals = true;
+    VirtualCluster cluster =
+        start("rule r on h: hold at a expect eventually[0,9000] capture(id == h.id) at b", 0);
+
+    IntStream.range(0, EPOCHS).forEach(epoch -> seal(cluster, epoch, 0, events(HOLD, 1)));
+
+    assertThat(cluster.journal(2).first()).isGreaterThan(EPOCHS - 70);
+  }
+
   @Test
   void shortRulesWriteNothing() {
     VirtualCluster cluster =
@@ -925,9 +1012,11 @@ class DurablePathTest {
   }
 
   private static List<Event> events(int type, long count) {
-    return LongStream.range(0, count)
-        .mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS))
-        .toList();
+    return events(type, LongStream.range(0, count));
+  }
+
+  private static List<Event> events(int type, LongStream ids) {
+    return ids.mapToObj(id -> new Event(type, new long[] {id, 0}, Event.NO_TEXTS)).toList();
   }
 
   private static String listRows(VirtualCluster cluster, BiPredicate<Table, byte[]> isWanted) {

@@ -612,7 +612,6 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 100})
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void allPartitionsWithARetiredNodesInstanceOpenThatHeldNoJournalBack(int ageAtTheClose) {
     String rule =
         "rule kept on s: sale(id == 40) at t1 expect always[0,5000] not refund(id == s.id) at bank";
