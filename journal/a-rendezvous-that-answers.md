@@ -34,7 +34,7 @@ Each cell has bytes an event, and then the share of central forwarding's message
 | hubs and nodes in step (cf40d36) | 18.0, 4.9% | | 14.6, 4.9% |
 | [routers on threads](routers-on-threads.md) (d1b582f) | 18.7, 4.9%, with two | 14.3, 6.0%, with three | 15.2, 5.1%, with three |
 
-The share before for `ads` and `parcels` is that of seed 2. [Results](../docs/results.md) has the final figures on fresh seeds.
+The share before for `ads` and `parcels` is that of seed 2. [Results](results.md) has the final figures on fresh seeds.
 
 ## What went wrong
 

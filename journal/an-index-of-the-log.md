@@ -18,7 +18,7 @@ A list's summary names the first verdict that was kept when it was made: a repli
 
 ## What it gains
 
-One log of a billion verdicts, [as described](../docs/storage.md#the-index-of-a-partition), written at format level 3 and then upgraded. So the builds could not be alternated.
+One log of a billion verdicts, [as described](mechanisms/storage.md#the-index-of-a-partition), written at format level 3 and then upgraded. So the builds could not be alternated.
 
 | | before | with the index |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ A verdict rests on journals' events, so journals must be the later copy. But a c
 A partition holds grants of the control log, which in turn remembers how far the partition had come.
 
 **Choice.** Hold back, for a moment, the commands that make the second kind of dependence. Cut the partitions, the journals and the control log in that order, and link the files.
-The result is a state that slow disks and a crash could have left. [docs/storage.md](../docs/storage.md#backups) has the steps. The options below were weighed, not built, unless a result is given.
+The result is a state that slow disks and a crash could have left. [journal/mechanisms/storage.md](mechanisms/storage.md#backups) has the steps. The options below were weighed, not built, unless a result is given.
 
 | question | options | chosen, and why |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** Nothing had run above 400 nodes on real machines. The aim was to find what breaks first.
 
 **The run** (`3f6b3a8`, once): 1,200 nodes, 6,000,000 events a second and 15,000 rules for three minutes, on 320 machines in four sites
-40 ms apart. The figures are in [results](../docs/results.md#1200-nodes). None of 2,877 million verdicts was wrong, no leader changed, and no process
+40 ms apart. The figures are in [results](results.md#1200-nodes). None of 2,877 million verdicts was wrong, no leader changed, and no process
 logged a warning. I had expected the hubs' links or the handshakes at the start to give way. They did not: the slowest machine was ready 73 s after it was
 started, and a hub's monitor took 6% of a core. What broke was the delay.
 

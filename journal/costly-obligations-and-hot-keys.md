@@ -11,7 +11,7 @@ A batch holds the obligations of all rules, and has one coverage. With 1,000 req
 | coverage for each row | not built. Every stage would pay for it on every workload |
 | **the settler declines a row, and its instances ask again in a patient batch** | built. A decline is an ordinary match with a special value, so sessions and hubs carry it unchanged |
 
-[Keys and settlers](../docs/keys.md#costly-obligations) has the allowance. The live path knows nothing of patience: it hands a declined instance to catch-up, which is declined once more and then asks patiently.
+[Keys and settlers](mechanisms/new-core-keys-and-heaps.md#costly-obligations) has the allowance. The live path knows nothing of patience: it hands a declined instance to catch-up, which is declined once more and then asks patiently.
 We first held a rule's new instances back once 16,384 were late. The bound on an owner's heap does that too, so it went.
 
 Declining was at first the default, and 19 of 300 seeds gave wrong verdicts: rules of `on epoch` and the durable path took the special value for a count. A batch must now ask for it.

@@ -114,7 +114,7 @@ The burst was no mystery. A region's events cost 4 microseconds each, collector 
 again, at the same moment. My guess about the heap was at most a part. [One busy node](one-busy-node.md) has the collector that we chose, and [cold start](cold-start.md) the compilers.
 A trial of both at `bfc27c2` took at most 542 ms, with the busiest region bursting at second 10.
 
-**I took that for done, and the next set of machines gave 9,495 ms.** It was the worst `meridian` result at this size so far. The figures are in [results](../docs/results.md).
+**I took that for done, and the next set of machines gave 9,495 ms.** It was the worst `meridian` result at this size so far. The figures are in [results](results.md).
 
 | | trial | first set | second set |
 | --- | --- | --- | --- |

@@ -54,7 +54,7 @@ The load average was 21 to 62 for the figures below.
 | everything killed, and started again 2 s later, in `crash` and `quick` | up to 8.7 s late, and 11.4 s with bursts | |
 | a subscription outlived its token (16) | median 0.22 s, at most 1.09 s | 1 s: **missed** |
 
-These runs did not check traffic, power loss, separate machines, a cluster with no faults at all, or each [share of the heap](../docs/limits.md#the-heap) when full.
+These runs did not check traffic, power loss, separate machines, a cluster with no faults at all, or each [share of the heap](mechanisms/limits-and-heap.md#the-heap) when full.
 Of the tuning, they varied only `rendezvous`, `router_threads` and `checkpoint_epochs`.
 
 ## The present engine again, at 8ffec84

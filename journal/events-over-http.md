@@ -56,7 +56,7 @@ A check by a reader of the documents then found three ways to a false `broken`, 
 ## Speed
 
 The first run of `PostsBenchmark`, with a profiler attached for part of it, took 63,000 events a second at 16 microseconds of the leader's CPU each. Of its samples, 27% were in the JDK's parser of times,
-22% in the two passes over the JSON, 17% on the source's one thread, and 8% in the monitor. So a time's whole second is now parsed once. [The figures since](../docs/sources.md#speed) are better,
+22% in the two passes over the JSON, 17% on the source's one thread, and 8% in the monitor. So a time's whole second is now parsed once. [The figures since](../docs/benchmarks.md#sources) are better,
 but the runs were not alternated and the machine's other load varied, so they do not measure that change by itself. Parsing runs on the requests' threads, so more cores should help; that has not been tried.
 
 ## What was left open

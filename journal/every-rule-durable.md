@@ -1,7 +1,7 @@
 # Making every rule durable
 
 An instance that the store did not take stayed in the heap, and held back all journals: large groups, steps of `some` and `every`, parked instances and global rules.
-[docs/durable-path.md](../docs/durable-path.md) says what was built. None of it has been timed, or run on real processes.
+[journal/mechanisms/durable-path.md](mechanisms/durable-path.md) says what was built. None of it has been timed, or run on real processes.
 
 ## Groups
 

@@ -5,7 +5,7 @@ known: two hubs owned all rules of `on epoch` and `on start`, each with an oblig
 at 4,000 nodes and 3,000 shards is some ten million objects.
 
 **How it was measured.** The production monitors in virtual time, with every verdict checked. The final figures and the command are in
-[results](../docs/results.md#growth). The machine was shared and overloaded, so CPU figures are rough; counts are exact.
+[results](results.md#growth). The machine was shared and overloaded, so CPU figures are rough; counts are exact.
 
 ## Rules that read every node
 

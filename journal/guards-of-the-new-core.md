@@ -8,7 +8,7 @@ whether anything noticed.
 
 ## What was added, and what each found
 
-The new faults are in new modes, with their own dice, so that every known seed keeps its rules and faults. docs/simulator.md lists them.
+The new faults are in new modes, with their own dice, so that every known seed keeps its rules and faults. journal/mechanisms/simulator.md lists them.
 
 | addition | found |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Irregular workloads on real machines
 
 **Problem.** At `731214a`, `grid` and `orders` collapsed at full size on real machines, though the simulator kept up. This page is about what stood in
-the way outside the monitor. [Results](../docs/results.md) has the final runs.
+the way outside the monitor. [Results](results.md) has the final runs.
 
 **Method.** Most trials were a quarter of full size: 100 nodes and 500,000 events a second on 80 cores in two sites, for 40 s from a cold start. That gives each hub
 its full-size load, but not its 400 peers, and the busiest node about half its rate. Each row below is one run. The machines are virtual, and their

@@ -45,4 +45,4 @@ The guide was followed with `kcat`, and with all four kinds of compression. All 
 
 On four busy cores, with the broker and the writers, a node took 52,000 of 100,000 events a second, and all cores were full. A profile at 50,000 was flat: about 2.2 microseconds for each event on the request's thread,
 1.4 on the source's, and a fifth of a core still in the compiler. A topic has one post in flight, so those two add up, to a limit of about 250,000 a second for one node. That is an estimate.
-So nothing was tuned, and the benchmark was moved to an idle machine, where [both ways kept up](../docs/sources.md#speed). That also settles the backlog that HTTP had on three busy cores.
+So nothing was tuned, and the benchmark was moved to an idle machine, where [both ways kept up](../docs/benchmarks.md#sources). That also settles the backlog that HTTP had on three busy cores.

@@ -1,7 +1,7 @@
 # Losing a site
 
 **Problem.** Partitions spanned three sites, so no verdict went with one. But the rest could not go on for long. Journals are trimmed below one low watermark, which the lost nodes held still, and so did every instance that waited for them.
-And any replica of the log that restarted waited at the gate for the lost one. [docs/operating.md](../docs/operating.md#a-lost-site) has what was built.
+And any replica of the log that restarted waited at the gate for the lost one. [docs/runbook.md](../docs/runbook.md#a-site-is-lost) has what was built.
 
 ## Trimming
 

@@ -21,7 +21,7 @@ The hard case is a key that any of 400 nodes may have. Only the last design was 
 | **the router asks on the owner's behalf** | chosen |
 
 In the chosen design a feed of short fingerprints only tells the router whom it need not ask. The member's own answer is what counts, so a false fit costs
-one needless ask. The same protocol then serves owner to settler, owner to router and router to settler. [docs/internals.md](../docs/internals.md) describes it.
+one needless ask. The same protocol then serves owner to settler, owner to router and router to settler. [journal/mechanisms/default-core.md](mechanisms/default-core.md) describes it.
 
 Asks carry atoms by default, since the rules of one event share them. A subformula travels whole [where that is measured to be cheaper](travelling-subformulas.md).
 Both paths are in the code, and the tuning `subformulas` forces either.

@@ -6,7 +6,7 @@ Mending a partition that had gone back needed journals that might be trimmed (W3
 
 Grants have since become [short, and are no longer given back](bugs/u10-grants-that-hold-in-a-copy.md).
 
-**Choice.** One Raft group holds the versions and grants epochs. A log that has gone back halts, and is not mended. [docs/control-log.md](../docs/control-log.md) has the protocol.
+**Choice.** One Raft group holds the versions and grants epochs. A log that has gone back halts, and is not mended. [journal/mechanisms/control-log.md](mechanisms/control-log.md) has the protocol.
 The options below were weighed, not built, unless a figure or a failure is given.
 
 | question | options | chosen, and why |

@@ -17,7 +17,7 @@ ran a search for repeated and unused code. Pools, links, the HTTP handlers and t
 | Three orderings of positions, five ways to make a blank event, two to fill one, two SHA-256 helpers | one of each |
 | No class is over 400 lines, and no method was found unused | nothing |
 
-The way of a hold is the eight steps of `docs/internals.md`. It turns back once, by design: an answer
+The way of a hold is the eight steps of `journal/mechanisms/default-core.md`. It turns back once, by design: an answer
 wakes its case through the obligation, a callback from `letters` into `owner`.
 
 **Left as it is.**

@@ -33,7 +33,7 @@ some 280 nodes as exceptions in every watermark, to each of 400 askers.
 | put off a hub's watermarks only while it has unread messages | tried. A hub that is just keeping up at twice the rate still sent 4 million exceptions a second. `WatermarkSlack` also counts exceptions, and they fell to almost none |
 
 We also raised the first patience with a silent hub from 1.5 to 4 s. Another replica usually leads by then, and hubs that were merely cold had been gone round.
-[docs/internals.md](../docs/internals.md#overload) describes the result.
+[journal/mechanisms/default-core.md](mechanisms/default-core.md#overload) describes the result.
 
 ## Measurements
 

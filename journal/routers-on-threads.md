@@ -33,7 +33,7 @@ allows about 17 of them at 5,000 events a second for each node, however large th
 At 57d2ca0, on 40 machines of 8 cores, the hubs of `orders` kept up with three routers each: 0.55 of a core on the main thread, and 0.65 on the other two together.
 
 **`ads` still fell behind**, with four routers, and got through about 45% of its load. No thread was busy for more than 0.6 of the time. The hubs' machines lost up to 2.8 of their 8 cores to other tenants, and the
-collector took 0.8. We infer that a step then lasts as long as its slowest router, and that the slowest hub holds up every owner. [Results](../docs/results.md) has the later runs.
+collector took 0.8. We infer that a step then lasts as long as its slowest router, and that the slowest hub holds up every owner. [Results](results.md) has the later runs.
 
 ## Fewer messages for a hub that is behind
 

@@ -1,6 +1,6 @@
 # Short keys in the new core
 
-[Keys and settlers](../docs/keys.md) says how it works. Figures are single runs of `simulate --cores Infinity --folder` on a busy machine. **Small** is seed 1 with 40 nodes, 100,000 events a second,
+[Keys and settlers](mechanisms/new-core-keys-and-heaps.md) says how it works. Figures are single runs of `simulate --cores Infinity --folder` on a busy machine. **Small** is seed 1 with 40 nodes, 100,000 events a second,
 500 rules and 10 s; every verdict was right in those. **Full** is `orders` with 400 nodes and 2 million events a second, stopped after two or three seconds with no verdict checked, so first mentions weigh much.
 
 ## The problem

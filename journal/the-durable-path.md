@@ -3,7 +3,7 @@
 ## The problem
 
 A node with a heap of 1 GiB stopped all its rules at 194,000 to 679,000 open holds (H65), and a hold of 30 days kept 30 days of every journal. The goal is 100 million open holds at one owner and one settler.
-[docs/durable-path.md](../docs/durable-path.md) says what was built. This entry is about the engine's side. [The next](the-state-store-on-real-processes.md) puts it on replicas, and changes some of these choices.
+[journal/mechanisms/durable-path.md](mechanisms/durable-path.md) says what was built. This entry is about the engine's side. [The next](the-state-store-on-real-processes.md) puts it on replicas, and changes some of these choices.
 
 ## Choices
 

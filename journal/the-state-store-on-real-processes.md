@@ -3,7 +3,7 @@
 ## The problem
 
 The [durable path](the-durable-path.md) ran only on a store in the heap. A cluster could not use it: followers had no copy, so a failover after trimming would have lost instances.
-[docs/durable-path.md](../docs/durable-path.md) says what was built, and has the figures.
+[journal/mechanisms/durable-path.md](mechanisms/durable-path.md) says what was built, and has the figures.
 
 ## Choices
 

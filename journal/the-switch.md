@@ -25,4 +25,4 @@ This has been tried and not landed, because [some old tests fail](old-tests-on-t
 
 ## Third commit: the docs
 
-Rewrite docs/internals.md from [the layout](new-core-layout.md), and the heap in docs/limits.md from docs/keys.md. Keep the former's sections on the literature, lost links and exactly one verdict.
+Rewrite journal/mechanisms/default-core.md from [the layout](new-core-layout.md), and the heap in journal/mechanisms/limits-and-heap.md from journal/mechanisms/new-core-keys-and-heaps.md. Keep the former's sections on the literature, lost links and exactly one verdict.

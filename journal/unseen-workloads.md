@@ -25,7 +25,7 @@ the rules. It could not finish with deadlines of hours, so in three of them thos
 | fingerprints sized by what stays unanswered (`e053bdc`) | 9.9% | 5.9% | 12.4% | 10.9% |
 | the same with `--traffic 2` | 7.8% | 5.1% | 9.1% | 8.8% |
 
-[The results](../docs/results.md#other-businesses) have all four shares. The causes were found by running each family of rules alone
+[The results](results.md#other-businesses) have all four shares. The causes were found by running each family of rules alone
 (`--only`), and by counting bits in the codecs.
 
 - **One event was sighted once for each class of deadline.** Rules that waited a minute, an hour and for ever for one shipment made

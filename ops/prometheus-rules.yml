@@ -29,6 +29,7 @@ groups:
         expr: vector(1)
         labels: {severity: none}
         annotations:
+          runbook: docs/runbook.md#alerts-or-metrics-have-stopped
           summary: This always fires, to show that alerts get through
 
       - alert: ObligoNotScraped
@@ -36,6 +37,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#alerts-or-metrics-have-stopped
           summary: No process gives its metrics. All are down, or the targets, the token or the certificate are wrong
 
       - alert: ObligoAlerterSilent
@@ -43,6 +45,7 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#alerts-or-metrics-have-stopped
           summary: Broken rules page nobody. ./obligo alert is not running, or cannot read the log, reach Alertmanager or save its cursor
 
       # The range remembers a group all of whose processes are gone.
@@ -53,6 +56,7 @@ groups:
         for: 45s
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#a-replica-set-has-no-leader
           summary: "{{ $labels.replica }} has no leader. ./obligo status says who is missing"
 
       # The range bridges the moments in which one cause gives way to another.
@@ -61,6 +65,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#verdicts-are-late-or-have-stopped
           summary: >-
             {{ $labels.subject }} holds up verdicts:
             {{ range printf "obligo_trouble{subject=%q}" $labels.subject | query }}{{ .Labels.cause }}. {{ end }}./obligo status explains
@@ -69,6 +74,7 @@ groups:
         expr: max by (subject) (obligo_trouble{cause=~"late_events"})
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#events-arrive-late
           summary: "Events reached {{ $labels.subject }} after their epochs were sealed, so verdicts have missed them. Raise its lateness in sources.json"
 
       - alert: ObligoClockWrong
@@ -76,6 +82,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-clock-is-wrong
           summary: "A clock of {{ $labels.subject }} or of its writers is out of bounds. ./obligo status says which"
 
       - alert: ObligoDiskSlow
@@ -83,6 +90,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-disk-is-slow
           summary: "A sync at {{ $labels.instance }} takes {{ $value | humanizeDuration }}. Verdicts are late if a second replica's disk is slow too"
 
       - alert: ObligoDiskFilling
@@ -90,6 +98,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-disk-is-filling
           summary: "At this rate the disk of {{ $labels.instance }} is full within six hours"
 
       - alert: ObligoProcessDown
@@ -97,6 +106,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-process-is-down
           summary: "{{ $labels.instance }} does not answer. One more failure stops what it holds replicas of"
 
       - alert: ObligoReplicaNotServing
@@ -104,24 +114,28 @@ groups:
         for: 90s
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-replica-set-has-no-leader
           summary: "The replica of {{ $labels.replica }} at {{ $labels.instance }} neither leads nor follows a leader"
 
       - alert: ObligoMonitorFailed
         expr: sum by (replica) (increase(obligo_monitor_failures_total[10m])) > 0
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#obligo-reports-a-defect
           summary: "The monitor of {{ $labels.replica }} failed and was replaced. The process's log says why"
 
       - alert: ObligoStreamSpoiled
         expr: obligo_spoiled_streams > 0 or increase(obligo_malformed_messages_total[10m]) > 0
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#obligo-reports-a-defect
           summary: "{{ $labels.replica }} got a malformed message, whose sender its log names. Their session begins again by itself, but this is a defect, and verdicts are late if it recurs"
 
       - alert: ObligoLateMatch
         expr: sum by (replica) (increase(obligo_late_matches_total[10m])) > 0
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#obligo-reports-a-defect
           summary: "{{ $labels.replica }} got a match after a watermark had denied it, so a verdict may be wrong. This is a defect, and the process's log names the epoch"
 
       - alert: ObligoRuleCostly
@@ -129,6 +143,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#a-rule-costs-too-much
           summary: "A rule of {{ $labels.owner }} is late because of what it costs, and ./obligo status names it. Narrow its key or its window, or remove it. To give up its open instances too, add --abandon RULE to ./obligo rules apply"
 
       # With epochs of a minute or more, make the range longer than one epoch.
@@ -139,6 +154,7 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations:
+          runbook: docs/runbook.md#a-node-ends-no-epochs
           summary: "No epoch of {{ $labels.node }} has ended for over a minute. ./obligo status says whether its ledger is silent, refused or not served"
 
       - alert: ObligoVerdictsLate
@@ -146,10 +162,12 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#verdicts-are-late-or-have-stopped
           summary: Verdicts take longer than five epochs of 100 ms
 
       - alert: ObligoVerdictsUndecided
         expr: sum(increase(obligo_verdicts_total{verdict="undecided"}[5m])) > 0
         labels: {severity: ticket}
         annotations:
+          runbook: docs/runbook.md#verdicts-are-undecided
           summary: Gaps, closed nodes or changed rules have left instances undecided

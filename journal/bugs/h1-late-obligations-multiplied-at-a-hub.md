@@ -14,7 +14,7 @@ that were usually 27% busy took 450 s to catch up.
 **Fix.**
 
 - The members feed the old epochs from their journals, once for all obligations, and an obligation is forwarded only to a member that fits.
-  [internals.md](../../docs/internals.md#obligations-that-are-older-than-the-feeds) has the protocol.
+  [internals.md](../mechanisms/default-core.md#obligations-that-are-older-than-the-feeds) has the protocol.
 - Copies that cannot be avoided wait until the hub has room. While a hub is full, an owner asks about more of the past only once nothing of its own is deferred.
 - The first lagging members to come back wait up to 3 s for the others. One obligation then replaces the parts, if its window has more than 160 epochs to go.
 

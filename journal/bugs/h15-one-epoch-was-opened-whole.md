@@ -10,7 +10,7 @@ checked no room at all (U4).
 **Fix.** An owner opens an epoch's groups only while there is room, and the rest later. So neither obligations nor the room at the time of saving matter any more. A successor also
 knows from its checkpoint that its states are full, before it has heard from the log.
 
-At first an epoch was still declared whole, and one with too many instances for the heap stopped its node's verdicts. Now it is [declared in slices](../../docs/verdict-records.md#slices).
+At first an epoch was still declared whole, and one with too many instances for the heap stopped its node's verdicts. Now it is [declared in slices](../mechanisms/verdict-records.md#slices).
 That serves for later rules and for the first rules after a takeover alike. Two other ways were passed over. To start a version after all that is saved would let one ledger's clock delay
 every change, and to refuse batches until the log has answered would make ingest depend on the log.
 
@@ -24,7 +24,7 @@ may show `?` for the node meanwhile.
 
 **Instances with no deadline stopped the slices.** An event kept the places of all its rules while one of its instances was open, so one such instance for each event soon left no room for the next slice.
 Now each slice drops the places of the instances that are decided, at both ends. The owner first takes the groups concerned out of memory, and a checkpoint names residuals by rule, so nothing refers to an old place.
-An epoch whose open instances with no deadline would be too many by themselves has those [postponed](../../docs/verdict-records.md#postponed-instances). `SlicedEpochTest.norDoesOneForEachEvent` and
+An epoch whose open instances with no deadline would be too many by themselves has those [postponed](../mechanisms/verdict-records.md#postponed-instances). `SlicedEpochTest.norDoesOneForEachEvent` and
 `norDoMoreOfThemThanAnEpochMayHaveOpen` fail without this.
 
 A group that is partly decided when a slice comes asks its questions again. In an epoch with over 25 million instances with no deadline, at 3 GiB, those wait until its other instances are decided.

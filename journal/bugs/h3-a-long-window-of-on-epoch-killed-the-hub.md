@@ -26,7 +26,7 @@ also the events that failed the test. The hub compared none of this with its hea
 - A rule that was aside could not be abandoned while older ones kept the room, which can be for their whole window. It now ends without waiting for its turn.
 
 **A rule that does not fit by itself** got no verdicts at first, and in the end its instances filled the log's room and stopped the hub's other rules. Such a block is now
-[judged in slices](../../docs/internals.md#a-window-that-does-not-fit). `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsJudged` shows it, and `SlicedWindowTest` compares its verdicts with those of a large heap.
+[judged in slices](../mechanisms/default-core.md#a-window-that-does-not-fit). `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsJudged` shows it, and `SlicedWindowTest` compares its verdicts with those of a large heap.
 Slicing began at first when the block filled the room. A real hub with 200 MiB died before that, since the arrays of matches doubled together and judging copies them. It now begins at a quarter.
 
 **A rule whose atoms change too often** was stuck even so, since a history kept 16 bytes for each run of each literal in the whole window. Now each operator folds what is settled into its own truth,

@@ -24,7 +24,7 @@ its backlog was sent: 24 s in the test. Now the askers take turns in `DeferredWa
 
 **The counts where they are judged.** Counts take 16 bytes for each epoch that has a match. The monitor that judged an instance held all of them, and could only evict instances afterwards.
 To add them up as they come would not do: an owner asks again from any watermark, so a sum over epochs on both sides of one would be counted twice or not at all.
-Now the answer that takes them over the limit ends the obligation, and its readers [go on in slices](../../docs/internals.md#a-window-that-does-not-fit), as blocks of `on epoch` do.
+Now the answer that takes them over the limit ends the obligation, and its readers [go on in slices](../mechanisms/default-core.md#a-window-that-does-not-fit), as blocks of `on epoch` do.
 `theCountsOfOneObligationStayWithinTheHeap` and the two tests of `SlicedInstancesTest` that weigh a monitor failed before. The first has a heap of 1 MiB, so a search of the journal, which could always
 take 1 MiB, now takes a quarter of a heap that small. With every third answer made to start slices of 5 to 40 epochs, the simulator found no verdict wrong, missing or doubled.
 

@@ -7,7 +7,7 @@ epoch 800,000, which is 22 hours, and an alarm of that epoch was never reported 
 
 **Cause.** Each pending epoch took 200 bytes of the log's room, and a hub declares an epoch for all its rules or for none.
 
-**Fix.** A hub's old epochs that have the same instances open are now [one run](../../docs/verdict-records.md#runs-of-a-hubs-epochs), at the hub, in the log and in snapshots. Records did not change.
+**Fix.** A hub's old epochs that have the same instances open are now [one run](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs), at the hub, in the log and in snapshots. Records did not change.
 To postpone such rules, as nodes do, was the other choice. That would not have helped with a distant deadline, and one rule that never ends would have held up all others with no deadline.
 
 The log's room had also bounded three other things, and each now has a bound of its own.

@@ -6,7 +6,7 @@ Found by the developer of the fix for [H55](h55-one-rule-of-on-epoch-stopped-its
 
 **How it shows.** `req implies eventually ack` leaves instances open in scattered epochs if requests come now and then and no ack ever does. In the end its hub starts no instances of any rule of `on epoch`.
 
-**Cause.** Each [run of epochs](../../docs/verdict-records.md#runs-of-a-hubs-epochs) takes room in the log, and scattered instances make a run each. A hub declares an epoch for all its rules or for none.
+**Cause.** Each [run of epochs](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs) takes room in the log, and scattered instances make a run each. A hub declares an epoch for all its rules or for none.
 
 **What is left to try.** Such instances can be any subset of the epochs, so no coding bounds them. A hub would have to postpone that rule alone, which would mend [P40](p40-a-long-silence-fills-a-hub.md) too. That was not tried.
 

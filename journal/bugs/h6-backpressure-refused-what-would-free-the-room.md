@@ -7,7 +7,7 @@ triggered no rule, because other nodes' subformulas counted as its own instances
 
 **Cause.** Any batch with an event was refused while a room was full. Only a ledger that dropped its events could get past that.
 
-**Fix.** [limits.md](../../docs/limits.md#why-nothing-waits-in-a-circle) has the argument.
+**Fix.** [limits.md](../mechanisms/limits-and-heap.md#why-nothing-waits-in-a-circle) has the argument.
 
 - Events that trigger nothing at their node are never refused for this room.
 - `IngestGate` ends a refusal after 2 s if anything waits for the node's epochs. They then wait in the journal, and the owner's own stop protects the heap.

@@ -2,7 +2,7 @@
 
 Found by the developer of the fix for [H62](h62-every-version-kept-its-plan.md), on real processes.
 
-**How it showed.** With Meridian's 5,000 rules, the live heap of each process still grows with every change, by [these amounts](../../docs/changing-rules.md#what-it-costs). At that rate a heap of 400 MiB lasts for fewer than 400 changes of a large group. No run has gone that far.
+**How it showed.** With Meridian's 5,000 rules, the live heap of each process still grows with every change, by [these amounts](../../docs/limits.md#rules). At that rate a heap of 400 MiB lasts for fewer than 400 changes of a large group. No run has gone that far.
 
 **Cause.** A `Rulebook` holds each version's `RuleSet`: its packed text, its list of rules, and the rules that it changed. A start builds them all again. The plans of versions that have instances in memory have no share of the heap either.
 

@@ -25,7 +25,7 @@ The log packs whatever it has compacted. The old core's owners hold on to their 
 ## The shelf
 
 Pages still cost 4 bytes for each hold at both ends. At 30 million a new owner fetched 120 MB, and one verdict for an old hold expanded, swept and packed its whole epoch twice.
-[verdict-records.md](../../docs/verdict-records.md#the-shelf) says what was built. The options below were weighed on paper, and only the chosen ones were built.
+[verdict-records.md](../mechanisms/verdict-records.md#the-shelf) says what was built. The options below were weighed on paper, and only the chosen ones were built.
 
 | question | chosen | left, and why |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ Found by the review of `79f4c43`.
 
 **Cause.** Both keep their lead, since each has its majority, and packets had no other way. How far a node is behind counted the epochs that it had started, and not those that were logged.
 
-**Fix.** Packets [go round](../../docs/internals.md#lost-links) through another replica of the partition, which must reach its leader or that would not lead. Moving the node's lead would have cost a failover,
+**Fix.** Packets [go round](../mechanisms/default-core.md#lost-links) through another replica of the partition, which must reach its leader or that would not lead. Moving the node's lead would have cost a failover,
 and could not help a local journal. The same serves a link between two nodes or two hubs. And once a node's record has waited over 2 s for the log's acknowledgement, `behind_epochs` counts from the last that it has, so the alert fires if no way is left.
 
 **Tests.** `LostLinkTest`, `DetourTest`, `RelayTest` and `CensusTest`.

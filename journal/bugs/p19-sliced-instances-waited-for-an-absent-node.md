@@ -8,7 +8,7 @@ Found by a reviewer of the fixes for H3 and H4.
 - A rule with no deadline whose own nodes had closed stayed open for as long as another rule of its event did.
 - Residuals stayed as they were. So an instance with no deadline kept all journals from being trimmed, and read its whole past again in each turn.
 
-**Fix.** A group that stands still gets a [scout](../../docs/internals.md#a-window-that-does-not-fit), which reads on without the nodes that hold it up. A slice now has no end for each join whose nodes have closed,
+**Fix.** A group that stands still gets a [scout](../mechanisms/default-core.md#a-window-that-does-not-fit), which reads on without the nodes that hold it up. A slice now has no end for each join whose nodes have closed,
 and not only once all have. And a history now gives the residual of a single instance.
 
 **Tests.** In `SlicedInstancesTest`, `anAbsentNodeHoldsUpOnlyTheVerdictsThatNeedIt`, `aNodeThatComesBackIsReadThoughAnotherIsStillAway`, `aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent` and

@@ -10,7 +10,7 @@ Found by the review of `79f4c43`.
 2. Old obligations were sent as fast as the transport allows, so a settler that was slower than the owner had a whole window of them ahead of each new one.
 3. A successor that had had no watermark from `s` within a few epochs took it for far behind. It then spilled all that it opened, new instances too, and looked at `s` again only when the million were done. They came back oldest first.
 
-**Fix.** Old obligations are [asked again](../../docs/internals.md#restarts-and-absences) in slices, behind new epochs, and each round of slices waits for the peers' receipts. A successor waits up to 2 s for a first watermark before it opens more
+**Fix.** Old obligations are [asked again](../mechanisms/default-core.md#restarts-and-absences) in slices, behind new epochs, and each round of slices waits for the peers' receipts. A successor waits up to 2 s for a first watermark before it opens more
 old instances, and resumes what is spilled while it opens the rest. With the million on real processes, the quick rule was then under 2 s late after either kill, election included.
 
 At first a third node that was gone for good made every round wait its full 2 s, so what waited for a live node took 217 s to recover where it had taken 35. A peer that has ignored its probes for 2 s is now left out, and it takes 38.

@@ -4,7 +4,7 @@ Found by the review of `79f4c43`.
 
 **Open, by choice: safety comes before availability.**
 
-**How it shows.** With one of three replicas dead, a second that restarts waits at [the gate](../../docs/storage.md#the-gate), and the group takes nothing until an operator acts.
+**How it shows.** With one of three replicas dead, a second that restarts waits at [the gate](../mechanisms/storage.md#the-gate), and the group takes nothing until an operator acts.
 
 **Why it stays.** Suppose that A and B saved an entry which C lacks, A died, and B came back with an older disk. Neither B nor C can tell that from a history in which the entry was never written. If they went on, an acknowledged event would be lost. `GateTest.withoutTheGateItIsLost` shows exactly that. So while a disk may be rolled back unseen, B must in general hear from A, or from an operator.
 

@@ -28,7 +28,7 @@ so a turn asks only about what came since the last, and news does not prolong a 
 A group that finds no room there, or whose rule keeps reading the whole past, is as slow as before.
 
 **Their few bytes filled the pending set.** An open instance takes about ten bytes at its owner and in the log, and only its verdict frees those. A ledger that insisted for long enough filled that room, and no rule of its node was judged any more.
-To refuse it for good is no answer: the events that would end the instances, and those that other nodes wait for, come in the same batches or behind them. Now the owner [postpones](../../docs/verdict-records.md#postponed-instances)
+To refuse it for good is no answer: the events that would end the instances, and those that other nodes wait for, come in the same batches or behind them. Now the owner [postpones](../mechanisms/verdict-records.md#postponed-instances)
 the instances with no deadline while that room is short, and declares them from its journal once it is not. `BackpressureTest.norDoTheyHoweverLongTheirLedgerInsists` fails without this.
 `PostponementTest` adds a small log, restarts, a close and an abandoned rule, and `ExactlyOnceTest` sends such records through lost packets, new leases and snapshots.
 

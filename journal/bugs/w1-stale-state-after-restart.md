@@ -16,7 +16,7 @@ rendezvous forwarded the waiting obligations from their start, and the owner too
 - Owners and routers drop a match under a watermark that they hold. It is logged, counted in `obligo_late_matches_total` and raises
   `ObligoLateMatch`. This cannot take back a verdict that rested on a false watermark, so it is an alarm and no cure.
 
-[internals.md](../../docs/internals.md#watermarks) says what a watermark vouches for.
+[internals.md](../mechanisms/default-core.md#watermarks) says what a watermark vouches for.
 
 **Tests.** `WatermarkPromiseTest` has the open and the closed node, `UpcomingWindowsTest` the settler, and `ObligationSourceTest` the late
 match. Every run of the simulator checks `WATERMARKS_ARE_KEPT`. Without the first two fixes, seeds 388 and 491 of the first 1,000 of the mode `groups` broke it.

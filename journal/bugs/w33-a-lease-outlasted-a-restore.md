@@ -13,7 +13,7 @@ A node then saved such a claim without `of`, under the undone code, and the rule
 So whatever is saved under an old lease is saved before the restore has taken effect, like any event from before it.
 A copy with no added events need not wait: no rule reads one until a change declares it, and that change waits.
 
-**What it assumes.** The log is put back [as documented](../../docs/operating.md#restoring-a-copy), so its processes start anew. Machines that get their memory back cannot know when that was. They must have been away for six seconds.
+**What it assumes.** The log is put back [as documented](../../docs/runbook.md#a-journal-or-the-log-has-lost-data), so its processes start anew. Machines that get their memory back cannot know when that was. They must have been away for six seconds.
 
 **Test.** `UndoneEventsTest.aLogThatComesBackWithOtherDeclarationsOutlastsWhatNodesWereToldBefore`.
 

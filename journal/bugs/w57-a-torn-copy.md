@@ -31,4 +31,4 @@ and only an answer from both counts. The word lapses after 20 s, so that it does
 ## Still open
 
 [A backup](../backups.md) is not torn. A copy that is torn so that a group is merely behind is found by
-[the control log](../../docs/control-log.md#finding-a-log-that-has-gone-back), or for a journal [by the verdict log](w52-a-lost-site.md).
+[the control log](../mechanisms/control-log.md#finding-a-log-that-has-gone-back), or for a journal [by the verdict log](w52-a-lost-site.md).

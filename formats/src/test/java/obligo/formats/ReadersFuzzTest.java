@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Whatever the bytes, a reader throws {@link BadInput}, or returns something that survives being
- * written and read again. The ordinary build runs the seeds and past findings; docs/clients.md says
+ * written and read again. The ordinary build runs the seeds and past findings; docs/testing.md says
  * how to search for more.
  */
 class ReadersFuzzTest {

@@ -15,7 +15,10 @@ public record Crowd(int events, int states) {
   /** A longer window is likely to outlast the crowd that was told, so its key goes whole. */
   static final int MOST_EPOCHS = 256;
 
-  /** At most one batch in 2 to this power has a false match. docs/keys.md rests on that. */
+  /**
+   * At most one batch in 2 to this power has a false match.
+   * journal/mechanisms/new-core-keys-and-heaps.md rests on that.
+   */
   private static final int SPARE_BITS = 10;
 
   /** A settler's table of waiting keys has no more buckets than its shortest prefix can name. */

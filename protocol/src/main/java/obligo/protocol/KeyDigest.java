@@ -24,8 +24,9 @@ import obligo.planner.ValueSink;
  * </pre>
  *
  * <p>Two keys of one series never have the same digest, and any others are as unlikely to as if
- * they were hashed whole. docs/keys.md derives that chance. The key of a state is hashed whole.
- * Checkpoints and stores know keys only by these digests, so they must never change.
+ * they were hashed whole. journal/mechanisms/new-core-keys-and-heaps.md derives that chance. The
+ * key of a state is hashed whole. Checkpoints and stores know keys only by these digests, so they
+ * must never change.
  */
 public final class KeyDigest implements ValueSink {
   private static final int SOLE_SERIAL_BITS = 20;

@@ -13,7 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The order of modules in docs/internals.md, and the purity that the simulator relies on. */
+/** The order of modules in docs/design.md, and the purity that the simulator relies on. */
 class LayeringTest {
   private static final List<String> MODULES =
       List.of(

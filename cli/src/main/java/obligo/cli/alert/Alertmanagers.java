@@ -71,9 +71,11 @@ final class Alertmanagers implements AutoCloseable {
   private void write(Alert alert, JsonGenerator out) {
     Map<String, String> labels = renamed(commonLabels);
     labels.putAll(renamed(alert.labels()));
+    Map<String, String> annotations = new TreeMap<>(alert.annotations());
+    annotations.put("runbook", Runbook.sectionFor(labels.getOrDefault("alertname", "")));
     out.writeStartObject();
     write("labels", labels, out);
-    write("annotations", alert.annotations(), out);
+    write("annotations", annotations, out);
     if (alert.annotations().containsKey(Episode.LINK)) {
       out.writeStringProperty("generatorURL", alert.annotations().get(Episode.LINK));
     }

@@ -20,7 +20,7 @@ import obligo.sources.Durations;
 
 /** What long rules keep on disk, at each replica. */
 public final class DiskNeeds {
-  // Measured on card holds with a uuid for a key: docs/durable-path.md.
+  // Measured on card holds with a uuid for a key: docs/benchmarks.md.
   private static final int INSTANCE_BYTES = 46;
   private static final int OBLIGATION_BYTES = 39;
 

@@ -146,6 +146,8 @@ class AlertTest {
                   .containsAllEntriesOf(
                       Map.of("severity", "page", "on_call", "payments", "cluster", "test"));
               assertThat(texts(alert, "annotations").get("summary")).contains("Every ask");
+              assertThat(texts(alert, "annotations"))
+                  .containsEntry("runbook", "docs/runbook.md#a-rule-is-broken");
               assertThat(texts(alert, "annotations").get("description"))
                   .contains("a, epoch 10, index ", "no reply", "type=ask id=");
               assertThat(alert.get("generatorURL").text())

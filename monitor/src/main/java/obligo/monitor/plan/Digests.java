@@ -14,8 +14,8 @@ import obligo.model.FieldType;
  * text: a text is its digest of 128 bits, so a long one costs no more than a short one.
  *
  * <p>The hash functions are universal, and chosen by a secret that all processes of a cluster
- * share. Whoever does not know it cannot make two keys collide. docs/internals.md derives the
- * chance that two do so by accident.
+ * share. Whoever does not know it cannot make two keys collide. journal/mechanisms/default-core.md
+ * derives the chance that two do so by accident.
  */
 public final class Digests {
   /** The length of a key's digest: a long, then an int. */

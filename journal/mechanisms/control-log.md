@@ -1,7 +1,9 @@
 # The control log
 
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
 The control log says which rules hold in which epochs, and vouches that no partition of the verdict log has lost anything. It is the
-`control` module, and one more Raft group. [changing-rules.md](changing-rules.md) is the operator's view.
+`control` module, and one more Raft group. [changing-rules.md](../../docs/changing-rules.md) is the operator's view.
 
 Its three seats are log processes: the first in each of three sites, in the order in which the deployment file lists the partitions' seats. With fewer sites, the
 first of the others fill the rest. So never change the `site` of a log process. Its messages use the `copy` port.
@@ -12,11 +14,11 @@ Each command names the digest of all records before it. A record's number and di
 
 | record | says |
 | --- | --- |
-| founded | the nodes, all seats, the [format level](formats.md), and the **incarnation**, a number that tells this log from any other |
+| founded | the nodes, all seats, the [format level](../../docs/formats.md), and the **incarnation**, a number that tells this log from any other |
 | rules changed | a version of the rules, with the events, fields, states and nodes that it adds |
 | granted | a partition may log the epochs before a limit |
 | confirmed | a partition has committed so many commands |
-| site lost | these processes are [gone for good](operating.md#a-lost-site). Every process keeps a copy, in its folder `replaced/`, since this log may itself be waiting for one of them |
+| site lost | these processes are [gone for good](../../docs/runbook.md#a-site-is-lost). Every process keeps a copy, in its folder `replaced/`, since this log may itself be waiting for one of them |
 | halted | this log has lost records |
 | loss accepted | a partition [goes on from a cut](#accepting-a-loss) |
 | reopened, inherited | this log goes on after its own loss; a partition keeps a grant from the lost records |
@@ -50,7 +52,7 @@ Three replicas that are all emptied or put back agree with each other. So somebo
 | a partition | the control log, by the commands that it has confirmed and the mark of its grant; and each of its running nodes, by its lease |
 | the control log | each partition, by the mark of its grant; and every process, which keeps the last mark that it has seen in its file `control-position` |
 
-A group that is found out logs that it has **halted**, and serves nothing from then on. [operating.md](operating.md#restoring-a-copy) says what to do.
+A group that is found out logs that it has **halted**, and serves nothing from then on. [operating.md](../../docs/runbook.md#a-journal-or-the-log-has-lost-data) says what to do.
 
 A hub starts **cold** unless its process has seen the partition at work. It then gives no lease, takes no record and serves no reader until the control log has answered, and its nodes have
 too or two seconds have passed. The monitors of a process that has started hear nothing until the control log has shown that it has the process's mark.
@@ -61,7 +63,7 @@ leader has just confirmed it. Each partition's leader refuses reads too while it
 The control log's leader acts on a command only after a **roll call**: two processes on other machines compare their marks with it, and save the new one. One will do after 200 ms, and none after half a second, or 1.5 s
 for a new leader. So a control log that has gone back halts before it grants anything. A cold hub also waits until a command of its own is confirmed, so a copy that was made while the log was stopped is found out if it lacks even one verdict.
 
-[promises.md](promises.md#what-is-assumed) lists the cases that no process can tell from a legal run.
+[promises.md](../../docs/promises.md#what-is-assumed) lists the cases that no process can tell from a legal run.
 
 ## Accepting a loss
 

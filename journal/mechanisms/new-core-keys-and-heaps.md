@@ -1,7 +1,9 @@
 # Keys and settlers in the new core
 
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
 This page is for somebody who wants to change Obligo. It says how the new core (`--core new`) sends keys, why that cannot change a verdict, and what bounds a settler's heap.
-[Internals](internals.md#keys-and-the-chance-of-a-false-match) has the same for the default core.
+[Internals](default-core.md#keys-and-the-chance-of-a-false-match) has the same for the default core.
 
 ## Digests
 
@@ -36,11 +38,11 @@ A message with up to 16 such keys has them whole, which saves that round trip.
 
 ## The chance of a wrong verdict
 
-These are bounds for a year of [Meridian](benchmarks.md) at full size, which is 3.2 × 10^7 seconds. A false match passes its check with a chance of 2^-64.
+These are bounds for a year of [Meridian](../../docs/benchmarks.md) at full size, which is 3.2 × 10^7 seconds. A false match passes its check with a chance of 2^-64.
 
 | way | how often it is tried | chance in a year |
 | --- | --- | --- |
-| two keys have one digest | 5.5 × 10^18 pairs a year, [as counted for the default core](internals.md#keys-and-the-chance-of-a-false-match), at 2^-93. Two keys of one series never have | 5.6 × 10^-10 |
+| two keys have one digest | 5.5 × 10^18 pairs a year, [as counted for the default core](default-core.md#keys-and-the-chance-of-a-false-match), at 2^-93. Two keys of one series never have | 5.6 × 10^-10 |
 | a prefix meets a wrong key, and the check passes | one batch in 1,024, of an assumed 100,000 a second | 1.7 × 10^-10 |
 | a hub guesses wrong, and the check passes | one new key in 16,384, if every one of 2 million events a second brought a hub a new key | 2.1 × 10^-10 |
 

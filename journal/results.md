@@ -1,12 +1,12 @@
 # Results
 
-[Benchmarks](benchmarks.md) defines the workload and every figure. Each row here is one run, with every verdict checked unless it says otherwise.
+[Benchmarks](../docs/benchmarks.md) defines the workload and every figure. Each row here is one run, with every verdict checked unless it says otherwise.
 
 ## The present engine at full size
 
 Commit `9527d58`: 400 node processes, 2,000,000 events a second and 5,000 rules, for 60 s from a cold start, with replicated journals, TLS and fsync. Each run had 40 virtual
 machines of eight cores, in four sites 40 ms apart, with packets of 1,500 bytes. `./obligo place` placed the folders from a sample of 6 s, and each machine generated only its own nodes' events.
-Before a first start each process [rehearses](operating.md) on made-up events, which took up to two and a half minutes. The reports are in [results/9527d58](results/9527d58).
+Before a first start each process [rehearses](../docs/deploying.md) on made-up events, which took up to two and a half minutes. The reports are in [results/9527d58](results/9527d58).
 
 The seed was 7101. The engine was tuned on other seeds, but we had used this one of `orders`, `grid` and `ads` to choose the JVM's options. The checksums and budgets are those of the reference oracle and its estimate.
 The machines share their hosts, which took up to two of a machine's eight cores away, and their network is tunnelled. One set of machines can be 1.5 times slower than another.
@@ -46,7 +46,7 @@ The simulator ran the first 9 s of the same traces, with no limit on the process
 - **`parcels` and `random` stay seconds late, and do not fall further behind**, or only slowly. The busiest nodes' monitors take 0.94 of their one core, and a hub's monitor and routers 2.1 cores.
 - **On `orders`, the busiest node never catches up** while the load lasts. Some instances of many other owners, from the first epoch on, are then decided only after the load has ended. We infer that they wait for that node's past.
 - **On `ads`, the hubs and the busiest nodes fall behind** from the first second.
-- Ratis, the copies and applying the log take 34 to 41 cores on every workload, links 12 to 24, and clients 8. The median process holds 1.05 GiB and the largest 4.4, most of it [taken at the start](operating.md).
+- Ratis, the copies and applying the log take 34 to 41 cores on every workload, links 12 to 24, and clients 8. The median process holds 1.05 GiB and the largest 4.4, most of it [taken at the start](../docs/deploying.md).
 
 ### Disturbances
 
@@ -83,7 +83,7 @@ The named workloads had seed 8101. The worst of the twenty is `random` with seed
 
 ### Earlier trials
 
-The same size and kind of machines, before the last changes. Each is one run. [The journal](../journal/irregular-workloads-on-machines.md) has the smaller trials.
+The same size and kind of machines, before the last changes. Each is one run. [The journal](irregular-workloads-on-machines.md) has the smaller trials.
 
 | build | workload | wrong | delay p50 / p99.9 / max, ms | bytes an event | messages | cores |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -161,7 +161,7 @@ The reports are in [results/](results).
 - **Only one row keeps the maximum of 500 ms.** On the slower set, the runs were late for their first 25 to 35 seconds, and `scattered` throughout.
 - `one-settler` puts a million events a second through one node, which had eight cores, and its driver eight more. It used 1.7. With small packets its
   batches were acknowledged up to a second late while its monitor's thread was under half busy. It takes in and copies out 500 Mbit/s, which is about all that these
-  tunnels carry at that packet size, so we take that for the cause. On the slower set it fell 20 s behind, and the run was stopped with no report. [The journal](../journal/one-busy-node.md) has
+  tunnels carry at that packet size, so we take that for the cause. On the slower set it fell 20 s behind, and the run was stopped with no report. [The journal](one-busy-node.md) has
   one more run, which was late.
 
 In the simulator, where computing takes no time and journals are local, the earlier `0ac0ee1` gave these, for four seconds after the warm-up. None was wrong.
@@ -198,7 +198,7 @@ sample of 88,000 to 100,000 verdicts. The simulator's rows are of the earlier `e
 Over these 20 s, three of the four **miss** a tenth on real processes, at 1,600 to 2,500 events a second for each node, where packets weigh most. The faster rows
 have twice the traffic, for 12 s. In the warm-up, up to 1% of the sampled verdicts were **late**, and took up to 866 ms.
 Over 60 s, the real byte and message shares are 9.8% and **2.15%** for `shop`, and **12.2%** and **2.23%** for `scheduler`.
-[The journal](../journal/unseen-workloads.md) has the causes, and the rules that cannot be made cheap.
+[The journal](unseen-workloads.md) has the causes, and the rules that cannot be made cheap.
 
 ## Losing machines
 
@@ -215,17 +215,17 @@ Shortly before the first cut, with no fault, a few verdicts took up to 0.8 s.
 ![The run with two machines lost](results/faults.svg)
 
 On the slower set the first cut came at second 9, when verdicts were 4 s late already, so the 6 s that they reached cannot be laid to it. The log leader's cost up to 1.5 s.
-None of 312 M verdicts was wrong, and the shares were 7.3%, 1.78%, 113.3% and 15.4%. [The journal](../journal/taking-over.md) has where the time goes.
+None of 312 M verdicts was wrong, and the shares were 7.3%, 1.78%, 113.3% and 15.4%. [The journal](taking-over.md) has where the time goes.
 
 ## Smaller measurements
 
 | what | result | details |
 | --- | --- | --- |
-| 40 nodes and 200,000 events a second on one 32-core machine (`3f196e4`, three runs) | none wrong; shares of 5.2%, 1.45%, 110.1% and 11.2%; p99 290 ms and at most 416, warm-up included, on 6.5 cores. The first version has a byte share of 6.6% or more and delays of up to 3.6 s, on 8.4 cores, but starts in 19 s against 35 | [against the first version](../journal/first-version.md) |
+| 40 nodes and 200,000 events a second on one 32-core machine (`3f196e4`, three runs) | none wrong; shares of 5.2%, 1.45%, 110.1% and 11.2%; p99 290 ms and at most 416, warm-up included, on 6.5 cores. The first version has a byte share of 6.6% or more and delays of up to 3.6 s, on 8.4 cores, but starts in 19 s against 35 | [against the first version](first-version.md) |
 | `./verify` on two cores of a busy machine (`3f196e4`) | passes in 10 min 20 s | |
-| the engine on one core, collector included (`6c3c8b3`) | 421,000, 444,000 and 480,000 events a second (each the median of three), which **misses** the aim of 500,000. At worst, ten times the rules cost 1.10 times as much, a hundred times the shapes 1.33, and far longer deadlines 1.89 | [engine speed](../journal/engine-speed.md) |
-| a Flink job that checks one rule centrally, on the same events (`6eb3f84`, 40 nodes) | Obligo sends a fifteenth of the bytes. Flink needs 0.3 cores to Obligo's 7.7 for 5,000 rules, and answers in 7 ms to its 160 | [against Flink](../journal/against-flink.md) |
-| whole keys, no relays, or no batching | 15%, 18% and 20% of central forwarding, in the simulator | [keys, routes and flushing](../journal/keys-routes-and-flushing.md) |
+| the engine on one core, collector included (`6c3c8b3`) | 421,000, 444,000 and 480,000 events a second (each the median of three), which **misses** the aim of 500,000. At worst, ten times the rules cost 1.10 times as much, a hundred times the shapes 1.33, and far longer deadlines 1.89 | [engine speed](engine-speed.md) |
+| a Flink job that checks one rule centrally, on the same events (`6eb3f84`, 40 nodes) | Obligo sends a fifteenth of the bytes. Flink needs 0.3 cores to Obligo's 7.7 for 5,000 rules, and answers in 7 ms to its 160 | [against Flink](against-flink.md) |
+| whole keys, no relays, or no batching | 15%, 18% and 20% of central forwarding, in the simulator | [keys, routes and flushing](keys-routes-and-flushing.md) |
 
 ## 1,200 nodes
 
@@ -239,12 +239,12 @@ had the log. Drivers ran beside their nodes. It ran once before and once after m
 | [`3f196e4`](results/1200-nodes.json) | 2,877 M | 0 | 8.0 / 1.90 / 118.5 / 16.8 | 162 / 330 / **871** / **2,207** | 1 in 690 | 44 ms | 154 | 299 / 2,721 |
 
 The maximum is still **missed**. The slowest verdicts came in the first ten seconds, when one settlement machine was saturated. After second 12 none took over 831 ms, and the busiest region's
-burst to 360,000 events a second cost at most 575, where it had cost 2,300. [The journal](../journal/beyond-meridian.md) has what broke, and what was done.
+burst to 360,000 events a second cost at most 575, where it had cost 2,300. [The journal](beyond-meridian.md) has what broke, and what was done.
 
 ## Growth
 
 Commit `02c8d67`, **in the simulator**: the production monitors and codecs, `meridian` at 5,000 events a second a node, local
-journals, four sites, and four seconds after 40 epochs of warm-up. [The simulator](simulator.md) says how each figure is taken.
+journals, four sites, and four seconds after 40 epochs of warm-up. [The simulator](mechanisms/simulator.md) says how each figure is taken.
 Packets are those in and out.
 
 | | 40 nodes | 400 nodes | 4,000 nodes |
@@ -284,7 +284,7 @@ What this does not show, or shows to be tight:
   idle heaps above, it would make the growth **a little over twice**.
 - The status lists every node, so the process that is asked for it reads a report from each, though it connects to only one in 64.
 
-[The journal](../journal/growth.md) has the designs that were tried.
+[The journal](growth.md) has the designs that were tried.
 
 ```sh
 ./obligo simulate --workload meridian --nodes 40 --rate 200000 --rules 500 --seconds 4

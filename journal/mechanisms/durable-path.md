@@ -1,5 +1,7 @@
 # Instances that stay open for days
 
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
 A card hold can stay open for 30 days. The new core keeps such instances as rows of a **state store**, and lets the journals drop their epochs.
 Only a match or a deadline touches a row. This is the package `engine.durable`, over the tables of `engine.store`.
 

@@ -1,5 +1,7 @@
 # The simulator
 
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
 The monitors have no I/O, threads or clocks of their own, so a whole cluster of them can run in one
 process, in virtual time. `backtest` is that cluster with nothing going wrong. The simulator is the
 same cluster with everything going wrong, chosen by a seed.
@@ -30,7 +32,7 @@ same cluster with everything going wrong, chosen by a seed.
 | `changing` | as `faulty`, on a longer trace, while up to four operators change rules and groups, and hubs take extra blows just then |
 | `declaring` | as `changing`, and each change declares an event that journals hold before monitors know it. Run only when asked for |
 | `changing_healthy` | the same changes with no faults; every verdict must be on time. Run only when asked for |
-| `rendezvous`, `rendezvous_healthy`, `rendezvous_silent` | as `faulty`, `healthy` and `silent`, under rules that count repeated keys, with every [rendezvous](internals.md#rendezvous) open whether or not it pays. Run only when asked for |
+| `rendezvous`, `rendezvous_healthy`, `rendezvous_silent` | as `faulty`, `healthy` and `silent`, under rules that count repeated keys, with every [rendezvous](default-core.md#rendezvous) open whether or not it pays. Run only when asked for |
 | `groups` | on 3 to 5 nodes, bursts of instances join states and events on one key at one group, some with no deadline. Their keys went on and off long before. Just after a burst one node crashes up to five times, closed or not, ledgers stall, a first gap comes, or a participant can read no message. Each directed link takes its own 10 to 40 ms, each ledger has its own phase, and a restarted monitor is slow for 6 s. Run only when asked for |
 | `skewed` | as `faulty`, with the links, phases, slow restarts and unreadable messages of `groups`. Run only when asked for |
 | `harsh` | as `skewed`, on every kind of random case. Monitors also die in the middle of a step, and successors start from an older checkpoint or an old copy of a disk. Some ledgers are always late, by up to 150 s, and some participants' packets take up to 3 s. Run only when asked for, as are the next three |
@@ -86,7 +88,7 @@ The oracle itself is tested against folders whose verdicts VeriMon computed.
 
 A simulated monitor can be given a `Capacity`. Its turns then take virtual time in proportion to the work that it counts and to its packets, and
 its packets queue for a link of a finite rate. A run still repeats exactly. `backtest` uses no limits, nor does any mode but `hostile`, apart from the slow restarts of `groups` and `skewed`.
-[finite-capacity.md](../journal/finite-capacity.md) has the prices, which were fitted to the earlier engine, up to commit `e7836e7`.
+[finite-capacity.md](../finite-capacity.md) has the prices, which were fitted to the earlier engine, up to commit `e7836e7`.
 
 ## Counting bytes and timing the engine
 
@@ -121,7 +123,7 @@ times longer. In that last case the verdicts are not checked. Each run begins wi
 ```
 
 The trace is read as it runs, and its first 40 epochs are the warm-up. Afterwards it is loaded into an oracle, which takes about 100 bytes an event.
-Verdicts are checked and timed as in [a benchmark of a folder](benchmarks.md#any-workload-folder): all by their checksum, and a sample one by one.
+Verdicts are checked and timed as in [a benchmark of a folder](benchmark-harness.md#any-workload-folder): all by their checksum, and a sample one by one.
 
 ## Recovery
 

@@ -1,6 +1,8 @@
 # How verdicts reach the log
 
-This is the `verdicts` module. [internals.md](internals.md) says where it sits.
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
+This is the `verdicts` module. [internals.md](default-core.md) says where it sits.
 
 An owner's **pending set** is its open instances, kept by epoch. An **entry** is one triggering event with its rules. The owner reports changes to
 the set in **records**, and its partition's replicated **state machine** applies them to its own copy. A **lease** lets only one monitor write for the owner.
@@ -27,7 +29,7 @@ epochs. The hub only gathers segments into commands, at most one in 12 ms; the o
 once more if that has overtaken an earlier one.
 
 An acknowledgement also gives a **window**: how many bytes of the log's heap the epochs that are declared after that offset may take. An owner that has used it up
-declares no more, and asks again with an empty record twice a second. So does one that has [postponed](#postponed-instances) epochs, while the log says that it is short of room. These two are the only part of a reply in which replicas may differ. [limits.md](limits.md#the-heap-of-the-log) says how it is chosen.
+declares no more, and asks again with an empty record twice a second. So does one that has [postponed](#postponed-instances) epochs, while the log says that it is short of room. These two are the only part of a reply in which replicas may differ. [limits.md](limits-and-heap.md#the-heap-of-the-log) says how it is chosen.
 
 A segment also says whether all before it was acknowledged. If the log lacks any of that, or the lease itself, it has been restored from a copy. It then [halts](control-log.md#finding-a-log-that-has-gone-back).
 A quiet node sends no segment, so each new hub also asks each of its nodes what it has had from the log. Until all have answered, the hub does not say that everything is logged.
@@ -76,7 +78,7 @@ An owner whose store is lost or old asks the log which shelved instances are ope
 
 The newest 4,096 instances of a shelf are in the heap and in snapshots. The others are in sorted files of up to 262,144, at 2 to 4 bytes each. A file never changes: a verdict reads one block of 256 instances, and leaves a **mark** in the heap.
 Once a 64th of a file is marked, it is written anew with its smaller neighbours. All of that depends on the log alone, so every replica has the same files. [storage.md](storage.md#what-is-on-disk) says how they are kept,
-and [the journal](../journal/bugs/h66-old-pending-epochs.md) has the figures.
+and [the journal](../bugs/h66-old-pending-epochs.md) has the figures.
 
 ## Runs of a hub's epochs
 
@@ -90,7 +92,7 @@ which is some 10,000 epochs of one rule, or 80,000 such verdicts of many. The ru
 
 A **version** is one state of the rules and groups. It has a **start**, and a **notice**: the epoch that no owner may get past
 without knowing it. Each record names the newest version that its owner knows, and the state machine refuses one that is past the notice of
-the next. [changing-rules.md](changing-rules.md) is the operator's view.
+the next. [changing-rules.md](../../docs/changing-rules.md) is the operator's view.
 
 [The control log](control-log.md#grants) makes versions, and gives them to the partitions. An owner tells its hub how far it has declared every 20 epochs, and ahead of its record after a leap.
 
@@ -126,7 +128,7 @@ one arithmetic coder, whose probabilities are learnt as the lease goes on, and a
 
 An epoch that a record does not touch costs nothing, and a large one that is barely touched lists its entries.
 A record also tells when its verdicts came, so many small records cost more bytes than a few large ones, and much more time.
-[The journal](../journal/rule-list-dictionary.md) has the figures.
+[The journal](../rule-list-dictionary.md) has the figures.
 
 ## Limits
 

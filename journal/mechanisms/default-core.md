@@ -1,7 +1,9 @@
-# Internals
+# Inside the default core
 
-This page is for somebody who wants to change Obligo. [Concepts](concepts.md) defines epochs, instances and verdicts.
-After the list of modules, it describes the default core. The new core runs only [when asked for](rules.md#what-runs-where).
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
+This page is for somebody who wants to change Obligo. [Concepts](../../docs/concepts.md) defines epochs, instances and verdicts.
+After the list of modules, it describes the default core. The new core runs only [when asked for](../../docs/cores.md).
 
 ```
 ledger --batch--> NODE: journal --> owner --records--> HUB: one partition of the verdict log --> subscribers
@@ -20,26 +22,26 @@ Each depends only on those above it. `LayeringTest` checks the order, and what t
 
 | module | holds | must keep to |
 | --- | --- | --- |
-| `golden` | the samples that pin each [format](formats.md), `@KnownBug`, and the mutations of fuzz tests | |
+| `golden` | the samples that pin each [format](../../docs/formats.md), `@KnownBug`, and the mutations of fuzz tests | |
 | `model` | events, batches, topologies, verdicts, and the small interfaces between modules | |
 | `formats` | their JSON and binary forms | |
 | `language` | text in, checked rules out | |
 | `logic` | the new core's formulas, forecasts and residuals. Begin at `Evaluator` | no I/O, threads, clocks or unseeded randomness |
 | `planner` | what the new core's rules trigger on, ask and send. Begin at `Plan` | the same |
 | `control` | the [control log](control-log.md): versions of the rules, and the grant of epochs | no I/O, threads, clocks or unseeded randomness |
-| `sources` | [records in, batches out](sources.md): `Batcher` places events, `LiveSource` says when to seal, and `TopicSource` feeds that from a topic | no I/O, threads or clocks |
+| `sources` | [records in, batches out](../../docs/sources.md): `Batcher` places events, `LiveSource` says when to seal, and `TopicSource` feeds that from a topic | no I/O, threads or clocks |
 | `verdicts` | the open instances, and how verdicts reach the log exactly once | no I/O, threads, clocks or unseeded randomness. The form of its records stays inside it |
 | `transport` | reliable streams and relays between monitors | no I/O, threads, clocks or unseeded randomness |
 | `protocol` | the new core's obligations, answers and codecs. Begin at `Answers` | the same |
-| `migration` | what the new core needs to [read the old core's checkpoints](formats.md#checkpoints-of-the-old-core) | the same. Its lowering and numbering never change |
-| `engine` | the `Monitor` interface, and the [new core](../journal/new-core-layout.md) with its [durable path](durable-path.md) | the same |
+| `migration` | what the new core needs to [read the old core's checkpoints](../../docs/cores.md#switch) | the same. Its lowering and numbering never change |
+| `engine` | the `Monitor` interface, and the [new core](../new-core-layout.md) with its [durable path](durable-path.md) | the same |
 | `monitor` | the default core: progression, obligations, answers and routing | no I/O, threads, clocks or unseeded randomness |
 | `storage` | journals, the verdict log and the control log, on Apache Ratis. Also the [state store](durable-path.md#replicas), on RocksDB | Both libraries and the files stay inside it |
 | `backtest` | a whole cluster in one process and in virtual time, for backtests and the simulator | |
 | `client` | what a ledger or a subscriber embeds | it uses nothing from `language` to `backtest` |
 | `node` | one process: ingest, links, security and the HTTP API, around its monitors | |
 | `cli` | the commands | |
-| `kafka` | the [connector](kafka.md#the-connector), which is a process of its own | nothing else uses it or Kafka's jars |
+| `kafka` | the [connector](../../docs/kafka.md#the-connector), which is a process of its own | nothing else uses it or Kafka's jars |
 | `testbed` | workloads, oracles, the simulator and benchmarks | |
 
 ## Who does what
@@ -62,7 +64,7 @@ A hub also keeps its partition of the verdict log. Three things pass between the
 - A **watermark** says "you have had all my matches through epoch 47". Silence proves nothing until a watermark covers it.
 
 Monitors, their records and the versions of the rules count epochs from 0. Journals, logged verdicts and the API count from the deployment's
-first epoch, and `EpochOffset` translates between the two. `UnknownPast` puts a gap before epoch 0 for the formulas that read so far back. A journal's leader holds batches to the [limits](limits.md) with an `IngestQuota`,
+first epoch, and `EpochOffset` translates between the two. `UnknownPast` puts a gap before epoch 0 for the formulas that read so far back. A journal's leader holds batches to the [limits](limits-and-heap.md) with an `IngestQuota`,
 and a `ClockThrottle` keeps an owner from following one ledger's clock into the future.
 
 ## The packages of `monitor`
@@ -79,7 +81,7 @@ and a `ClockThrottle` keeps an owner from following one ledger's clock into the 
 | `transport` | delivers messages once and in order, with flow control | `ReliableStream` |
 | `time` | says when a message must leave | `FlushPolicy` |
 | `metrics` | lets the server count obligations, and `check --plan` count the bits of each join. A codec charges what it writes with `MessageModel.charge` | `TrafficListener` |
-| `explain` | [`check --plan`](explaining.md), and this core's part in a story. `find` and `explain` are in `engine.explain`, for both cores. A running monitor uses neither | `PlanSummary`, `OldProof` |
+| `explain` | [`check --plan`](../../docs/explaining.md), and this core's part in a story. `find` and `explain` are in `engine.explain`, for both cores. A running monitor uses neither | `PlanSummary`, `OldProof` |
 
 ## The path of one obligation
 
@@ -157,7 +159,7 @@ again from its start after a restart.
 
 `SubformulaPolicy` chooses for each triggering event. `JoinCost` estimates what a join's atoms cost from the obligations and matches that the owner has counted.
 Parts travel if that is a fifth more than their own bytes, and if none of the event's rules would still need those atoms. One key in 16 is asked about by atoms anyway, to keep the count.
-Until a join has been measured, parts travel only if they read a single node and one of them counts to eight or more. [The journal](../journal/travelling-subformulas.md) says where each form wins.
+Until a join has been measured, parts travel only if they read a single node and one of them counts to eight or more. [The journal](../travelling-subformulas.md) says where each form wins.
 
 ### A hot key's past
 
@@ -287,7 +289,7 @@ A fingerprint can match too much but never too little, so silence is still proof
 brings first matches carries one 64-bit check of the whole digests that were bound, and the asker compares that with its own. If they differ, it
 believes none of those matches, and asks again with whole digests.
 
-That leaves two ways to a wrong verdict. These estimates are for a year of [Meridian](benchmarks.md) at full size, which is 3.2 × 10^7 seconds. The rates were
+That leaves two ways to a wrong verdict. These estimates are for a year of [Meridian](../../docs/benchmarks.md) at full size, which is 3.2 × 10^7 seconds. The rates were
 counted in the simulator, over three seconds at commit `36c2c7a`.
 
 1. **Two keys have one digest.** Settlers take 1.55 million obligations a second. Count every event that a settler has in an obligation's window, up to five minutes of it, as another key,
@@ -310,7 +312,7 @@ Two monitors share one **session**, in which each both asks and answers. A whole
 `transport` is the only layer of the monitor that sends obligations and answers again, and it never does so on a timeout. The sender asks how far the receiver has
 come, and the receiver says what it lacks. A message is acknowledged when it has been taken, and a sender waits once 48 segments or 1 MiB are unacknowledged. So a slow
 receiver slows its senders, and overload does not multiply traffic. Each segment and each acknowledgement has a digest of the stream so far. If one does not fit, or an end has forgotten what it
-acknowledged, a monitor was [put back with its memory](../journal/bugs/w22-a-stream-went-back.md), and the session begins afresh.
+acknowledged, a monitor was [put back with its memory](../bugs/w22-a-stream-went-back.md), and the session begins afresh.
 
 Messages wait in order to share packets. Each leg has a deadline that counts from the end of the epoch that the news is about: 1.4 epochs for an
 obligation, 2.35 for its answer and 3.1 for the record, or 1.8 and 2.7 for the first two at a hub. So a late leg takes time from the next. A chain, with its two round trips, counts as an epoch older, and so does a fetch. Messages
@@ -385,11 +387,11 @@ A monitor that falls behind must not make more work for anybody, or it would nev
 - **No rendezvous closes while something is behind**, since less is then asked than the events call for.
 - **News that is late in any case is not hurried.** It travels with the latest epoch's.
 
-[The journal](../journal/recovering-from-overload.md) has the measurements.
+[The journal](../recovering-from-overload.md) has the measurements.
 
 ## Budgets
 
-A monitor has a `Budget` of work and of heap. `HeapShare` [divides](limits.md#the-heap) the heap, and the monitors of one process share it through their accounts with a `ProcessHeap`. Work is counted, so the simulator repeats it exactly. Only costly work is timed as well, by a stopwatch that stands still in the simulator.
+A monitor has a `Budget` of work and of heap. `HeapShare` [divides](limits-and-heap.md#the-heap) the heap, and the monitors of one process share it through their accounts with a `ProcessHeap`. Work is counted, so the simulator repeats it exactly. Only costly work is timed as well, by a stopwatch that stands still in the simulator.
 
 - A node takes new epochs first, then the past that others wait for, then its old instances, and last its costly ones. It catches up no faster than its peers take its messages.
 - An instance is **costly** if one of its obligations holds over 400 matches, or if its rule has lately taken more than its allowance, in turns that the length of its formula does not explain. It then waits in its rule's queue, and the rules take turns.
@@ -401,11 +403,11 @@ A monitor has a `Budget` of work and of heap. `HeapShare` [divides](limits.md#th
   If they outgrow it, `InstanceRoom` has the newest evicted. Those are read from the journal again, or kept as `StoredGroups` if a checkpoint holds them. A successor opens its instances in slices in the same way.
   `EndlessGroups` has instances with no deadline take turns in memory if they keep the room full. So do those with distant deadlines, if a failover has left some without room and few of them end.
   `KeptResiduals` holds their progress between turns. `Postponement` leaves further instances with no deadline [in the journal](verdict-records.md#postponed-instances) before they fill the pending set.
-  `IngestGate` lifts a refusal that would [keep room from being freed](limits.md#why-nothing-waits-in-a-circle).
+  `IngestGate` lifts a refusal that would [keep room from being freed](limits-and-heap.md#why-nothing-waits-in-a-circle).
 - A settler keeps at most `history_events` events for each index, and one share for all of them. It reads older ones from the journal.
 - A settler or a hub never turns an obligation away. As its `ObligationRoom` fills, it tells the owners that have asked the most to refuse events, and then to start no more epochs.
   It repeats that twice a second, and an owner forgets it after 5 s, so a monitor that has gone holds nobody up.
   Its messages also grant each asker `Credit`. An owner that has used that up opens no instances until the peer has acknowledged them.
   What is asked or forwarded all the same is `Withheld`. It belongs to no message yet, so no watermark covers it, and a `WatermarkHold` lasts until all that was withheld before it has been answered for.
 
-[The journal](../journal/obligations-and-routers.md) has the measurements, and why the engine is as it is.
+[The journal](../obligations-and-routers.md) has the measurements, and why the engine is as it is.

@@ -1,5 +1,7 @@
 # Storage
 
+These notes describe commit `718aee42`. The [manual](../../README.md#the-manual) describes the present.
+
 Each journal, each partition of the verdict log and the [control log](control-log.md) is a Raft group on Apache Ratis, with three seats (one, for
 `journal: local`). Ratis elects the leader, writes the log and decides what is committed. Its messages travel on
 Obligo's own links, and a replica hears only the other members of its group.
@@ -24,15 +26,15 @@ journal-N/ or partition-N/     N is the participant's number. The control log's 
 A **journal** is its log. An epoch goes once the monitor has released it *and* it is older than the retention, 6,000
 epochs by default. A resend of an epoch that has gone is refused.
 
-A [source's](sources.md) journal also holds its posts. It is not trimmed past one whose epochs are open or whose ids are remembered, since a new leader reads those again.
+A [source's](../../docs/sources.md) journal also holds its posts. It is not trimmed past one whose epochs are open or whose ids are remembered, since a new leader reads those again.
 
 Ratis keeps a record in the heap for each of its entries. So if a journal grows beyond 32,768, as it does while a ledger is silent, each replica moves its
 oldest committed files to `sealed/` and has Ratis forget them. They are still its log: they are read, sent to followers, checked at a start and trimmed like the rest.
 What stays in the heap is about 300 bytes for each file.
-If a replica has less than 50 MiB of the [share for journals](limits.md#the-heap), its files and that number of entries are smaller, down to a quarter.
+If a replica has less than 50 MiB of the [share for journals](limits-and-heap.md#the-heap), its files and that number of entries are smaller, down to a quarter.
 
 A **partition** applies its log to the state machine and writes the verdicts to its archive. At each snapshot it seals a
-chunk and drops the log up to the snapshot before. The archive keeps as much as [`verdict_retention_mib`](operating.md#the-deployment-file) and `verdict_retention_days` allow.
+chunk and drops the log up to the snapshot before. The archive keeps as much as [`verdict_retention_mib`](../../docs/configuration.md) and `verdict_retention_days` allow.
 A restart applies the log since the snapshot before anybody leads, so one is taken after 2 MiB of log or 4,096 entries, if the chunk is not full first, and the shelves have not written 16 MiB.
 
 A snapshot also names the files of the [shelves](verdict-records.md#the-shelf), which are synced with it. A file is deleted once neither of the last two snapshots names it. A follower fetches those that it lacks.
@@ -74,7 +76,7 @@ That log had one partition of 992 MiB in the page cache: twelve hours of four mi
 Every answer to a ledger leaves only after a follower has accepted an append that was sent after the request came, and after all that the answer speaks of
 is committed. So a leader that has been cut off answers nothing. A refusal or a position writes no entry.
 A read of the verdict log that does not follow finds its end by committing an empty entry.
-Requests about the rules, the confirmation of an [added event](changing-rules.md#adding-an-event), `find` and `explain` also wait until the lead is confirmed.
+Requests about the rules, the confirmation of an [added event](../../docs/changing-rules.md#adding-an-event), `find` and `explain` also wait until the lead is confirmed.
 
 A follower hears of a commit with the next entry or heartbeat, up to 300 ms later. The leader has verdicts first.
 
@@ -102,7 +104,7 @@ backs no candidate, itself included, whose log is behind theirs. It serves no re
 Nothing acknowledged is lost if **one disk of the three** is lost, rolled back or damaged at a time: a second may
 fail once the first has caught up. All three may crash or lose power at once.
 
-The price: with one member dead, a second that restarts waits at the gate, and the group stops. `status` and a ledger's 503 then name both. If the dead one was [lost with its site](operating.md#a-lost-site), `lose-site` ends the wait for good. Otherwise there are three ways on.
+The price: with one member dead, a second that restarts waits at the gate, and the group stops. `status` and a ledger's 503 then name both. If the dead one was [lost with its site](../../docs/runbook.md#a-site-is-lost), `lose-site` ends the wait for good. Otherwise there are three ways on.
 
 | do this | risk |
 | --- | --- |
@@ -114,7 +116,7 @@ With either of the last two, what was saved can be lost if the member that resta
 
 ## Backups
 
-A [backup](backups.md) takes one image of each group from its leader: the snapshot, the files that it names, the state store, and the log up to a committed entry, its **cut**.
+A [backup](../../docs/backups.md) takes one image of each group from its leader: the snapshot, the files that it names, the state store, and the log up to a committed entry, its **cut**.
 Together they are a state in which the cluster could have crashed, so a restore needs no recovery of its own. Every leader takes each step before any takes the next.
 
 | step | each leader |
@@ -132,7 +134,7 @@ Each file is checked against its own checksums as it is sent. Pins go when the b
 | what happens | what the replica does |
 | --- | --- |
 | a log file is torn, corrupted or missing | keeps the entries before that place, sets the rest aside, and catches up. Damage only to entries that the snapshot has replaced costs nothing |
-| a file cannot be read, or an entry is of [another format](formats.md) | sets nothing aside. It tries again in the first case, and its process stops in the second |
+| a file cannot be read, or an entry is of [another format](../../docs/formats.md) | sets nothing aside. It tries again in the first case, and its process stops in the second |
 | the snapshot is damaged | when it starts, sets everything aside and rejoins empty. If it leads, and a follower asks for the snapshot, it leaves the lead to another until it has saved the next |
 | a chunk or a list is damaged, missing or unreadable | fetches another replica's copy. If it gets none, it follows and votes but neither leads nor serves, and `status` says so. So a group halts if no replica has the file. `accept-loss` then puts a note in its place, once both other replicas have answered that they lack it, and moves what is left of it to `lost/`. It checks every chunk's length at a start, and one chunk's content every 10 s, with the lists above it. Retention waits for a list that it needs |
 | a file of a shelf is damaged, missing or unreadable | fetches another replica's copy before it starts, and starts again if it finds one while it runs. It checks all at a start, and one every 10 s. If both others have moved on to newer files, it sets everything aside and rejoins empty. Otherwise it waits, and logs why |

@@ -1,0 +1,161 @@
+# The journal
+
+Each entry records one decision, run or bug: what the problem was, what was tried, and why one way was chosen. An entry describes the program as it was then. The [manual](../README.md#the-manual) describes the present.
+
+Entries about bugs are in [bugs/](bugs), named by their ids. The README's [known issues](../README.md#known-issues) link to those that are still open.
+
+## Rules and their logic
+
+- [The front end for money, order, sagas and durations](language-front-end.md)
+- [Parsing rules in every process](rule-parsing.md)
+- [Forecasts as signals, and residuals by folding](logic-forecasts.md)
+- [Aggregates, order and bound events in the new core](logic-bound-events.md)
+- [Trigger trees, and the choice of keys](planner-triggers-and-keys.md)
+
+## Getting events in
+
+- [The binary forms of batches and verdicts](batch-and-verdict-forms.md)
+- [How a ledger notices that its node has moved](client-failover.md)
+- [The HTTP port: Netty, and what a client may hold](http-on-netty.md)
+- [Plain events over HTTP](events-over-http.md)
+- [Kafka, in and out](kafka.md)
+- [Seals that were guesses](seals-that-were-guesses.md)
+- [Limits at ingest, and bounded evidence](limits-at-ingest.md)
+- [One ledger's clock, and the first epoch](one-ledgers-clock.md)
+
+## The default core
+
+- [The first version, and later ones against it](first-version.md)
+- [Obligations, routers and settlers](obligations-and-routers.md)
+- [What an obligation is](what-an-obligation-is.md)
+- [Keys, routes and flushing: from 35% to 9%](keys-routes-and-flushing.md)
+- [Keys at a group, or at any node](keys-at-a-group.md)
+- [The last two points: from 8.9% to 6.9%](the-last-two-points.md)
+- [When a subformula should travel](travelling-subformulas.md)
+- [A rendezvous that answers, and hubs that send in rounds](a-rendezvous-that-answers.md)
+- [Routers on threads](routers-on-threads.md)
+- [The engine's speed](engine-speed.md)
+- [A node's processor time](a-nodes-processor-time.md)
+- [How much one node can take](one-busy-node.md)
+- [Costly rules, hot keys and long absences](costly-rules-and-absences.md)
+- [Long absences](long-absences.md)
+- [Recovering from overload](recovering-from-overload.md)
+- [Dividing the heap](dividing-the-heap.md)
+- [What was left of hostile input](what-was-left-of-hostile-input.md)
+
+## The new core
+
+- [How the new core is laid out, and what it lacks](new-core-layout.md)
+- [Where the new core stands at the gate](the-gate.md)
+- [Making the new core the default, and deleting the old one](the-switch.md)
+- [Taking over a cluster of the old core](taking-over-a-cluster-of-the-old-core.md)
+- [The new core on real processes](new-core-on-real-processes.md)
+- [The live path, and rules that are late alone](the-live-path.md)
+- [A flat owner, and bundles](a-flat-owner.md)
+- [Catch-up in the new core](catch-up-in-the-new-core.md)
+- [Room for open instances](room-for-open-instances.md)
+- [Settling by what is owed](settling-by-what-is-owed.md)
+- [A settler that pays by the match](a-settler-that-pays-by-the-match.md)
+- [Costly obligations, and why no part of a rule travels whole](costly-obligations-and-hot-keys.md)
+- [Rules of `on epoch` and `on start` in the new core](global-rules-in-the-new-core.md)
+- [Groups at hubs, in the new core](groups-at-hubs.md)
+- [A hub's tables, time and bytes](tables-and-time-at-hubs.md)
+
+## The new core's traffic
+
+- [Bytes of the new core](bytes-of-the-new-core.md)
+- [Rounds and codes for the new core's frames](frames-of-the-new-core.md)
+- [Flat codecs for the new core](flat-codecs-of-the-new-core.md)
+- [Short keys in the new core](short-keys-in-the-new-core.md)
+- [Rounds, thin flows and coverage in the new core](rounds-and-thin-flows.md)
+- [When nodes write records, and write to each other](when-nodes-write.md)
+
+## Deadlines of days
+
+- [Instances that stay open for days](the-durable-path.md)
+- [Making every rule durable](every-rule-durable.md)
+- [The state store on real processes](the-state-store-on-real-processes.md)
+- [A backlog of lasting instances](a-backlog-of-lasting-instances.md)
+
+## Storage and recovery
+
+- [Verdict records: from 27 bytes a payment to 2.5](verdict-records.md)
+- [Verdict records on irregular workloads: a dictionary of lists of rules](rule-list-dictionary.md)
+- [An index of the verdict log](an-index-of-the-log.md)
+- [What an append costs](replication-cost.md)
+- [Old, empty and damaged disks](gate-and-damaged-disks.md)
+- [Where the time of a takeover went](taking-over.md)
+- [Cursors that name their history](cursors-that-name-their-history.md)
+- [Format versions, and records that cannot be read](format-versions.md)
+- [Backups](backups.md)
+- [Losing a site](losing-a-site.md)
+
+## Changing a running cluster
+
+- [Changing rules at one epoch everywhere](changing-rules.md)
+- [One control log](one-control-log.md)
+- [Adding nodes, fields and states to a running cluster](live-change.md)
+- [What added nodes and states broke](what-added-nodes-broke.md)
+
+## Processes and links
+
+- [The HTTP server, and what an idle process costs](process-footprint.md)
+- [Starting many small JVMs](many-small-jvms.md)
+- [Starting at the full rate](cold-start.md)
+- [What a packet costs on the wire](link-bytes.md)
+- [Datagrams between monitors](datagrams.md)
+
+## Watching and explaining
+
+- [From verdicts to alerts](alert-delivery.md)
+- [What watching costs](cost-of-watching.md)
+- [Shares and delay on a running cluster](live-estimates.md)
+- [Filtering for many subscribers](filtering-subscriptions.md)
+- [Explaining instances](explaining-instances.md)
+- [Explaining on the new core](explaining-on-the-new-core.md)
+- [Predicting traffic from a sample](predicting-traffic.md)
+
+## Testing and review
+
+- [Testing the monitors in virtual time](simulator.md)
+- [Giving the simulator a processor and a link](finite-capacity.md)
+- [Late verdicts with nothing failing](late-in-the-simulator.md)
+- [Generating Meridian, and judging it at five million verdicts a second](synthetic-workload.md)
+- [Checking and timing every verdict of any workload](checking-any-folder.md)
+- [A harder simulator, and the new core's guards](guards-of-the-new-core.md)
+- [The old core's tests on the new core](old-tests-on-the-new-core.md)
+- [A fault check that can fail](a-fault-check-that-can-fail.md)
+- [Checking grants, sites and the store from outside](checking-grants-sites-and-the-store.md)
+- [A test waited for a refusal that the documents rule out](a-test-let-a-ledger-fall-silent.md)
+- [Running the tests side by side](testing-side-by-side.md)
+- [The code, read by someone who did not write it](outside-review.md)
+- [The manual](the-manual.md)
+
+## Runs and results
+
+- [Results](results.md)
+- [What broke first at full size](first-full-size-runs.md)
+- [The slowest verdicts](delay-tail.md)
+- [1,200 processes on separate machines](beyond-meridian.md)
+- [Growth to 4,000 nodes](growth.md)
+- [Workloads that it was not tuned for](unseen-workloads.md)
+- [Irregular workloads on real machines](irregular-workloads-on-machines.md)
+- [Running for hours](running-for-hours.md)
+- [Against a Flink job](against-flink.md)
+- [What the fixes since 79f4c43 cost](what-the-fixes-cost.md)
+- [The new core at full size, on separate machines](the-new-core-at-full-size.md)
+- [Earlier runs of the fault check](earlier-fault-runs.md)
+- [Runs of the fault check before the last check](fault-runs-before-the-last-check.md)
+
+## How each mechanism works
+
+- [The benchmark harness](mechanisms/benchmark-harness.md)
+- [The control log](mechanisms/control-log.md)
+- [Inside the default core](mechanisms/default-core.md)
+- [Instances that stay open for days](mechanisms/durable-path.md)
+- [Limits, the heap and clocks](mechanisms/limits-and-heap.md)
+- [Keys and settlers in the new core](mechanisms/new-core-keys-and-heaps.md)
+- [Placement, fencing, sources and explanations](mechanisms/operations.md)
+- [The simulator](mechanisms/simulator.md)
+- [Storage](mechanisms/storage.md)
+- [How verdicts reach the log](mechanisms/verdict-records.md)
