@@ -15,7 +15,19 @@ The rules were random ones of the whole language, and lasting ones. Each version
 The second and third each lay between two changes that were made at the same time, and passed the tests of both.
 The first hid because `at q.peer` of a trigger needs no name, and no test had a second step.
 
-## Still open
+## A retired node that falls silent
 
-A retired node holds back all journals until it closes, and a source has no way to close. Leaving retired nodes out of the low watermark would not do:
-their own open instances still read the others. A retired node's owner should announce that it needs nothing once those have ended, but a node can also be listed again.
+It held back all journals until it closed, and a source had no way to close. So retiring a service, and then stopping it, filled every disk.
+
+| option | why or why not |
+| --- | --- |
+| leave retired nodes out of the low watermark | their own open instances still read the others. And the others' instances that wait for the silent node hold the journals just as well |
+| close it at the version's first epoch, or after the longest window | the first makes open instances `undecided` that its ledger was about to decide. The second is never reached by a node that is silent already |
+| end its epochs as gaps, again and again | it could be listed again, but it would page as stalled for ever |
+| **close it once it has been silent for `journal_retention_epochs`** | built. That is ten minutes by default, and is already how long a ledger may take to send a batch again. A node that still sends holds nothing back, so it is left alone |
+
+The journal's leader counts the silence, and only while it could take events. A new leader, or a refusal that asks for a retry, starts the count again. A source's lateness is not silence.
+A ledger's close is an ordinary batch at the saved position, so a batch that overtakes it wins. A source first stops taking posts, and ends the epochs of all that it has acknowledged as gaps. Nothing new is stored.
+
+The price: a retired ledger that is cut off for ten minutes finds its node closed, and the instances that waited for it are `undecided`. `apply` refuses to list a closed node again.
+`RetiringTest` shows both kinds of node on real processes.

@@ -245,6 +245,11 @@ public final class Batcher {
     return batches;
   }
 
+  /** The same for all epochs up to the last that holds anything. Empty once there is none. */
+  List<Batch> batchesOfAllAsGaps() {
+    return batchesBefore(open.end(), open.end());
+  }
+
   /** An epoch, with as many of the empty ones that follow it as end in the same way. */
   private Batch batch(long epoch, Content content, long emptyBefore, long gapsBefore) {
     // The sort is stable, so ties stay in the order of arrival.
@@ -281,7 +286,7 @@ public final class Batcher {
 
   /** It is an error to {@link #place} anything between {@link #batchesBefore} and this. */
   public void sealed(List<Batch> batches) {
-    nextEpoch = batches.getLast().through() + 1;
+    nextEpoch = batches.getLast().next().epoch();
     open.dropBefore(nextEpoch);
   }
 }

@@ -8,6 +8,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
+import obligo.model.Position;
 import obligo.sources.NoRoomForRecords.Kind;
 
 /**
@@ -360,6 +361,15 @@ public final class LiveSource {
       dueBefore = Math.max(dueBefore, passed);
     }
     return batcher.batchesBefore(dueBefore, times.epochAt(lostUntilMs - 1) + 1);
+  }
+
+  /**
+   * Stands in for {@link #due} once no more posts are taken. Its writers may have had more to send,
+   * so the epochs of all that is saved end as gaps. The batch after those closes the node.
+   */
+  public List<Batch> dueToClose() {
+    List<Batch> rest = batcher.batchesOfAllAsGaps();
+    return rest.isEmpty() ? List.of(Batch.closing(new Position(batcher.nextEpoch(), 0))) : rest;
   }
 
   /** Takes the batches that {@link #due} has just returned as sealed. */

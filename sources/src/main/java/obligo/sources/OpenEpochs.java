@@ -61,6 +61,11 @@ final class OpenEpochs {
     return Objects.requireNonNullElse(epochs.higherKey(epoch), Long.MAX_VALUE);
   }
 
+  /** The epoch after the last that holds anything, or 0. */
+  long end() {
+    return epochs.isEmpty() ? 0 : epochs.lastKey() + 1;
+  }
+
   void add(EpochPart part) {
     Epoch open = epochs.computeIfAbsent(part.epoch(), _ -> new Epoch());
     long bytes = (long) BYTES_OF_A_PART + part.content().length;

@@ -40,6 +40,20 @@ class LiveSourceTest {
   }
 
   @Test
+  void aCloseLosesNoSavedEventAndProvesNoAbsenceThoughLeadersChange() {
+    var node = new TestNode(NAMED);
+    node.runUntil(100_000);
+    for (int n = 0; n < 1000; n++) {
+      node.post("a", sale(n, 100L * n));
+    }
+    while (!node.stepToClose()) {
+      node.failOverFor(1_000);
+    }
+    assertThat(node.sealedEvents()).hasSize(1000).doesNotHaveDuplicates().endsWith("999@99900");
+    assertThat(node.gaps()).hasSize(1000);
+  }
+
+  @Test
   void aSilentWriterIsWaitedForUntilItSaysThatItIsAlive() {
     var node = new TestNode(NAMED);
     node.runUntil(60_000);

@@ -130,16 +130,26 @@ final class TestNode {
       List<Batch> due =
           live.due(Shop.NOON_MS + errorMs + Math.min(nowMs, unansweredSinceMs), clock());
       if (!due.isEmpty()) {
-        LiveSource.Seal seal = live.seal(due);
-        for (Batch batch : due) {
-          assertThat(BatchLimits.check(batch).epoch()).isEqualTo(nextEpoch());
-          batches.add(batch);
-        }
-        position = Optional.of(seal.position());
-        entries.removeIf(
-            it -> it.placed.throughEpoch() < nextEpoch() && it.stampMs < seal.keepFromStampMs());
+        save(due);
       }
     }
+  }
+
+  /** Saves the next batches on the way to a close, and returns whether it has come. */
+  boolean stepToClose() {
+    save(live.dueToClose());
+    return batches.getLast().close();
+  }
+
+  private void save(List<Batch> due) {
+    LiveSource.Seal seal = live.seal(due);
+    for (Batch batch : due) {
+      assertThat(BatchLimits.check(batch).epoch()).isEqualTo(nextEpoch());
+      batches.add(batch);
+    }
+    position = Optional.of(seal.position());
+    entries.removeIf(
+        it -> it.placed.throughEpoch() < nextEpoch() && it.stampMs < seal.keepFromStampMs());
   }
 
   void failOverFor(long outageMs) {

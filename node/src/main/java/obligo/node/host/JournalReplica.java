@@ -26,6 +26,7 @@ import obligo.model.Position;
 import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
+import obligo.model.Topology;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
@@ -67,6 +68,7 @@ public final class JournalReplica extends Replica {
   private final JournalLoss loss;
   private final FieldsNote fieldsNote;
   private final AfterStandIn afterStandIn;
+  private final Retirement retirement;
   private final NodeCore core;
   private final LedgersClock ledgersClock = new LedgersClock();
   private final LedgerRefusals refusals = new LedgerRefusals();
@@ -103,6 +105,7 @@ public final class JournalReplica extends Replica {
             monitors);
     fieldsNote = new FieldsNote(journal);
     loss = new JournalLoss(journal);
+    retirement = new Retirement(settings);
     core =
         cluster.core() == Core.NEW
             ? new NewNodeCore(this, journal.store()::open, wire)
@@ -247,6 +250,7 @@ public final class JournalReplica extends Replica {
             });
     var _ = whyUnsound();
     journal.askLeaderIfChecked();
+    closeIfRetiredAndSilent();
     if (!leading()) {
       refusals.clear();
     }
@@ -258,6 +262,32 @@ public final class JournalReplica extends Replica {
               .ask(_ -> core.pending().flatMap(OpenInstanceSample::commonestRule), PATIENCE)
               .thenAccept(answer -> answer.ifPresent(rule -> fullestRule = rule));
     }
+  }
+
+  /** The journal refuses the close if a batch has overtaken it. */
+  private void closeIfRetiredAndSilent() {
+    Frontier saved = savedHere();
+    boolean silenceCounts =
+        !saved.closed()
+            && leading()
+            && isRetired()
+            && whyUnsound().isEmpty()
+            && !refusals.takeAskedToRetry()
+            && (source.isEmpty() || sourceStatus().filter(SourceStatus::stalled).isPresent());
+    if (retirement.isDue(silenceCounts, saved.next(), System.nanoTime())) {
+      LOG.info("{} is retired and has fallen silent, so it closes", name());
+      source.ifPresentOrElse(
+          NodeSource::closeNode,
+          () -> {
+            var _ = journal.append(List.of(Batch.closing(saved.next())));
+          });
+    }
+  }
+
+  /** A node that is still being added is in no group either, but no version knows its name. */
+  private boolean isRetired() {
+    Topology newest = rulebook().newest().topology();
+    return newest.number(name()).isPresent() && newest.members(name()).isEmpty();
   }
 
   /** Why its ledger is refused, if it is. */

@@ -12,9 +12,11 @@ public final class LedgerRefusals {
   private @Nullable String sinceLastSave;
   private @Nullable String overload;
   private long overloadNanos;
+  private boolean askedToRetry;
 
   public synchronized void refused(int status, String detail) {
     sinceLastSave = "its ledger is refused with " + status + ": " + detail;
+    askedToRetry |= status == 429 || status == 503;
     if (status == 429) {
       overload = sinceLastSave;
       overloadNanos = System.nanoTime();
@@ -24,6 +26,13 @@ public final class LedgerRefusals {
   /** A batch has been saved, or another process serves the ledger now. */
   public synchronized void clear() {
     sinceLastSave = null;
+  }
+
+  /** Whether the ledger has been told to try again since the last call. */
+  synchronized boolean takeAskedToRetry() {
+    boolean was = askedToRetry;
+    askedToRetry = false;
+    return was;
   }
 
   synchronized boolean isOverloaded() {

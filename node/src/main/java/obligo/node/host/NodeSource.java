@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * its own, so that reading the journal back holds up nobody else. Any thread may call it.
  */
 public final class NodeSource implements AutoCloseable {
+  public static final String CLOSED = "the node is retired, and has closed";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeSource.class);
   private static final int TICK_MS = 20;
   private static final int FOLLOWERS_TICK_MS = 200;
@@ -91,6 +93,11 @@ public final class NodeSource implements AutoCloseable {
   /** A post has got an answer other than 200, or none, and its writer may send it again. */
   public void refused(String why) {
     inTerm(leading -> leading.refused(why), () -> {});
+  }
+
+  /** Takes no more events, ends the epochs of those that it has as gaps, and closes the node. */
+  void closeNode() {
+    inTerm(SourceTerm::beginClosing, () -> {});
   }
 
   /** Takes what it can of a topic's messages. The answer is as that of {@link #change}. */

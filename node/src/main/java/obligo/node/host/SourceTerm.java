@@ -56,6 +56,7 @@ final class SourceTerm {
   private @Nullable TopicSource topic;
   private long clockOffsetMs;
   private long sealedMs;
+  private boolean isClosing;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
 
@@ -71,6 +72,10 @@ final class SourceTerm {
   }
 
   void begin() throws IOException {
+    isClosing = journal.frontier().closed();
+    if (isClosing) {
+      return;
+    }
     journal.readAll(source::restore);
     AgreedClock.Moment moment = time.clock().now();
     long nowMs = moment.nowMs();
@@ -84,6 +89,10 @@ final class SourceTerm {
       var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
       take(nothing, nowMs, new CompletableFuture<>());
     }
+  }
+
+  void beginClosing() {
+    isClosing = true;
   }
 
   boolean isOver() {
@@ -116,6 +125,10 @@ final class SourceTerm {
   }
 
   void save(LiveSource.Post post, CompletableFuture<Answer> answer) {
+    if (isClosing) {
+      var refusal = new Outcome.Refused(NodeSource.CLOSED, journal.frontier().next());
+      answer.complete(new NotSaved(refusal));
+    }
     if (answer.isDone()) {
       return;
     }
@@ -155,6 +168,9 @@ final class SourceTerm {
 
   /** Gives the position once all before it is saved. */
   CompletableFuture<TopicPosition> change(ObjLongConsumer<TopicSource> change) {
+    if (isClosing) {
+      return CompletableFuture.failedFuture(new IllegalStateException(NodeSource.CLOSED));
+    }
     TopicSource reading = Objects.requireNonNull(topic);
     change.accept(reading, readClock());
     TopicPosition position = reading.position(readClock());
@@ -189,8 +205,13 @@ final class SourceTerm {
    * on sealing into a log that may be committed after all.
    */
   void tick(long answeredUntilMs) {
+    boolean isSealSaved = unsavedSeal != null && unsavedSeal.isDone();
+    if (journal.frontier().closed()) {
+      status = null;
+      return;
+    }
     long nowMs = readClock();
-    if (unsavedSeal != null && unsavedSeal.isDone()) {
+    if (isSealSaved) {
       unsavedSeal = null;
       source.finishedSaving(sealedMs, nowMs);
     }
@@ -202,7 +223,7 @@ final class SourceTerm {
       source.noteLoss(nowMs);
     }
     if (unsavedSeal == null && notReady.isEmpty()) {
-      seal(source.due(answeredUntilMs, nowMs), nowMs);
+      seal(isClosing ? source.dueToClose() : source.due(answeredUntilMs, nowMs), nowMs);
     }
     Optional<String> why = notReady.or(() -> Optional.ofNullable(overload).map(Overload::why));
     status = topic == null ? source.status(why, nowMs) : topic.status(why, nowMs);

@@ -19,6 +19,7 @@ import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
 import obligo.node.host.ControlReplica;
 import obligo.node.host.Host;
+import obligo.node.report.ClusterStatus;
 import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
@@ -136,6 +137,22 @@ final class Rulebooks {
         });
   }
 
+  /** A node that has closed proves no absence, so it would blind the groups that it joins. */
+  private void refuseClosedNodes(Topology before, Topology after, String token) {
+    List<String> joining =
+        after.namesIn("all").stream().filter(name -> before.members(name).isEmpty()).toList();
+    if (joining.isEmpty()) {
+      return;
+    }
+    for (ClusterStatus.Node node : status.glance(token).nodes()) {
+      if (node.closed() && joining.contains(node.name())) {
+        throw Problem.badRequest(
+            "the node '%s' was retired and has closed for good. Add one with another name"
+                .formatted(node.name()));
+      }
+    }
+  }
+
   private RuleChange change(Rulebook rulebook, Json body, String token) {
     long wanted = body.get("base").integer();
     if (wanted < 1 || wanted > rulebook.version()) {
@@ -167,6 +184,7 @@ final class Rulebooks {
         host.cluster().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
+      refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
       new AddedEvents(host.cluster(), () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
       new AddedFields(host.cluster(), status, token).requireSavedSinceRead(amendment);

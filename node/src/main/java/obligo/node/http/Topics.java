@@ -14,6 +14,7 @@ import obligo.sources.LiveSource;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
+import obligo.storage.journal.Frontier;
 
 /** The requests of the process that reads and writes Kafka, and an operator's about a topic. */
 record Topics(Host host, Leaders leaders, RecordFormats formats) {
@@ -31,6 +32,7 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
           "the role " + request.grant().text() + " may not post events of " + name);
     }
     int node = nodeWithTopic(name);
+    requireOpen(node);
     NodeSource source =
         host.journal(node)
             .filter(JournalReplica::leading)
@@ -57,6 +59,7 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
             .filter(it -> host.cluster().sources().at(it).isPresent())
             .findAny()
             .orElseThrow(() -> Problem.notFound("no node with a source is called " + name));
+    requireOpen(node);
     String text = text(request);
     Json body = Json.parse(text);
     String as = body.get("as").text();
@@ -83,6 +86,14 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
               .change((topic, nowMs) -> topic.skip(partition, offset, as.equals("gap"), nowMs)));
     } else {
       answer(request, source.get().change((topic, nowMs) -> topic.declareGap(nowMs)));
+    }
+  }
+
+  private void requireOpen(int node) {
+    Optional<Frontier> end =
+        host.journal(node).map(JournalReplica::savedHere).filter(Frontier::closed);
+    if (end.isPresent()) {
+      throw Problem.conflict(NodeSource.CLOSED, end.get().next());
     }
   }
 
