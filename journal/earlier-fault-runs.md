@@ -19,12 +19,12 @@ is `e7836e7`. There, `--rendezvous ALWAYS` made hubs answer for groups.
 
 The check was itself wrong twice in its first runs: its ledger could hang while declaring a gap, and it took the order of a record's
 lines for the order of their times, which raised a false alarm. Neither correction changed a limit, a seed or the workload.
-Someone else reviewed both, and found the check as strict as before. The same commit let an expired batch be refused, as the contract
+An independent review covered both, and found the check as strict as before. The same commit let an expired batch be refused, as the contract
 does, but then also skipped the check of that refusal's content type, which is now made again.
 
 ## The present engine, at 80054f8, 5 January 2027
 
-Someone who had not read the implementation ran the suite's 23 scenarios and 12 attacks once each, with seed 3, on one machine.
+A model that had not read the implementation ran the suite's 23 scenarios and 12 attacks once each, with seed 3, on one machine.
 **32 held, two failed, and one stopped on a defect of the check.** No run had a wrong, early, reversed or repeated verdict, or a process that died by itself.
 
 | run | what went wrong | now |
@@ -59,9 +59,9 @@ Of the tuning, they varied only `rendezvous`, `router_threads` and `checkpoint_e
 
 ## The present engine again, at 8ffec84
 
-After those fixes, a second person who had not read the implementation ran the whole suite once, with seed 3, on one machine. **All 35 runs held,**
+After those fixes, a second model that had not read the implementation ran the whole suite once, with seed 3, on one machine. **All 35 runs held,**
 over 8,175,628 events and 6,714,707 instances. Every instance got a verdict, but for 1,798 in the two runs with declared gaps. Under `hot-key`, the other rule on the
-same nodes took 0.33 s at worst, at a load average of 58. The same person reviewed 8ffec84, and found the check as strict as before.
+same nodes took 0.33 s at worst, at a load average of 58. The same model reviewed 8ffec84, and found the check as strict as before.
 These runs leave unchecked what those above did, and had no router threads, so the late verdict above is still unexplained.
 
 The load average was 11 to 86 on 32 cores. No check fails for the figures below.
@@ -79,7 +79,7 @@ The load average was 11 to 86 on 32 cores. No check fails for the figures below.
 
 ## The whole check, at 32a34f5
 
-A fourth person, who had not read the implementation either, added busy nodes with very large epochs, revoked tokens and the program's own
+A fourth model, which had not read the implementation either, added busy nodes with very large epochs, revoked tokens and the program's own
 subscriber, and ran all 24 scenarios at commit 32a34f5, with fresh seeds. **Every promise that the check covers held in all 40 runs,** over
 13,682,719 events, 11,955,218 instances and 356 changes of rules. Fourteen runs had busy nodes, and 728 epochs with 4,001 to 21,261 events at one
 node. Of 757 requests for a story, 623 gave a verdict, and each was right.
@@ -143,7 +143,7 @@ After all lost power and were started again 2 s later, ledgers waited at most 10
 
 ## Earlier, the whole check at 0ac0ee1
 
-A third person, who had not read the implementation either, added three scenarios, a second business and several partitions of the log,
+A third model, which had not read the implementation either, added three scenarios, a second business and several partitions of the log,
 and ran all 23 scenarios at commit 0ac0ee1, each once with a fresh seed. **Every promise that the check covers held in all 28 runs,** over
 6,853,175 events, 5,926,155 instances and 308 changes of rules. Of 731 requests for a story, 591 gave a verdict, and each was right.
 
@@ -194,7 +194,7 @@ but the log's partitions only after 13 to 21 s. They were applying their logs ag
 
 ## Earlier, the whole check at 76849c6
 
-A second person, who had not read the implementation either, ran all 20 scenarios at commit 76849c6, each once with a fresh seed.
+A second model, which had not read the implementation either, ran all 20 scenarios at commit 76849c6, each once with a fresh seed.
 **Every promise that the check covers held in all 28 runs,** over 6,174,826 events, 5,559,881 instances and 117 changes of rules.
 Of 1,140 requests for a story, 863 gave a verdict, and each was right.
 
@@ -273,7 +273,7 @@ Leads are no longer handed back so early. [Run again](bugs/p8-five-epochs.md#a-l
 The cores were at least 93% busy whenever verdicts were late. In each cold start that took over 5 s, a lead was handed back to its first seat in the first seconds of the load.
 Cold starts do not seem to have become slower: with the load of `partition`, in turns, three took 1.7, 1.5 and 4.9 s at 4bc91d4, and three took 2.6, 1.0 and 1.1 s at 6b7bc85. Only the slowest of each three had a hand-back.
 
-In `replace-running` the old machine and its successor never both answered. That also held at 3b39bf1, by hand, when one seat of the log kept the old file and still heard the old machine.
+In `replace-running` the old machine and its successor never both answered. That also held at 3b39bf1, outside the suite, when one seat of the log kept the old file and still heard the old machine.
 In `links`, verdicts that needed the lost link took up to 3.7 s. `log-outage` held narrowly, with 4.99 s. With local journals and seed 5151 it [was late](bugs/w5-replaced-machine-wakes-up.md).
 
 ### Before those
@@ -314,7 +314,7 @@ In `partition`, 152 verdicts of the first 47 epochs took up to 6.9 s, where 5 ar
 Four earlier runs with that load took 2.5 to 4.5 s there. No verdict was wrong or missing, and none was late after a fault.
 
 [The chores](../faultcheck/README.md#chores) held at 5383b3e. Two failed at first, and the checks were wrong: `retire` sealed an epoch that it took for a gap, and `watch` forbade writes to the verdict log, where the promise is of journals.
-Someone else has reviewed both corrections, and found them as strict as their promises. `watch` had left out `./obligo alert`, `explain` and `find`. It now has them, and held.
+An independent review covered both corrections, and found them as strict as their promises. `watch` had left out `./obligo alert`, `explain` and `find`. It now has them, and held.
 The journal has the runs of [six irregular workloads under overload](bugs/u2-verdicts-owed-at-full-size.md), and those of H1 to H5 with heaps of 3 GiB.
 
 ### What faults cost then
@@ -400,7 +400,7 @@ A second judge, written from the contract alone and not kept in the project, the
 | `lulls-random`, `storm-halts`, `jabs-far-sites`, by the second judge | 14 reasons, such as `primary at r1 +0, r2 +0, r0 +0`, named a node at which the state was not on. The verdicts were right | fixed ([W27](bugs/w27-a-reason-named-a-state-that-was-off.md)) |
 
 [The chores](../faultcheck/README.md#chores) held too, and so did 500 simulated runs from seed 168713.
-The cases that first showed W1 to W3, W5 to W10, W12 to W17, W19, H9 to H11, H13, H17, H18, X1 to X6, P1 and P5 were repeated by hand, and passed. That of P6 still fails.
+The cases that first showed W1 to W3, W5 to W10, W12 to W17, W19, H9 to H11, H13, H17, H18, X1 to X6, P1 and P5 were repeated outside the suite, and passed. That of P6 still fails.
 
 The rest of the suite was not run again, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 This is what the faults cost in these runs, at 200 to 1,000 payment events a second.
@@ -439,7 +439,7 @@ It objected to two others, in `hubs` and `amend`, which said that a node was clo
 A change that declares an event now waits 5.5 s before it is agreed, so a strike just after the request no longer meets the agreement. `amend` and `amend-rivals` therefore strike at both moments.
 In `amend`, seven of the nine later strikes came before the change's answer, and two within 0.1 s after it.
 
-[The chores](../faultcheck/README.md#chores) held too. The rest of the suite and the simulator were not run again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+[The chores](../faultcheck/README.md#chores) held too. The rest of the suite and the simulator were not run again, nothing was repeated outside the suite, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 
 ## At f3b74da, 6 January 2027
 
@@ -466,7 +466,7 @@ A second judge, written from the contract alone and not kept in the project, the
 94,246 instances of the rules that it knows, and compared their 11,446 reasons with the events, which the fault check does not do. None was false.
 
 [The chores](../faultcheck/README.md#chores) held too, and so did 1,000 simulated runs from seed 604118273.
-The other 49 runs of the suite were not made again, nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+The other 49 runs of the suite were not made again, nothing was repeated outside the suite, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 [A later page](fault-runs-before-the-last-check.md#what-faults-cost) has what the faults cost in these runs.
 
 ## Up to 2189a70, 6 January 2027
@@ -498,7 +498,7 @@ With the second, f3b74da and 9f2ddbb ran side by side, twice. Once warm, the cor
 
 [The chores](../faultcheck/README.md#chores) held at 9f2ddbb. Another 32 runs of the suite last held [at f3b74da](#at-f3b74da-6-january-2027), as did the simulator.
 Not made at any of these commits were `absence`, `quick`, `jabs-routers`, `storm-random`, and 34 runs of `hurried`.
-Nothing was repeated by hand, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+Nothing was repeated outside the suite, and nothing was run on separate machines. No scenario puts a partition back with its memory.
 The journal has the runs of [six irregular workloads under overload](bugs/u2-verdicts-owed-at-full-size.md).
 
 ## From aa824d61 to eca768ac, 8 January 2027

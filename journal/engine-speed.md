@@ -23,7 +23,7 @@ heap are as they were. The two commits also differ by the settler's shards, whos
 
 We set out to avoid work rather than tune it, and mostly failed: what paid was again the layout of memory.
 
-The work was done on a busy Intel Xeon machine, where the same commit gave 340,000 to 424,000. Side by side there, the end of this round was 19%
+The work was done on a busy Intel Xeon machine, where the same commit gave 340,000 to 424,000. Side by side there, the final version was 19%
 faster than its start (461,000 against 388,000), where on the EPYC it is 33%. On the Xeon a read that misses the caches takes 145 ns, or
 1.5% of all that a payment costs; many at once take 7 to 14 ns each. A payment has 3.8 turns and 22 glances. At each end of a record its entry
 is swept past 15 times, takes 6.5 bits to say whether it was touched, and has its slots visited 3.7 times.

@@ -1,8 +1,8 @@
-# The code, read by someone who did not write it
+# An independent review of the code
 
 ## The problem
 
-Some 51,000 lines had been written by several people at once. A reader who had no part in them
+Some 51,000 lines had been written by several models at once. One that had no part in them
 followed one hold from ingest to its verdict, read most of storage, the client and the formats, and
 ran a search for repeated and unused code. Pools, links, the HTTP handlers and the console were not read.
 
@@ -113,7 +113,7 @@ fixed three seconds 228 times in a row (seed -50506). The wait now doubles when 
 since margins grow with it, and a dead partition should not push every change further off.
 
 On the real code, 7,700 extreme seeds gave no wrong or missing verdict. In one, verdicts came 2 ms late behind keys
-of a million characters (seed -328 at `af7b915`), which we left. Three such workloads, and one written by hand with keys
+of a million characters (seed -328 at `af7b915`), which we left. Three such workloads, and one written directly, with keys
 of that length, gave the same verdicts and evidence on real processes as in `backtest`.
 
 Still slow: nested operators at a large group. Seed -52862 takes 100 s, nearly all of it in `Timeline`.

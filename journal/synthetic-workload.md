@@ -66,7 +66,7 @@ payment was given.
 
 Our first test compared it with the naive evaluator on a long run of the workload itself. That took 25 s, and fewer than
 eight of the eleven families had a broken instance. The test now loses, repeats, moves and changes the events of 600
-payments, breaks every family, and takes under 2 s. Once, by hand, we also compared it with an outside reference
+payments, breaks every family, and takes under 2 s. Once we also compared it with an outside reference
 evaluator on a generated folder (5 nodes, 6,000 events a second, 100 rules, 8 s, seed 3). All 116,158 lines were the
 same, `decidable` included; 30 were broken and 14,850 undecided.
 

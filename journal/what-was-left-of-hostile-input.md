@@ -1,6 +1,6 @@
 # What was left of hostile input
 
-The first round of work against legal input that hurts left a missing verdict, some wrong statements and several ways to stall. This is how each was mended.
+The first work against legal input that hurts left a missing verdict, some wrong statements and several ways to stall. This is how each was mended.
 
 ## A missing verdict
 

@@ -1,6 +1,6 @@
 # H20: a hot key's instances asked again, and their settler ran out of heap
 
-Found by a developer, in a run of the fault check.
+Found in a run of the fault check.
 
 **How it showed.** In one run of the fault check's `hot-key` on a single crowded core, the settler's process died of `OutOfMemoryError`, long after it had lost its lead.
 Its monitor had stopped answering three minutes earlier, while it led and judged the hot rule's subformulas for an owner 36 epochs behind. That build lacked the fix of

@@ -1,6 +1,6 @@
 # H21: an instance was evicted as soon as it was opened
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** An owner opened and evicted the same instances a million times in 20 s of virtual time, in `./obligo simulate --mode starved --seed 206051`. An instance that took more than about
 two fifths of the share got no verdict while an older one was open, and its node never came to rest.

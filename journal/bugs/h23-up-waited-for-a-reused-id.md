@@ -1,6 +1,6 @@
 # H23: `up` waited for a process id that had been reused
 
-Found by a developer, on real processes.
+Found on real processes.
 
 **How it showed.** At `14f708a`, all 27 processes of a cluster were killed, and `up` reported each. Told to stop two minutes later, it printed `stopping`, and had not ended after a minute.
 It was waiting for the exit of process 3451, which had been a node, and by then was a worker of the kernel.

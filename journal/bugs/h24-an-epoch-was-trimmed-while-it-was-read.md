@@ -1,6 +1,6 @@
 # H24: a settler could read an epoch just as it was trimmed
 
-Found by a developer who read the code.
+Found by reading the code.
 
 **How it showed.** It was read in the code. With a journal that is trimmed at that moment, the monitor threw, and had to start again.
 

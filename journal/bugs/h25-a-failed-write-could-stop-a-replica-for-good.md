@@ -1,6 +1,6 @@
 # H25: a failed write could stop a replica until its process restarted
 
-Found by a developer, in a test that failed now and then.
+Found in a test that failed now and then.
 
 **How it showed.** The test of P11 takes away the file that a follower is writing. In about one run of twenty the replica never came back.
 

@@ -1,6 +1,6 @@
 # H26: under load a replica that was behind could fetch snapshots for ever
 
-Found by a developer, in `RandomFaultsTest`.
+Found in `RandomFaultsTest`.
 
 **How it showed.** `RandomFaultsTest -Drounds=25 -Dseed=13843881741385` gave up waiting for a replica of the verdict log. It installed a snapshot every second, and never came level.
 Until it did, its group had only two replicas that were up to date.

@@ -1,6 +1,6 @@
 # H28: an attempt to change the rules never ended
 
-Found by the developer of U10's fix, in random runs.
+Found while writing U10's fix, in random runs.
 
 **How it showed.** In one of 150 random runs in which three partitions were [put back with their memory](u10-a-restored-partition-judged-by-old-rules.md), two hubs sent each other the same messages without end.
 

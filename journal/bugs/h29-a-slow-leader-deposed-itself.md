@@ -1,6 +1,6 @@
 # H29: a leader of the log that was slow to apply an entry deposed itself
 
-Found by a developer, on real processes.
+Found on real processes.
 
 **How it showed.** After [a restart of 27 processes on four cores](h1-late-obligations-multiplied-at-a-hub.md), the hubs were started again and again, and each start made every owner ask anew.
 

@@ -1,6 +1,6 @@
 # H30: `explain` of a rule about a state killed one replica after another
 
-Found by a reviewer of the fix for H27, on real processes.
+Found in a review of the fix for H27, on real processes.
 
 **How it showed.** On real processes with 128 MiB, a node turned 1,500 keys on in each epoch and as many off, while another ledger was silent for 1,100 epochs. It held 26 MiB, and every verdict was right.
 One `obligo explain` then ended its leader with `OutOfMemoryError`, and a second ended the successor, which left the journal without a majority.

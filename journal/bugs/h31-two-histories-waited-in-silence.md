@@ -1,6 +1,6 @@
 # H31: two histories with the same newest number waited for each other in silence
 
-Found by a reviewer of the fix for U10.
+Found in a review of the fix for U10.
 
 **How it showed.** A partition was put back with its memory from a copy that had another version 2 of the rules than the other partition. No owner was ahead of the log. Verdicts stopped, and nothing said why.
 

@@ -1,6 +1,6 @@
 # H32: an overtaken proposal blocked every later change of the rules
 
-Found by a reviewer of the fix for U10, in random runs.
+Found in a review of the fix for U10, in random runs.
 
 **How it showed.** In 1 of 600 random runs with restores, delays and lost packets, no change was taken again until partition 0 failed over. Each was refused since another was under way.
 

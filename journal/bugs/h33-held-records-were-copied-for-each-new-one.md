@@ -1,6 +1,6 @@
 # H33: held records were copied again for each new one
 
-Found by a reviewer of the fix for U10.
+Found in a review of the fix for U10.
 
 **How it showed.** Behind 2 MiB of records that were held at [the horizon](u10-a-restored-partition-judged-by-old-rules.md), 100 small records took 1 GB of copying at each replica. Records pile up like that for as long as another partition is away.
 

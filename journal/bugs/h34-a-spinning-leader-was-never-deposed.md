@@ -1,6 +1,6 @@
 # H34: a leader that was spinning on one entry was never deposed
 
-Found by a reviewer of the fix for H29.
+Found in a review of the fix for H29.
 
 **How it showed.** In `StallTest`, a leader that used the processor and never finished its entry was never taken to be stalled. So would one be that crawls in a full heap, and its partition would log nothing.
 

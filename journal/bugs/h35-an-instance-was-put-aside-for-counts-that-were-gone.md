@@ -1,6 +1,6 @@
 # H35: an instance was put aside for counts that were gone, again and again
 
-Found by a reviewer of the fix for P19.
+Found in a review of the fix for P19.
 
 **How it showed.** An instance with a dense look-back got no verdict, and `status` did not name it as costly. Its settlers read their journals for it every 66 ms.
 

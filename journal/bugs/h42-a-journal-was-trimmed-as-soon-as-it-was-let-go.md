@@ -1,6 +1,6 @@
 # H42: a fresh copy of the log could not be restored if old instances held the journals back when it was taken
 
-Found by the developer of H41's fix, in virtual time.
+Found while writing H41's fix, in virtual time.
 
 **How it showed.** A bank was away for longer than the retention. The log was copied, the bank came back, and two minutes later the log was put back. The till's monitor stopped for good.
 

@@ -1,6 +1,6 @@
 # H44: a restore can still open instances whose events are gone
 
-Found by the developer of the fixes of H41 and H42, and shown in virtual time.
+Found while writing the fixes of H41 and H42, and shown in virtual time.
 
 **Open.** It now has a way out that needs no other copy.
 

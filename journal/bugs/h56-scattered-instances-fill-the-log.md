@@ -1,6 +1,6 @@
 # H56: scattered open instances of `on epoch` fill the log
 
-Found by the developer of the fix for [H55](h55-one-rule-of-on-epoch-stopped-its-hub.md), and shown in virtual time.
+Found while writing the fix for [H55](h55-one-rule-of-on-epoch-stopped-its-hub.md), and shown in virtual time.
 
 **Open.** `status` names the rule, and abandoning it frees the hub.
 

@@ -1,6 +1,6 @@
 # H63: every version keeps its rules for ever
 
-Found by the developer of the fix for [H62](h62-every-version-kept-its-plan.md), on real processes.
+Found while writing the fix for [H62](h62-every-version-kept-its-plan.md), on real processes.
 
 **How it showed.** With Meridian's 5,000 rules, the live heap of each process still grows with every change, by [these amounts](../../docs/limits.md#rules). At that rate a heap of 400 MiB lasts for fewer than 400 changes of a large group. No run has gone that far.
 

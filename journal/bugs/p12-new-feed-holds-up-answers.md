@@ -1,6 +1,6 @@
 # P12: a new feed held up its node's answers by a quarter of an epoch
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** In 1 of 3,000 fresh seeds with no fault, a `broken` came after 528 ms: `--seed 32002705 --mode healthy`. A node was subscribed to
 several feeds in a row.

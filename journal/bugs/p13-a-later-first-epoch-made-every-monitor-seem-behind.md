@@ -1,6 +1,6 @@
 # P13: a later first epoch made every monitor seem far behind
 
-Found by a developer who read the code.
+Found by reading the code.
 
 **How it showed.** It was found by reading. Ingest refuses a ledger that is 600 epochs ahead of a monitor which is working flat out. With `--first-epoch now` that distance was always billions,
 so any second of steady work got the ledger a 429.

@@ -1,6 +1,6 @@
 # P14: `status` went blank when very many instances waited
 
-Found by a developer, on real processes.
+Found on real processes.
 
 **How it showed.** With heaps of 3 GiB and a silent ledger, `status` gave `?` for the two nodes whose instances waited, and said that nothing waited on the silent one.
 

@@ -1,6 +1,6 @@
 # P15: a link's first probe could be sent before its socket was open
 
-Found by a developer, in a test that failed now and then.
+Found in a test that failed now and then.
 
 **How it showed.** On busy cores `DatagramsTest.whenDatagramsVanishTcpCarriesEverything` failed in about one run of twenty: the link had given up on datagrams without having sent one.
 

@@ -1,6 +1,6 @@
 # P16: a router could keep a node's close untold
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** In the simulator's healthy seed 8001034, instances that only a closed node could have met were undecided 1.6 s late, when the other ledgers closed too.
 

@@ -1,6 +1,6 @@
 # P17: a record waited for the end of an epoch that was already sealed
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** `./obligo simulate --mode healthy --seed 8002029` logged a verdict after 507 ms.
 

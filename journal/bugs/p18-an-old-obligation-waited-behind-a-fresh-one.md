@@ -1,6 +1,6 @@
 # P18: an old obligation waited behind a fresh one
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** About one healthy run of the simulator in 3,500 had a verdict after 504 to 544 ms: seeds 8101255, 8203508, 50004527 and 50005016.
 We first blamed a travelling subformula, but none of these runs has one.

@@ -1,6 +1,6 @@
 # P19: instances that were judged in slices waited for an absent node
 
-Found by a reviewer of the fixes for H3 and H4.
+Found in a review of the fixes for H3 and H4.
 
 **How it showed.** The slices of H3 and H4 brought three faults. None gave a wrong verdict.
 

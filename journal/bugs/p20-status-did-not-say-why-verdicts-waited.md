@@ -1,6 +1,6 @@
 # P20: `status` did not say why verdicts waited at the horizon
 
-Found by a reviewer of the fix for U10.
+Found in a review of the fix for U10.
 
 **How it showed.** If the leaders of two partitions were cut apart, all verdicts stopped. `status` showed every partition led, and every node behind.
 

@@ -1,6 +1,6 @@
 # P22: an absent partition holds up the verdicts of all the others
 
-Found by a reviewer of the fix for U10.
+Found in a review of the fix for U10.
 
 **Open, by choice: a right answer comes before availability.**
 

@@ -1,6 +1,6 @@
 # P30: added events are not taken while partition 0 is away
 
-Found by a reviewer of the fix for W30.
+Found in a review of the fix for W30.
 
 **Open, by choice: a right answer comes before availability.**
 

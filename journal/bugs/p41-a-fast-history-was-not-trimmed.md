@@ -1,6 +1,6 @@
 # P41: a history that was fed at full speed was not trimmed
 
-Found by a developer, on real processes.
+Found on real processes.
 
 **How it showed.** The reproduction of [W6](w6-local-journal-never-judged-after-damage.md) sends 30,000 epochs in three minutes, and waits for a journal to be trimmed. None was, so it could not set itself up.
 

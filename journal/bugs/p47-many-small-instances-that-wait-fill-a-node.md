@@ -1,6 +1,6 @@
 # P47: many small instances that wait for an absent node fill their owner
 
-Found by the developer of the fix for [P27](p27-instances-that-waited-for-an-absent-node-kept-the-room.md), and shown in virtual time.
+Found while writing the fix for [P27](p27-instances-that-waited-for-an-absent-node-kept-the-room.md), and shown in virtual time.
 
 **Open.** Nothing is lost.
 

@@ -1,6 +1,6 @@
 # P8: a ledger that leaps during a change of rules makes its node's verdicts late
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it shows.** In seed 700400362 of `changing_healthy`, a verdict took 552 ms with no fault. With 40 ms on every link, verdicts take up to 750 ms. None is wrong or lost.
 It takes a ledger that seals over five seconds' worth of epochs at once, in the few tenths of a second that a change of rules takes.

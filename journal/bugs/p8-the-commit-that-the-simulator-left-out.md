@@ -1,6 +1,6 @@
 # P8: the commit that the simulator left out
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 A verdict is served only once [a further commit](u10-one-leader-two-histories.md) holds its checksum. The simulator now counts those 20 ms in every kind of run, and four things make room for them.
 

@@ -1,6 +1,6 @@
 # U11: instances with no deadline held up their node's other rules
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** A rule with no deadline filled a node's room for instances. Its ledger insisted and was let in, and those events were saved and never judged, by any rule.
 

@@ -1,6 +1,6 @@
 # U11: a few starved runs outlasted the simulator's limit
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** About one seed in 700 of `./obligo simulate --mode starved` was not at rest 300 s after its last fault. Given time, each gave every verdict, and rightly.
 `HostileInputTest.workThatIsPutOffCostsNoVerdict` draws twelve fresh seeds, so it failed in about one run of sixty.

@@ -1,6 +1,6 @@
 # U9: obligations were charged too little, and three full nodes did not fit in one process
 
-Found by a developer, in the simulator.
+Found in the simulator.
 
 **How it showed.** Weighed in virtual time, a settler held a third more than it had charged, and a hub up to 2.8 times as much. An epoch that waited for an absent node took some 340 bytes that nobody counted.
 The shares of three full nodes that cannot leave memory added up to more than a process could give them.

@@ -1,6 +1,6 @@
 # W20: a restore of the log gave the number of a saved event's type to another
 
-Found by the developer of W7's fix.
+Found while writing W7's fix.
 
 This has the cause of [W7](w7-nodes-judged-by-an-undone-version.md), and was found while looking for more of it.
 

@@ -1,6 +1,6 @@
 # W21: a fencing token was given twice
 
-Found by the developer of U10's fix, in random runs.
+Found while writing U10's fix, in random runs.
 
 **How it showed.** With partitions [put back with their memory](u10-a-restored-partition-judged-by-old-rules.md), 22 of 300 random runs ended with verdicts missing or wrong, or with a hub stopped.
 

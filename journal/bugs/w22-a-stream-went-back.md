@@ -1,6 +1,6 @@
 # W22: a stream went back
 
-Found by the developer of U10's fix.
+Found while writing U10's fix.
 
 **How it showed.** It came to light with [U10](u10-a-restored-partition-judged-by-old-rules.md). A monitor that is put back with its memory keeps its token. Its peer read its next messages as the sequel of the undone ones,
 and it took acknowledgements of those for its new ones. If it had forgotten messages that it had acknowledged, it waited for them for good. The log likewise read on in the records of a node that was put back further than its partition.

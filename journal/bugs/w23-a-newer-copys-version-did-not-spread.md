@@ -1,6 +1,6 @@
 # W23: a newer copy's version did not reach the other partition
 
-Found by the developer of U10's fix.
+Found while writing U10's fix.
 
 **How it showed.** The whole log was put back, and then one partition from a newer copy. The version of the rules that it brought back did not reach the other partition.
 

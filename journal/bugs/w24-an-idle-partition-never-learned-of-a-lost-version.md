@@ -1,6 +1,6 @@
 # W24: a restored partition whose ledgers were idle never learned of a lost version
 
-Found by a reviewer who read the fix for U10.
+Found in a review of the fix for U10.
 
 **How it showed.** It was found by reading. A partition was [put back with its memory](u10-a-restored-partition-judged-by-old-rules.md) and all its nodes, from a copy that was older than a change of rules. That version's `on start` instances
 were missing there until a ledger next sent, and for good if all had closed. If the copy was made in the midst of the change, the partition stayed in that attempt, and logged nothing beyond its limit even then.

@@ -1,6 +1,6 @@
 # W32: a copy from the middle of an abandoning change turned verdicts into `undecided`
 
-Found by the developer of W31's fix, and shown in virtual time.
+Found while writing W31's fix, and shown in virtual time.
 
 This is what the fix of [W31](w31-a-restore-made-verdicts-undecided.md) left.
 

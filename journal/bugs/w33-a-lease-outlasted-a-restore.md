@@ -1,6 +1,6 @@
 # W33: a lease on the declarations outlasted a restore that brought back others
 
-Found by the developer of W30's fix, and shown with real sockets and disks.
+Found while writing W30's fix, and shown with real sockets and disks.
 
 This is what the fix of [W30](w30-an-event-was-saved-by-an-undone-declaration.md) left.
 

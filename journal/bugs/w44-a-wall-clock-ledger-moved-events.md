@@ -11,6 +11,6 @@ and so does `start` if its predecessor has ended the present one. A second teste
 The wait itself is [W46](w46-a-restatement-holds-up-those-who-record.md).
 
 **Tests.** `WallClockLedgerTest.anEventIsSavedInTheEpochInWhichItIsRecordedWhateverCameBefore` fails without it. Seven cases of that class had pinned the moved events or the early gap, and now pin the right epochs.
-A reviewer found that two of them had lost what they guarded, and wrote three cases that guard it again.
+A review found that two of them had lost what they guarded, and added three cases that guard it again.
 
 **Cost.** `restate` can hold up every thread that records for one epoch, and `start` can take that long. No format changed.
