@@ -4,6 +4,8 @@ Each entry records one decision, run or bug: what the problem was, what was trie
 
 Entries about bugs are in [bugs/](bugs), named by their ids. The README's [known issues](../README.md#known-issues) link to those that are still open.
 
+In these entries, the *old core* is the [default core](../docs/cores.md). The *contract* is what Obligo [promises](../docs/promises.md) its clients. A *prototype* is a small program that was written to try a design, and was not kept.
+
 ## Rules and their logic
 
 - [The front end for money, order, sagas and durations](language-front-end.md)
@@ -128,7 +130,7 @@ Entries about bugs are in [bugs/](bugs), named by their ids. The README's [known
 - [Checking grants, sites and the store from outside](checking-grants-sites-and-the-store.md)
 - [A test waited for a refusal that the documents rule out](a-test-let-a-ledger-fall-silent.md)
 - [Running the tests side by side](testing-side-by-side.md)
-- [The code, read by someone who did not write it](outside-review.md)
+- [An independent review of the code](outside-review.md)
 - [The manual](the-manual.md)
 
 ## Runs and results
