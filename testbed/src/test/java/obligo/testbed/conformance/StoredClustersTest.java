@@ -60,7 +60,9 @@ class StoredClustersTest {
     "level-2/replicated, replicated, old",
     "level-2/new-core, replicated, new",
     "level-3/replicated, replicated, old",
-    "level-3/stored, replicated, new"
+    "level-3/stored, replicated, new",
+    "level-4/replicated, replicated, old",
+    "level-4/stored, replicated, new"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {
