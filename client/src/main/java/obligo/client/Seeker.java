@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,14 @@ final class Seeker {
   private final Endpoints endpoints;
   private Consumer<String> onLoss = unused -> {};
   private final List<URI> processes;
+
+  /**
+   * Those that have yet to answer a probe. Each further probe would need a connection of its own,
+   * whose handshake takes the thread that carries every request. A slow client would then only get
+   * slower.
+   */
+  private final Set<URI> probed = ConcurrentHashMap.newKeySet();
+
   private final Consumer<String> whileFailing;
   private volatile Optional<ClockCheck> clock = Optional.empty();
   private int current;
@@ -217,7 +227,8 @@ final class Seeker {
   }
 
   private HttpResponse<InputStream> send(Call call, Duration silence) throws IOException {
-    TimedBody body = new TimedBody(call.probePath().isPresent() ? MAX_SILENCE : call.silence());
+    TimedBody body =
+        new TimedBody(call.probePath().isPresent() ? MAX_SILENCE : call.silence(), silence);
     var request = call.request().uri(URI.create(processes.get(current) + call.path())).build();
     var response = endpoints.http().sendAsync(request, unused -> body);
     Runnable cancel =
@@ -265,25 +276,38 @@ final class Seeker {
     List<URI> known = List.copyOf(processes);
     for (URI other : known) {
       if (!other.equals(known.get(current))) {
-        var unused =
-            probe(other, path, successor)
-                .thenAccept(
-                    answer -> {
-                      if (answer.statusCode() == 307 && !known.contains(redirectOf(answer))) {
-                        var unusedToo = probe(redirectOf(answer), path, successor);
-                      }
-                    });
+        probe(
+            other,
+            path,
+            successor,
+            named -> {
+              if (!known.contains(named)) {
+                probe(named, path, successor, unused -> {});
+              }
+            });
       }
     }
   }
 
-  private CompletableFuture<HttpResponse<Void>> probe(
-      URI process, String path, CompletableFuture<URI> successor) {
+  private void probe(
+      URI process, String path, CompletableFuture<URI> successor, Consumer<URI> onRedirect) {
+    if (!probed.add(process)) {
+      return;
+    }
     var request = endpoints.request().uri(URI.create(process + path)).timeout(PROBE_TIMEOUT);
-    var probe = endpoints.http().sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
     var unused =
-        probe.thenApply(answer -> answer.statusCode() == 200 && successor.complete(process));
-    return probe;
+        endpoints
+            .http()
+            .sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+            .whenComplete((answer, failure) -> probed.remove(process))
+            .thenAccept(
+                answer -> {
+                  if (answer.statusCode() == 200) {
+                    successor.complete(process);
+                  } else if (answer.statusCode() == 307) {
+                    onRedirect.accept(redirectOf(answer));
+                  }
+                });
   }
 
   private static boolean arrives(CompletableFuture<?> future, Duration wait) {

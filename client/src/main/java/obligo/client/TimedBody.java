@@ -24,6 +24,9 @@ final class TimedBody extends InputStream implements BodySubscriber<InputStream>
   /** This bounds the queue, and makes a slow reader slow the server down. */
   private static final int DELIVERIES_AHEAD = 8;
 
+  /** In so many milliseconds, a longer silence at first comes one nearer to the usual one. */
+  private static final int WEARS_OFF_IN = 4;
+
   private sealed interface Arrival {}
 
   private record Bytes(List<ByteBuffer> buffers) implements Arrival {}
@@ -32,14 +35,17 @@ final class TimedBody extends InputStream implements BodySubscriber<InputStream>
 
   private record Failed(Throwable cause) implements Arrival {}
 
-  private final Duration silence;
+  private final Duration usualSilence;
+  private final Duration silenceAtFirst;
+  private final long beganNanos = System.nanoTime();
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
   private final LinkedBlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
   private final Queue<ByteBuffer> unread = new ArrayDeque<>();
   private boolean ended;
 
-  TimedBody(Duration silence) {
-    this.silence = silence;
+  TimedBody(Duration usualSilence, Duration silenceAtFirst) {
+    this.usualSilence = usualSilence;
+    this.silenceAtFirst = silenceAtFirst;
   }
 
   @Override
@@ -103,10 +109,13 @@ final class TimedBody extends InputStream implements BodySubscriber<InputStream>
   }
 
   private void await() throws IOException {
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+    long silenceMs =
+        Math.max(usualSilence.toMillis(), silenceAtFirst.toMillis() - ageMs / WEARS_OFF_IN);
     try {
-      Arrival arrival = arrivals.poll(silence.toNanos(), TimeUnit.NANOSECONDS);
+      Arrival arrival = arrivals.poll(silenceMs, TimeUnit.MILLISECONDS);
       if (arrival == null) {
-        throw new HttpTimeoutException("silent for " + silence.toMillis() + " ms");
+        throw new HttpTimeoutException("silent for " + silenceMs + " ms");
       } else if (arrival instanceof Failed failed) {
         throw new IOException(failed.cause.getMessage(), failed.cause);
       } else if (arrival instanceof Bytes bytes) {

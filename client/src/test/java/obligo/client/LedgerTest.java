@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import obligo.client.Ledger.Options;
 import obligo.model.Batch;
@@ -156,6 +157,30 @@ class LedgerTest {
       release.countDown();
     }
     assertThat(journal.requestSizes()).containsExactly(1);
+  }
+
+  @Test
+  void asksAFollowerThatIsSlowTooOnlyOneQuestionAtATime() throws InterruptedException {
+    AtomicInteger unanswered = new AtomicInteger();
+    try (StubProcess slow = new StubProcess(journal);
+        Ledger ledger = Ledger.open(StubProcess.endpoints(leader, slow, follower), "r0")) {
+      CountDownLatch release = holdBatches(new CountDownLatch(1));
+      CountDownLatch probes = new CountDownLatch(6);
+      slow.behave(
+          _ -> {
+            unanswered.incrementAndGet();
+            StubProcess.hang();
+          });
+      follower.behave(
+          exchange -> {
+            leader.redirectHere().handle(exchange);
+            probes.countDown();
+          });
+      send(ledger, 0, 1);
+      probes.await();
+      release.countDown();
+    }
+    assertThat(unanswered).hasValueBetween(1, 3);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
@@ -73,6 +74,21 @@ class SubscriberTest {
           send(exchange, Arrays.copyOf(stream(exchange), 300));
           StubProcess.hang();
         });
+
+    assertThat(epochs(VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+  }
+
+  @Test
+  void waitsLongerWhenEveryStreamIsSlowToBegin() {
+    HttpHandler slow =
+        exchange -> {
+          byte[] whole = stream(exchange);
+          send(exchange, Arrays.copyOf(whole, 1));
+          LockSupport.parkNanos((VerdictQuery.ALL.silenceMillis() + 300) * 1_000_000L);
+          exchange.getResponseBody().write(whole, 1, whole.length - 1);
+        };
+    first.behave(slow);
+    second.behave(slow);
 
     assertThat(epochs(VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
   }
