@@ -42,6 +42,9 @@ public final class Placement {
   /** From this rate on, a node's process deserves a large heap and the optimising compiler. */
   public static final double BUSY_EVENTS_PER_SECOND = 10_000;
 
+  /** From this rate in all, so do the log's processes, though no node does. */
+  private static final double BUSY_CLUSTER_EVENTS_PER_SECOND = 100_000;
+
   /** What a process costs when idle, as the rate of events that would cost as much. */
   private static final double IDLE_EVENTS_PER_SECOND = 10_000;
 
@@ -60,12 +63,20 @@ public final class Placement {
 
   private final List<Machine> machines;
   private final PortPlan ports;
+
+  /** Each hub routes for every site's nodes, so all of the log is sized for the whole cluster. */
+  private final boolean isLogBusy;
+
   private final List<ProcessSpec> processes = new ArrayList<>();
   private final Map<Machine, Double> load = new HashMap<>();
   private final List<Deployment.Partition> partitions = new ArrayList<>();
   private final Map<String, Integer> partitionOfNode = new HashMap<>();
 
-  private Placement(List<Machine> machines, PortPlan ports) {
+  private Placement(List<Home> homes, List<Machine> machines, PortPlan ports) {
+    this.isLogBusy =
+        homes.stream().anyMatch(Home::busy)
+            || homes.stream().mapToDouble(Home::eventsPerSecond).sum()
+                >= BUSY_CLUSTER_EVENTS_PER_SECOND;
     this.machines = machines;
     this.ports = ports;
   }
@@ -195,7 +206,7 @@ public final class Placement {
       throw new BadInput(
           "a journal of the kind 'sites' needs machines in three sites. One may be a --witness");
     }
-    Placement placement = new Placement(machines, ports);
+    Placement placement = new Placement(homes, machines, ports);
     for (Home home : homes) {
       placement.add(home.node(), Role.NODE, home.machine(), home.busy());
       placement.load.merge(home.machine(), cost(home.eventsPerSecond()), Double::sum);
@@ -212,7 +223,6 @@ public final class Placement {
     placement.addWitnesses(sites.keySet());
     List<Deployment.Partition> partitions =
         PartitionSeats.acrossSites(placement.partitions, placement.processes);
-    placement.sizeFollowersLikeLeaders(partitions);
     Journals journals = new Journals(placement.processes, settings.journal());
     List<Deployment.Node> nodes =
         homes.stream()
@@ -239,10 +249,7 @@ public final class Placement {
     // With three sites, no site holds two copies of a partition, so none need borrow a machine.
     boolean borrows = machines.stream().map(Machine::site).distinct().count() < Address.REPLICAS;
     List<String> logs =
-        addLogProcesses(
-            site,
-            borrows ? wanted : (int) Math.min(wanted, machinesIn(site)),
-            members.stream().anyMatch(Home::busy));
+        addLogProcesses(site, borrows ? wanted : (int) Math.min(wanted, machinesIn(site)));
     int stride = logs.size() == Address.REPLICAS * count ? count : 1;
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
     List<Home> order =
@@ -268,25 +275,11 @@ public final class Placement {
         .filter(site -> !sitesWithNodes.contains(site))
         .limit(Math.max(0, Address.REPLICAS - sitesWithNodes.size()))
         .forEach(
-            site ->
-                addLogProcesses(site, (int) Math.min(machinesIn(site), partitions.size()), false));
+            site -> addLogProcesses(site, (int) Math.min(machinesIn(site), partitions.size())));
   }
 
   private long machinesIn(String site) {
     return machines.stream().filter(machine -> machine.site().equals(site)).count();
-  }
-
-  /** Whoever takes over a partition of busy nodes must be sized for it. */
-  private void sizeFollowersLikeLeaders(List<Deployment.Partition> seated) {
-    List<String> busy =
-        processes.stream().filter(ProcessSpec::busy).map(ProcessSpec::name).toList();
-    List<String> heirs =
-        seated.stream()
-            .map(Deployment.Partition::seats)
-            .filter(seats -> busy.contains(seats.getFirst()))
-            .flatMap(List::stream)
-            .toList();
-    processes.replaceAll(process -> heirs.contains(process.name()) ? process.asBusy() : process);
   }
 
   /** Every replica applies every record, so each gets a process of its own where there is room. */
@@ -296,7 +289,7 @@ public final class Placement {
         : Math.max(Address.REPLICAS, Math.min(partitions, allMachines));
   }
 
-  private List<String> addLogProcesses(String site, int count, boolean busy) {
+  private List<String> addLogProcesses(String site, int count) {
     List<Machine> taken = new ArrayList<>();
     List<String> names = new ArrayList<>();
     while (names.size() < count) {
@@ -309,7 +302,7 @@ public final class Placement {
       taken.add(machine);
       load.merge(machine, cost(0), Double::sum);
       names.add(unusedLogName());
-      add(names.getLast(), Role.LOG, machine, busy);
+      add(names.getLast(), Role.LOG, machine, isLogBusy);
     }
     return names;
   }

@@ -64,10 +64,6 @@ public record ProcessSpec(
     return new ProcessSpec(name, role, machine, site, host, ports, data, busy, generation + 1);
   }
 
-  ProcessSpec asBusy() {
-    return new ProcessSpec(name, role, machine, site, host, ports, data, true, generation);
-  }
-
   public ProcessSpec withPorts(Ports newPorts) {
     return new ProcessSpec(name, role, machine, site, host, newPorts, data, busy, generation);
   }

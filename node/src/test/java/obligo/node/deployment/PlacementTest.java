@@ -123,6 +123,14 @@ class PlacementTest {
   }
 
   @Test
+  void aSiteOfQuietNodesGetsHubsThatAreSizedForTheBusyNodesElsewhere() {
+    assertThat(plan(400, 1, 40, 4, Settings.DEFAULT).processes())
+        .filteredOn(process -> process.role() == Role.LOG)
+        .isNotEmpty()
+        .allMatch(ProcessSpec::busy);
+  }
+
+  @Test
   void sitesGetEqualLoadsHoweverTheirMachinesAreListed() {
     Map<String, Double> loads =
         skewedHomes().stream()

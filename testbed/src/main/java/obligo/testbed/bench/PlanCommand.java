@@ -97,10 +97,10 @@ final class PlanCommand implements Callable<Integer> {
       throw new BadInput("two machines have the same name");
     }
     Meridian workload = plan.workload();
-    Fleet forRegions = new Fleet(parse(general), parse(large), mostNodes);
-    int settlers = workload.topology().members("settlement").orElseThrow().size();
     var homes =
-        Homes.spread(workload, forRegions, Fleet.sharingOut(settlers, parse(forSettlement)));
+        all.size() == general.size() && mostNodes == Integer.MAX_VALUE
+            ? Homes.asPlaced(workload, all)
+            : homesOnMachinesOfTheirKind(workload);
     Deployment placed =
         Placement.plan(DataFolder.WORKLOAD, homes, all, settings, PortPlan.counting());
     Deployment deployment = folder.create(workload.asFolder(), placed);
@@ -111,6 +111,12 @@ final class PlanCommand implements Callable<Integer> {
       System.out.println(machine + " " + String.join(" ", processes));
     }
     return 0;
+  }
+
+  private List<Placement.Home> homesOnMachinesOfTheirKind(Meridian workload) {
+    Fleet forRegions = new Fleet(parse(general), parse(large), mostNodes);
+    int settlers = workload.topology().members("settlement").orElseThrow().size();
+    return Homes.spread(workload, forRegions, Fleet.sharingOut(settlers, parse(forSettlement)));
   }
 
   private static List<Machine> parse(List<String> machines) {

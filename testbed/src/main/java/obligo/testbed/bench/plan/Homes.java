@@ -22,6 +22,15 @@ public final class Homes {
         .collect(Collectors.toSet());
   }
 
+  /** As {@code obligo place} would, which keeps room for the log. */
+  public static List<Home> asPlaced(Meridian workload, List<Machine> machines) {
+    return Placement.spread(
+        workload.topology().nodes(),
+        node -> workload.rateAt(workload.topology().number(node).orElseThrow()),
+        machines,
+        Placement.USUAL_PARTITIONS);
+  }
+
   /** Gives each node, from the busiest down, the machine with the least load. */
   public static List<Home> spread(Meridian workload, List<Machine> machines) {
     return spread(workload, Fleet.alike(machines), Fleet.alike(List.of()));
