@@ -14,7 +14,10 @@ record Heap(long memoryMib, boolean hasHugePages) {
   private static final long LEAST_LIMIT_MIB = 3 * 1024;
   private static final long MOST_LIMIT_MIB = 8 * 1024;
 
-  /** The least that is worth taking at the start, and what an ordinary process takes at most. */
+  /** What an ordinary process takes at the start. Under 5,000 rules it keeps a quarter alive. */
+  private static final long ORDINARY_MIB = 256;
+
+  /** For each unit of a busy process's weight: the least that is worth taking, and the most. */
   private static final long LEAST_RESERVED_MIB = 400;
 
   private static final long MOST_RESERVED_MIB = 800;
@@ -91,7 +94,7 @@ record Heap(long memoryMib, boolean hasHugePages) {
       return options;
     }
     options.addAll(RESERVED);
-    options.add("-Xms" + shareMib * weight(process) + "m");
+    options.add("-Xms" + (process.busy() ? shareMib * weight(process) : ORDINARY_MIB) + "m");
     options.add("-Xmn" + YOUNG_MIB * weight(process) + "m");
     if (process.busy()) {
       options.addAll(FEW_BARRIERS);

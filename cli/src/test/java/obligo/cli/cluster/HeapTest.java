@@ -27,7 +27,7 @@ class HeapTest {
   void processesThatExpectLoadShareOutHalfTheMemoryAtTheStart() {
     assertThat(SMALL_MACHINE.optionsFor(busy, both, true))
         .contains("-Xms1500m", TOUCHED, HUGE_PAGES);
-    assertThat(SMALL_MACHINE.optionsFor(quiet, both, true)).contains("-Xms500m", TOUCHED);
+    assertThat(SMALL_MACHINE.optionsFor(quiet, both, true)).contains("-Xms256m", TOUCHED);
   }
 
   @Test
@@ -48,7 +48,7 @@ class HeapTest {
 
   @Test
   void aLargeMachineIsNotFilled() {
-    assertThat(new Heap(256_000, true).optionsFor(quiet, both, true)).contains("-Xms800m");
+    assertThat(new Heap(256_000, true).optionsFor(busy, both, true)).contains("-Xms2400m");
   }
 
   @Test
