@@ -37,3 +37,7 @@ The processes' own logs, and each machine's load and free memory, were not kept.
 
 **What stalls, and does it on the old core too?** Forty nodes on one machine do not stall, and a hub's work grows with the number of nodes, so it takes the same 40 machines.
 One run of each core at `718aee42` answers it, with the processes' logs, each machine's load, and a profile of a node and of a hub.
+
+## The third question
+
+Both cores stalled alike, on hubs that had full machines and on clients that probed too much. **With those mended, does it keep up, and does a process stay under 450 MiB?** One run on the same machines answers it.
