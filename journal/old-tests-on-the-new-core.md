@@ -85,8 +85,27 @@ In cases 7 and 8 of that test of `RestoreTest`, a restore undoes a stricter rule
 | old | epoch 88 | none | epoch 138 in case 7, and 88 in case 8 |
 | new | epoch 86 | 87 and 88 | epoch 136 in both |
 
-All of those are `broken`: right by the undone rule, and wrong by the restored one. So a reader can see `met` and then `broken` for one instance, on either core. That is the second act under [What is assumed](../docs/promises.md#what-is-assumed), and the test allows it once the ledgers go on.
-Its first check holds on the old core only because no verdict was on its way when the copy was taken. The test is unchanged, and still fails. One that lets the cluster rest before that copy would not depend on this.
+All of those are `broken`: right by the undone rule, and wrong by the restored one. So a reader can see `met` and then `broken` for one instance, on either core. That is the second act under [What is assumed](../docs/promises.md#what-is-assumed), and the test allowed it once the ledgers go on.
+Its first check holds on the old core only because no verdict was on its way when the copy was taken.
+
+**What was closed.** A node of the restored history needs a new lease from the copy. A hub now holds each node's request until the control log has answered a report that was sent after it (`HistoryCheck`).
+The control log halts if the copy is ahead, and the partition if it is behind, so such a node logs nothing there. The test now allows no verdict at all, also while the control log is away.
+
+| option | why or why not |
+| --- | --- |
+| stop once the control log says that it has halted | real processes did so already, within a second. That second, and a cut link, were left |
+| start every new hub cold | a machine that is resumed starts no new hub, and each failover would wait for the control log |
+| put the process's position of the control log in its request | the partition has no chain to compare it with |
+| **ask the control log before each node's lease** | chosen. A node's failover waits for one more call and commit, and for as long as the control log is away. Its verdicts would stop after six seconds of that anyway |
+
+**What stays**, if the copy cannot reach the control log. Once it can, it or the control log halts, and readers are refused.
+
+- It serves the verdicts that it had to a reader with no cursor, or with one from before the histories parted. A later cursor is [refused](cursors-that-name-their-history.md).
+- Monitors that were put back with it, as its hub is, keep their leases and use up the grant.
+
+Those machines have the same state, and get the same messages, as if they had merely been cut off when the copy was made. Then they must serve, or no verdict could be read or logged while the control log fails over.
+One part is not like that: a packet from a restored node of another partition could in principle tell the hub, if every packet named its history. That was not built.
+`allButOnePartitionAndItsNodeWhichCannotReachTheControlLog` is expected to fail.
 
 ## A slow backup
 

@@ -110,7 +110,7 @@ final class ControlSession {
    * Whether the control log has answered this hub, knows of nothing that the partition lacks, and
    * has made its grant. One that it has not made may be for the rules of a history that was undone.
    */
-  private boolean isLevel() {
+  boolean isLevel() {
     return standing != null
         && terms != null
         && !standing.hasHalted()
@@ -187,6 +187,12 @@ final class ControlSession {
     return reportedMs + everyMs;
   }
 
+  /** A report that is answered as soon as the control log has confirmed it. */
+  PartitionReport firstReport() {
+    return new PartitionReport(
+        partition, Objects.requireNonNull(standing), wanted(), true, offer(), lineageIfOfUse());
+  }
+
   /** Nothing is wanted until an epoch has ended, so that a change before then starts at once. */
   private long wanted() {
     long ahead = Math.ceilDiv(reached + leadEpochs, renewEpochs) * renewEpochs;
@@ -209,7 +215,7 @@ final class ControlSession {
     return wanted >= 2 && wanted - 2 < versions.size() ? versions.get(wanted - 2).content() : null;
   }
 
-  private void receive(ControlAnswer answer) {
+  void receive(ControlAnswer answer) {
     switch (answer) {
       case ControlAnswer.Refusal why -> refusal = why;
       case ControlAnswer.Terms given -> {

@@ -69,6 +69,7 @@ public final class VerdictLogServer {
   private final VersionDistributor distributor;
   private final ControlSession control;
   private final LeaseAudit audit;
+  private final HistoryCheck history;
   private boolean hasBegun;
   private boolean hasServed;
   private @Nullable ColdStart cold;
@@ -121,6 +122,7 @@ public final class VerdictLogServer {
     this.listener = listener;
     distributor = new VersionDistributor(versions, listener);
     control = new ControlSession(partition, epochMs, link, versions, this::proposeAtOnce);
+    history = new HistoryCheck(link, control);
     audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
     new Envelope(0, 0, new Message.Begin()).write(command);
   }
@@ -191,7 +193,7 @@ public final class VerdictLogServer {
       case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
       case Message.Request request -> {
         if (hasRoom() && needsTheLog(owner, replica, request)) {
-          gather(new Envelope(owner, replica, request));
+          askForALease(new Envelope(owner, replica, request));
         }
       }
       case Message.AckRequest _ -> promptUntilMs.put(owner, nowMs + PROMPT_MS);
@@ -237,11 +239,12 @@ public final class VerdictLogServer {
     if (cold == null) {
       expectChangeIfDue(nowMs);
     }
+    long historyMs = hasBegun ? history.step(nowMs, this::gather) : Long.MAX_VALUE;
     if (nowMs >= dueMs) {
       propose();
     }
     long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
-    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, dueMs, expectAtMs)
+    return LongStream.of(distributor.step(nowMs), auditMs, controlMs, historyMs, dueMs, expectAtMs)
         .min()
         .orElseThrow();
   }
@@ -302,6 +305,15 @@ public final class VerdictLogServer {
   private void leased(int owner, int replica, long fencingToken) {
     listener.leased(owner, replica, fencingToken);
     distributor.leased(owner, replica, fencingToken);
+  }
+
+  /** The hub shares its partition's history, so its failover need not wait for the control log. */
+  private void askForALease(Envelope request) {
+    if (layout.isHub(request.owner())) {
+      gather(request);
+    } else {
+      history.hold(request);
+    }
   }
 
   private boolean needsTheLog(int owner, int replica, Message.Request request) {

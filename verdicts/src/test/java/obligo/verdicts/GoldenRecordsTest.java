@@ -130,7 +130,7 @@ class GoldenRecordsTest {
     var commands = new ByteWriter();
     log.onCommand = commands::writeBytes;
     log.begin();
-    VerdictProducer producer = log.lease(0, 1, 1);
+    VerdictProducer producer = log.leaseAsInTheSamples();
     PendingInstances pending = producer.pending();
     List<List<Event>> epochs = Stream.generate(() -> Samples.events(random, 30)).limit(5).toList();
     for (int epoch = 0; epoch < epochs.size(); epoch++) {

@@ -67,7 +67,7 @@ class GoldenShelfTest {
     var commands = new ByteWriter();
     log.onCommand = commands::writeBytes;
     log.begin();
-    VerdictProducer producer = log.lease(0, 1, 1);
+    VerdictProducer producer = log.leaseAsInTheSamples();
     for (int epoch = 0; epoch < 40; epoch++) {
       producer.pending().declare(epoch, Samples.events(random, 6));
       producer.shelved().shelveBefore(epoch - 3, _ -> rule -> rule != 1);

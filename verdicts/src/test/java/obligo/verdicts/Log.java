@@ -17,7 +17,9 @@ import obligo.control.ChainMark;
 import obligo.control.ControlAnswer;
 import obligo.control.ControlLink;
 import obligo.control.EpochGrant;
+import obligo.control.PartitionReport;
 import obligo.control.RuleVersion;
+import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -141,13 +143,14 @@ final class Log {
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
     var logServer =
-        new VerdictLogServer(Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, GENEROUS, listener);
+        new VerdictLogServer(
+            Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, this::answer, listener);
     producer.resendNow();
     long nowMs = 0;
     do {
       producer.drain(0, message -> logServer.receive(owner, 0, message, 0));
-      // The first grant follows the first command.
-      for (int steps = 0; steps < 2; steps++) {
+      // The first grant follows the first command, and a lease follows that.
+      for (int steps = 0; steps < 3; steps++) {
         nowMs += 1_000;
         logServer.step(nowMs);
       }
@@ -156,6 +159,12 @@ final class Log {
       logServer.requireSound();
     } while (producer.retryAtMs() == 0);
     return producer;
+  }
+
+  /** As {@link #GENEROUS}, but it knows of the grants that the test has made. */
+  private void answer(PartitionReport report, Consumer<ControlAnswer> onAnswer) {
+    int last = Math.max(1, (int) report.standing().grant().index());
+    GENEROUS.call(report, _ -> onAnswer.accept(granting(last, Epochs.MAX, null)));
   }
 
   /** Adds a version, of which no owner hears. */
@@ -195,6 +204,20 @@ final class Log {
     var command = new ByteWriter();
     new Message.Envelope(Samples.HUB, 0, fromTheHub).write(command);
     apply(command.toByteArray());
+  }
+
+  /** The first lease of node 0, taken in one command with a hub's start, as the samples have it. */
+  VerdictProducer leaseAsInTheSamples() {
+    var producer = new VerdictProducer(Samples.LAYOUT, 0, 1, 1, rulebook);
+    var command = new ByteWriter();
+    new Message.Envelope(0, 0, new Message.Begin()).write(command);
+    producer.drain(0, request -> new Message.Envelope(0, 0, Message.parse(request)).write(command));
+    for (var in = new ByteReader(apply(command.toByteArray())); in.hasMore(); ) {
+      if (Message.Envelope.read(in).message() instanceof Message.Grant grant) {
+        producer.receive(grant.toBytes(), 0);
+      }
+    }
+    return producer;
   }
 
   VerdictProducer lease(int owner, long term, long nonce) {

@@ -89,7 +89,9 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
             this);
     for (int node = 0; node < NODES; node++) {
       producers.add(new VerdictProducer(layout, node, 0, node, rulebook));
-      report(node);
+      while (!producers.get(node).leased()) {
+        report(node);
+      }
     }
   }
 

@@ -386,7 +386,6 @@ class RestoreTest {
     "1, true, 0"
   })
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory, int epochsSince) {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
@@ -408,10 +407,49 @@ class RestoreTest {
       cluster.rest();
       assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
       assertTheControlLogHalts(cluster);
-      if (!withMemory) { // Otherwise it does not start cold, and uses up its old grant.
-        assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
-      }
+      assertThat(cluster.copy(partition).logged()).isEqualTo(undone.logged());
     }
+  }
+
+  /** To the partition and its till, that is the same as being put back with their memory. */
+  @Test
+  @KnownBug("undone")
+  void allButOnePartitionAndItsNodeWhichCannotReachTheControlLog() {
+    var cluster = started(paidWithin(2));
+    byte[] control = cluster.virtual.control().copy();
+    Copy other = cluster.copy(0);
+    cluster.change("rule paid on s: sale at tills expect refund at t1");
+    cluster.trade(80);
+    cluster.rest();
+    Copy undone = cluster.copy(1);
+
+    cluster.virtual.control().restore(control);
+    cluster.virtual.control().stop(false);
+    cluster.restore(other);
+    cluster.trade(40);
+
+    assertThat(cluster.copy(1).logged()).hasSameSizeAs(undone.logged());
+  }
+
+  @Test
+  @OnBothCores
+  void onePartitionFromAnUndoneHistoryWhileTheControlLogIsAway() {
+    var cluster = started(paidWithin(2));
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1));
+    cluster.trade(80);
+    Copy undone = cluster.copy(1);
+    restoreAll(cluster, control, log);
+    cluster.change(paidWithin(3));
+    cluster.rest();
+
+    cluster.virtual.control().stop(false);
+    cluster.restore(MemoryPartition::restoreWithMemory, undone);
+    cluster.restart(1);
+    cluster.trade(40);
+
+    assertThat(cluster.copy(1).logged()).isEqualTo(undone.logged());
   }
 
   @ParameterizedTest
