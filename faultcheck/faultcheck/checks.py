@@ -3,6 +3,7 @@ import json
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from math import inf
 
 from .attack_checks import check_attacks
 from .delay_checks import check_delays
@@ -82,13 +83,23 @@ def _check_status(node, exchange, may_conflict, violations):
         violations.add("answers-as-documented", f"{node}: not problem+json: {exchange}")
 
 
+def check_posts(record, node, violations):
+    """Each post has one record of no declared type, and none that is later than the lateness."""
+    for post in record.read(f"posts-{node}"):
+        counts = json.loads(post["reply"]) if post["status"] == 200 else None
+        if counts and counts["late"]:
+            violations.add("no-seal-is-a-guess", f"{node}: {post}")
+        elif post["status"] not in TRY_AGAIN and not (counts and counts["saved"] + counts["repeated"] == post["records"] - 1):
+            violations.add("answers-as-documented", f"{node}: {post}")
+
+
 def _says_partition_is_away(line):
     """A read that follows goes on without it, and misses nothing. One that does not follow must fail instead."""
     return line.get("status") == 503 and isinstance(line.get("partition"), int) and "cursor" not in line
 
 
-def check_subscriber(name, entries, owed, starts, complete, first_heard, violations):
-    """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict."""
+def check_subscriber(name, entries, owed, starts, complete, first_heard, violations, until=inf):
+    """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict. Those due after `until` are not owed."""
     only = entries[0]["query"].get("only", "met,broken,undecided").split(",")
     rules = entries[0]["query"]["rule"].split(",") if "rule" in entries[0]["query"] else None
     seen, following = set(), False
@@ -120,8 +131,8 @@ def check_subscriber(name, entries, owed, starts, complete, first_heard, violati
         elif verdict != "undecided" and at < owed[instance].provable_at:
             violations.add("never-guessed", f"{name}: {received}, but its proof was sent at {owed[instance].provable_at}")
     if complete and not entries[0].get("partial"):
-        for instance, (allowed, *_) in owed.items():
-            if rules and instance.rule not in rules:
+        for instance, (allowed, _, due_at, _) in owed.items():
+            if (rules and instance.rule not in rules) or due_at > until:
                 continue
             known = (first_heard[instance].verdict,) if instance in first_heard else allowed
             if instance not in seen and all(verdict in only for verdict in known):
@@ -149,7 +160,7 @@ def check_lost_epochs(owed, first_heard, violations):
     """Instances of lost events may go without a verdict. But an epoch's are declared together, so a log that knows one knows all."""
     known = {(instance.node, instance.epoch) for instance in first_heard if instance.node}
     for instance, o in owed.items():
-        if None in o.allowed and instance not in first_heard and (instance.node, instance.epoch) in known:
+        if None in o.allowed[1:] and instance not in first_heard and (instance.node, instance.epoch) in known:
             violations.add("no-verdict-missing", f"{instance}, though others of its epoch have verdicts")
 
 
@@ -209,9 +220,11 @@ def check(deployment, record, owed):
     violations, first_heard = Violations(), {}
     for node in deployment.seats:
         check_exchanges(record, node, deployment.retention, violations)
+        check_posts(record, node, violations)
     complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
+    until = next((entry["at"] for entry in record.read("phases") if entry["phase"] == "open-ended"), inf)
     for stream in record.streams("subscriber-"):
-        check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations)
+        check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations, until)
     batches = {node: [entry["batch"] for entry in record.batches(node)] for node in deployment.seats}
     trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch)
     check_abandoned(record, owed, first_heard, violations)

@@ -15,7 +15,7 @@ class Cluster:
     def __init__(self, obligo, deployment, network, recorder, as_machines, crowded):
         self._as_machines, self._crowded = as_machines, crowded
         self._obligo, self._deployment, self._network, self._recorder = obligo, deployment, network, recorder
-        self._running = {}
+        self._running, self._connectors = {}, {}
         self._logs = deployment.folder / "logs"
         self._logs.mkdir()
 
@@ -32,6 +32,29 @@ class Cluster:
     def start(self, *names):
         for name in names:
             self._running[name] = self._spawn(self._deployment, name, f"{name}.log")
+            self._start_connector(name)
+
+    def _start_connector(self, name):
+        """It is killed and paused with its machine's process."""
+        deployment, process = self._deployment, self._deployment.processes[name]
+        groups = [deployment.seats[node] for node in deployment.business.topics]
+        if groups and not self._as_machines and any(name in seats for seats in (*groups, deployment.partitions[0])):
+            with open(self._logs / f"{name}.kafka", "a") as log:
+                self._connectors[name] = subprocess.Popen(
+                    [*self._network.enter(process["host"]), self._obligo, "kafka", deployment.file, process["machine"]], stdout=log, stderr=log,
+                    env={"OBLIGO_JAVA_OPTS": "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1", **os.environ})
+
+    def _kill_connector(self, name):
+        if connector := self._connectors.pop(name, None):
+            if connector.poll() is not None:
+                self._recorder.write("deaths", process=f"the connector beside {name}", exit=connector.returncode)
+            connector.kill()
+            connector.wait()
+
+    def restart_connectors(self):
+        for name in list(self._connectors):
+            self._kill_connector(name)
+            self._start_connector(name)
 
     def _spawn(self, deployment, name, log_name):
         (command, target), environment = self._launch(deployment.processes[name])
@@ -86,9 +109,12 @@ class Cluster:
         for name in names:
             if self._running[name].poll() is None:
                 os.killpg(self._running[name].pid, number)
+            if name in self._connectors:
+                self._connectors[name].send_signal(number)
 
     def kill(self, *names):
         for name in names:
+            self._kill_connector(name)
             if self._running[name].poll() is not None:
                 self._recorder.write("deaths", process=name, exit=self._running[name].returncode)
         self._signal(names, signal.SIGKILL)

@@ -24,7 +24,8 @@ class Deadlines:
     """As in the contract, nothing is owed before every node has saved the end of the epoch that decides it, or has closed."""
 
     def __init__(self, trace, record):
-        saved = {node: acknowledgement_times(batches, record.read(f"exchanges-{node}")) for node, batches in trace.batches.items()}
+        saved = {node: acknowledgement_times(batches, record.read(f"passed-{node}") or record.read(f"exchanges-{node}"))
+                 for node, batches in trace.batches.items()}
         closed = {node: saved[node][-1] if batches and batches[-1].get("close") else inf for node, batches in trace.batches.items()}
         self._ended = {epoch: max({**closed, **{node: saved[node][number] for node, number in ends}}.values())
                        for epoch, ends in trace.ends.items()}

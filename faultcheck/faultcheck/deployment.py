@@ -8,11 +8,13 @@ from .attacks import Target
 from .rules import Business
 
 
-def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads, tuning, core=None):
+def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads, tuning, core=None, files=None):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     (workload / "topology.json").write_text(json.dumps(business.topology(1)))
     (workload / "rules.obl").write_text(business.text(1))
+    for name, text in (files or {}).items():
+        (workload / name).write_text(text)
     (folder / "business.json").write_text(json.dumps(asdict(business)))
 
     def run(*arguments):
@@ -57,8 +59,9 @@ class Deployment:
         plan = json.loads(self.file.read_text())
         self.journal, self.retention = plan["settings"]["journal"], plan["settings"]["journal_retention_epochs"]
         self.processes = {process["name"]: process for process in plan["processes"]}
-        self.seats = {node["name"]: node["seats"] for node in plan["nodes"]}
-        self.partition_of = {node["name"]: node["partition"] for node in plan["nodes"]}
+        nodes = plan["nodes"] + plan.get("added_nodes", [])
+        self.seats = {node["name"]: node["seats"] for node in nodes}
+        self.partition_of = {node["name"]: node["partition"] for node in nodes}
         self.partitions = [partition["seats"] for partition in plan["partitions"]]
         self.log_processes = sorted({seat for seats in self.partitions for seat in seats})
 

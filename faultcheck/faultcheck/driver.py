@@ -11,7 +11,7 @@ from .amender import Amender, RacingAmender
 from .inquirer import Inquirer
 from .ledger import Ledger
 from .prober import Prober
-from .subscriber import CommandSubscriber, Subscriber
+from .subscriber import CommandSubscriber, Subscriber, follow_by_command
 from .web import NO_ANSWER, Caller
 from .workload import EPOCH_S
 
@@ -32,7 +32,7 @@ class Driver:
         self.workload = deployment.business.workload(seed, rate)
         self._caller, self._random = Caller(deployment), random.Random(seed)
         self.ledgers, self._subscribers, self._inquirers, self._explain = {}, [], [], explain
-        self._command = None
+        self._command, self._rate = None, rate
         self.amenders = [(RacingAmender if rivals else Amender)(deployment, self.workload, recorder, seed)] if change_rules else []
 
     def say(self, text):
@@ -90,18 +90,38 @@ class Driver:
         """With `obligo`, the program's own subscriber reads too. Ledgers that are `out_of_phase` end their epochs up to one apart."""
         self.await_health()
         if obligo:
-            self._command = CommandSubscriber(obligo, self.deployment, self.recorder, self._seed)
+            self._command = CommandSubscriber("command", follow_by_command(obligo, self.deployment), self.deployment, self.recorder, self._seed)
             self.wait_for("`obligo verdicts` has connected", self._command.source_host)  # or its start would count as silence
         self.recorder.write("clock", unix=time.time())
-        origin = self.recorder.now()
-        phases = random.Random(f"phases{self._seed}")
-        origins = {node: origin + out_of_phase * phases.uniform(0, EPOCH_S) for node in self.deployment.seats}
-        self.ledgers = {node: self.ledger_type(node, self.deployment, self.workload, self.recorder, origins[node]) for node in origins}
+        self._origin = self.recorder.now()
+        self.ledgers = self._make_ledgers(out_of_phase)
         self._subscribers = [*self._audience(), *([self._command] if obligo else ())]
         if self._explain:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
         for client in [*self.ledgers.values(), *self._probers(), *self._subscribers, *self.amenders, *self._inquirers]:
             client.start()
+
+    def _make_ledgers(self, out_of_phase):
+        phases = random.Random(f"phases{self._seed}")
+        origins = {node: self._origin + out_of_phase * phases.uniform(0, EPOCH_S) for node in self.deployment.seats}
+        return {node: self.ledger_type(node, self.deployment, self.workload, self.recorder, origins[node]) for node in origins}
+
+    def add_ledger(self, node):
+        """It begins at the cluster's first epoch, and so has a backlog."""
+        ledger = self.ledger_type(node, self.deployment, self.workload, self.recorder, self._origin)
+        ledger.start()
+        self.ledgers = {**self.ledgers, node: ledger}
+
+    def newest_version(self):
+        caller, replies = Caller(self.deployment), []
+
+        def is_given():
+            replies.append(caller.call(self._random.choice(self.deployment.log_processes), "/v1/rules", self.deployment.tokens["reader"]))
+            return replies[-1].status == 200
+
+        self.wait_for("the versions are given", is_given)
+        rules = replies[-1].json()
+        return {"version": rules["version"], "start": rules["versions"][-1]["start"]}
 
     def command_source(self):
         """The process that the program's own subscriber reads from, or any of the log if it is between two."""
@@ -145,17 +165,20 @@ class Driver:
             amender.stop()
             self.wait_for("the change of rules is answered", lambda: not amender.is_alive())
         self.note_datagrams("the end")
-        self.recorder.write("phases", phase="closing")
-        for ledger in self.ledgers.values():
-            ledger.closing = True
-        self.wait_for("every node is closed", lambda: all(ledger.closed for ledger in self.ledgers.values()))
-        self.wait_for("the status says settled", lambda: (self.status() or {}).get("settled"))
+        self._settle()
         self.recorder.write("phases", phase="settled")
         for client in [*self._subscribers, *self._inquirers]:
             client.stop()
         for subscriber in self._subscribers:
             subscriber.join()
             subscriber.read_to_end(self._random.choice(list(self.deployment.processes)), PATIENCE_S)
+
+    def _settle(self):
+        self.recorder.write("phases", phase="closing")
+        for ledger in self.ledgers.values():
+            ledger.closing = True
+        self.wait_for("every node is closed", lambda: all(ledger.closed for ledger in self.ledgers.values()))
+        self.wait_for("the status says settled", lambda: (self.status() or {}).get("settled"))
 
     def read_log(self, label, processes):
         """Reads the whole log afresh at each of these processes, or only at the first if the driver is lean."""

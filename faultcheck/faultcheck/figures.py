@@ -85,7 +85,7 @@ def ingest_figures(deployment, record):
     for node in deployment.seats:
         for entry in record.batches(node):
             sizes[node, entry["batch"]["epoch"]] += len(entry["batch"]["events"])
-        exchanges = record.read(f"exchanges-{node}")
+        exchanges = record.read(f"posts-{node}") or record.read(f"exchanges-{node}")
         statuses.update(exchange["status"] for exchange in exchanges)
         saved = [x["at"] for x in exchanges if x["kind"] == "send" and x["status"] == 200]
         waits[node] = round(max((b - a for a, b in zip(saved, saved[1:])), default=0), 1)

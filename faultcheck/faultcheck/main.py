@@ -13,7 +13,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from . import network
+from . import kafka, network
 from .assault import Assault, HostileDriver
 from .attacks import ATTACKS, Target
 from .backups import BACKUPS, Archivist
@@ -24,16 +24,21 @@ from .deployment import Deployment, prepare
 from .driver import Driver, Stuck
 from .faults import CALM_S, ONLY_WITH, SCENARIOS, SPELL_S, Nemesis
 from .figures import figures
+from .growth import GROWTH, Grower
+from .kafka import KAFKA_FAULTS, KafkaDriver, KafkaNemesis
 from .oracle import Oracle
 from .record import Record, Recorder
 from .restores import RESTORES, Restorer
 from .rules import Business
 from .sites import SITE_FAULTS, SiteNemesis
+from .sources import SourceDriver, present_epoch, source_settings
 from .suite import SUITES, run_suite
 from .workload import topology
 
 LOG_PROCESSES_A_SITE = 3
 PLACEMENTS = 4
+NEMESES = [(SCENARIOS, Nemesis), (ATTACKS, Assault), (RESTORES, Restorer), (SITE_FAULTS, SiteNemesis), (BACKUPS, Archivist), (GROWTH, Grower),
+           (KAFKA_FAULTS, KafkaNemesis)]
 
 
 def setting(text):
@@ -45,7 +50,7 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *BACKUPS, *SITE_FAULTS, *GROWTH, *KAFKA_FAULTS, *ATTACKS, "all", *SUITES], default="quick")
     option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
     option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "sites", "local"], help="default: replicated, unless the scenario needs local")
@@ -64,8 +69,10 @@ def parse_options():
     option("--accounts", type=int, default=0, metavar="RATE", help="add this many accounts a second: states at a group, and ever new questions")
     option("--visits", type=int, default=0, metavar="RATE", help="with --accounts: add this many visits a second, all to the journal of r1")
     option("--loans", type=int, default=0, metavar="RATE", help="add this many loans a second, which stay open for a minute")
+    option("--money", type=int, default=0, metavar="RATE", help="with --core new: add this many sales a second, under rules of sums, order and sagas")
     option("--random-rules", type=int, default=0, metavar="RATE", help="add 66 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
+    option("--sources", choices=["http", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics")
     option("--first-epoch", type=int, default=0)
     option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--latency", type=float, default=0, metavar="MS", help="each way, between the first site and every other")
@@ -83,11 +90,12 @@ def parse_options():
     option("--router-threads", type=int, default=0, help="the tuning of that name: how many routers each hub runs side by side")
     option("--tuning", type=setting, action="append", default=[], metavar="NAME=VALUE", help="any other tuning")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
+    option("--unjudged", action="store_true", help="only keep the record in --folder, for the step check, which needs no idle cores")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
     options = parser.parse_args()
-    if options.step and not options.folder:
-        parser.error(f"{options.step} needs --folder")
+    if (options.step or options.unjudged) and not options.folder:
+        parser.error(f"{options.step or '--unjudged'} needs --folder")
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
     if options.calm <= GRACE_S:
@@ -102,6 +110,11 @@ def parse_options():
         parser.error(f"{options.scenario} needs --sites 3 or more and --apart. It changes the rules itself, so it goes with no others, or --orders")
     if options.scenario == "site-lost" and not (options.retention and options.lean):
         parser.error("site-lost needs a --retention, to see journals trimmed, and --lean")
+    options.sources = "kafka" if options.scenario in KAFKA_FAULTS else options.sources
+    if options.sources and (options.scenario not in (*SCENARIOS, *KAFKA_FAULTS) or options.scenario in ("closing", "overload") or options.step
+                            or options.orders or options.halts or options.explain):
+        parser.error("--sources goes only with faults of processes, links and replicated disks, and not with --orders, --halts or --explain")
+    options.first_epoch = present_epoch() if options.sources else options.first_epoch
     options.change_rules |= options.scenario == "amend" or options.rivals
     options.client |= options.scenario == "cut-source"
     if options.scenario in ATTACKS:
@@ -110,8 +123,24 @@ def parse_options():
         options.business = Target(topology(options.nodes)["groups"], first_epoch=options.first_epoch, attack=options.scenario)
     else:
         options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch,
-                                    options.counts, options.accounts, options.visits, options.random_rules, options.seed, options.loans)
+                                    options.counts, options.accounts, options.visits, options.random_rules, options.seed, options.loans,
+                                    options.money, kinds_of_source(options), options.scenario in GROWTH)
     return options
+
+
+def kinds_of_source(options):
+    """One region takes posts from any writer, and so seals by the clock."""
+    groups = topology(options.nodes)["groups"]
+    kinds = {**dict.fromkeys(groups["regions"], "named"), **dict.fromkeys(groups["settlement"], "kafka" if options.sources == "kafka" else "named")}
+    return {**kinds, groups["regions"][0]: "any"} if options.sources else {}
+
+
+def source_files(business):
+    settings = {"sources": [source_settings(node, kind) for node, kind in business.sources.items()]}
+    if not business.topics:
+        return {"sources.json": json.dumps(settings)} if business.sources else {}
+    sink = {"to": "kafka", "topic": kafka.SINK, "properties": "kafka.properties"}
+    return {"sources.json": json.dumps({**settings, "sinks": [sink]}), "kafka.properties": f"bootstrap.servers={kafka.ADDRESS}\n"}
 
 
 def report(folder):
@@ -158,7 +187,7 @@ def place_apart(options, folder, journal, hosts, tuning=()):
     for _ in range(PLACEMENTS):
         machines += [f"m{n},{site},{hosts.add_host(site)}" for n, site in enumerate(wanted, len(machines))]
         prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
-                options.router_threads, tuning, options.core)
+                options.router_threads, tuning, options.core, source_files(options.business))
         deployment = Deployment(folder)
         crowds = Counter((process["host"], process["site"]) for process in deployment.processes.values())
         wanted = [site for (_, site), count in crowds.items() for _ in range(count - 1)]
@@ -177,9 +206,8 @@ def run_here(options, folder):
     if options.timed:
         recorder.write("timed")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
-    driver_type = HostileDriver if options.scenario in ATTACKS else Driver
-    nemesis_type = Assault if options.scenario in ATTACKS else Restorer if options.scenario in RESTORES else Nemesis
-    nemesis_type = SiteNemesis if options.scenario in SITE_FAULTS else Archivist if options.scenario in BACKUPS else nemesis_type
+    driver_type = HostileDriver if options.scenario in ATTACKS else {None: Driver, "http": SourceDriver, "kafka": KafkaDriver}[options.sources]
+    nemesis_type = next(nemesis for scenarios, nemesis in NEMESES if options.scenario in scenarios)
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
     try:
         cluster.start(*deployment.processes)
@@ -225,10 +253,12 @@ def main():
     subprocess.run([options.obligo, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds, while there is still a network
     if options.scenario in SUITES:
         return run_suite(options)
+    if options.sources == "kafka":
+        kafka.fetch_jars()
     network.isolate()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))).resolve()
     run_here(options, folder)
-    held = report(folder)
+    held = options.unjudged or report(folder)
     if held and not options.folder:
         shutil.rmtree(folder)
     return held

@@ -43,7 +43,7 @@ def without_lost(batches, gap):
 
 class Oracle:
     def __init__(self, business, record):
-        groups = business.groups
+        groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources leave no gaps, and never close.
         sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
         self._trace = Trace(groups, batches, business.first_epoch)
@@ -79,7 +79,7 @@ class Oracle:
     def _owed(self, rule, end, instance, trigger, surviving):
         verdict, provable_at = self._as_sent.judge(rule, instance, trigger)
         due_at = self._as_due.judge(rule, instance, trigger)[1]
-        allowed = (verdict,)
+        allowed = (None,) if self._is_open_ended and verdict == "undecided" else (verdict,)
         if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
             allowed += ("undecided",)
         if any(abandoned.rule == rule.name and end <= abandoned.start for abandoned in self._abandonments):

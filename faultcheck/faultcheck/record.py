@@ -3,20 +3,26 @@ import json
 import threading
 import time
 from collections import namedtuple
+from functools import cache
 
 from .trace import Instance
 
 Received = namedtuple("Received", "instance verdict version at process")
 
 
+@cache  # every subscriber gets the same lines
+def _verdict_in(text):
+    line = json.loads(text)
+    if "verdict" not in line:  # a notice or a refusal, which check_subscriber looks at
+        return None
+    return Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"], line["version"]
+
+
 def received_by(entries):
     """The verdicts in a subscriber's stream."""
     for entry in entries:
-        for line in map(json.loads, entry.get("lines", ())):
-            if "verdict" not in line:  # a notice or a refusal, which check_subscriber looks at
-                continue
-            yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
-                           line["version"], entry["at"], entry["process"])
+        for verdict in filter(None, map(_verdict_in, entry.get("lines", ()))):
+            yield Received(*verdict, entry["at"], entry["process"])
 
 
 class Recorder:

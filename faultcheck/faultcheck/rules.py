@@ -1,9 +1,9 @@
 """The rules under which the check runs: one or two of each kind that the contract allows."""
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from . import accounts, loans, orders, random_rules
+from . import accounts, branches, loans, money, orders, random_rules
 from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State
-from .workload import SHARDS, Workload
+from .workload import SHARDS, UnbrokenWorkload, Workload
 
 DECLARATIONS = """\
 event authorised(id: uuid)
@@ -92,7 +92,7 @@ def changing_rules(version):
 
 @dataclass(frozen=True)
 class Business:
-    """What a run monitors: always payments, and perhaps so many logins, orders, accounts, loans or random events a second, or payments in a burst."""
+    """What a run monitors: always payments, and perhaps so many logins, orders, accounts, loans, sales or random events a second, or payments in a burst."""
     groups: dict
     logins: int = 0
     orders: int = 0
@@ -104,10 +104,20 @@ class Business:
     random_events: int = 0
     rule_seed: int = 0
     loans: int = 0
+    money: int = 0
+    sources: dict = field(default_factory=dict)  # node -> "named", "any" or "kafka"
+    grows: bool = False
 
     @property
     def nodes(self):
-        return self.groups["regions"] + self.groups["settlement"]
+        return self.nodes_in(1)
+
+    def nodes_in(self, version):
+        return self.groups["regions"] + self.groups["settlement"] + (branches.members(version) if self.grows else [])
+
+    @property
+    def topics(self):
+        return [node for node, kind in self.sources.items() if kind == "kafka"]
 
     @property
     def busy(self):
@@ -124,26 +134,32 @@ class Business:
         return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ()),
                 *(orders.count_rules() if self.counts else ()), *(accounts.account_rules() if self.accounts else ()),
                 *(random_rules.lasting_rules(self.nodes, self.rule_seed) if self.random_events else ()),
-                *(loans.loan_rules() if self.loans else ())]
+                *(loans.loan_rules() if self.loans else ()), *(money.money_rules() if self.money else ()),
+                *(branches.lasting_rules() if self.grows else ())]
 
     def changing_rules(self, version):
         return [*changing_rules(version), *(orders.changing_rules(self.nodes, version) if self.orders else ()),
-                *(random_rules.changing_rules(self.nodes, self.rule_seed, version) if self.random_events else ())]
+                *(random_rules.changing_rules(self.nodes, self.rule_seed, version) if self.random_events else ()),
+                *(branches.changing_rules(self.nodes_in(version), version) if self.grows else ())]
 
     def topology(self, version):
         crew = {"crew": orders.crew(self.nodes, version).members} if self.orders else {}
-        return {"nodes": self.nodes, "groups": {**self.groups, **crew}}
+        grown = {"branches": branches.members(version)} if self.grows else {}
+        return {"nodes": self.nodes_in(version), "groups": {**self.groups, **crew, **grown}}
 
     def text(self, version):
         declared = DECLARATIONS + (LOGIN_DECLARATIONS if self.logins else "") + (orders.declarations(version) if self.orders else "")
         declared += (accounts.DECLARATIONS if self.accounts else "") + (random_rules.DECLARATIONS if self.random_events else "")
-        declared += loans.DECLARATIONS if self.loans else ""
+        declared += (loans.DECLARATIONS if self.loans else "") + (money.DECLARATIONS if self.money else "")
+        declared += branches.DECLARATIONS if self.grows else ""
         return "\n".join([declared, *map(str, self.lasting_rules() + self.changing_rules(version))])
 
     def workload(self, seed, rate):
         additions = [*([accounts.AccountEvents(self.groups, seed, self.accounts, self.visits)] if self.accounts else ()),
                      *([random_rules.RandomEvents(self.nodes, seed, self.random_events)] if self.random_events else ()),
-                     *([loans.LoanEvents(self.groups, seed, self.loans)] if self.loans else ())]
+                     *([loans.LoanEvents(self.groups, seed, self.loans)] if self.loans else ()),
+                     *([money.MoneyEvents(self.groups, seed, self.money)] if self.money else ())]
         if self.orders:
             return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders, self.bursts, self.first_epoch, additions)
-        return Workload(self.groups, seed, rate, self.logins, self.bursts, self.first_epoch, additions)
+        workload_type = branches.GrowingWorkload if self.grows else UnbrokenWorkload if self.sources else Workload
+        return workload_type(self.groups, seed, rate, self.logins, self.bursts, self.first_epoch, additions)

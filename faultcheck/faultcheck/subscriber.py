@@ -91,14 +91,17 @@ class Subscriber(threading.Thread):
         return False
 
 
-class CommandSubscriber(Subscriber):
-    """`obligo verdicts --follow`, which must move between processes by itself. If it gives up, that is recorded as a death."""
+def follow_by_command(obligo, deployment):
+    with open(deployment.folder / "command.log", "w") as log:
+        return subprocess.Popen([obligo, "verdicts", "--follow", "--data", deployment.file.parent], stdout=subprocess.PIPE, stderr=log)
 
-    def __init__(self, obligo, deployment, recorder, seed):
-        super().__init__("command", deployment, recorder, seed)
-        with open(deployment.folder / "command.log", "w") as log:
-            self._command = subprocess.Popen([obligo, "verdicts", "--follow", "--data", deployment.file.parent],
-                                             stdout=subprocess.PIPE, stderr=log)
+
+class CommandSubscriber(Subscriber):
+    """A program that prints verdicts, and must move between processes by itself. If it gives up, that is recorded as a death."""
+
+    def __init__(self, name, command, deployment, recorder, seed):
+        super().__init__(name, deployment, recorder, seed)
+        self._command = command
 
     def run(self):
         self._take(self._command.stdout, "command", inf)

@@ -86,8 +86,21 @@ SITES = {
     "site-cut-spanning": f"--scenario site-cut {APART} --seconds 30 --journal sites",
     "site-calm": f"--scenario site-calm {APART} --timed",
 }
+MONEY = "--core new --nodes 5 --rate 100 --money 40 --lean"
+POSTED = "--sources http --nodes 5 --rate 400 --lean"
+# The wider language, sources, and changes of nodes.
+FEATURES = {
+    "crash-money": f"--scenario crash {MONEY} --change-rules",
+    "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
+    "crash-posts": f"--scenario crash {POSTED} --change-rules",
+    "storm-posts": f"--scenario storm {POSTED} --seconds 100",
+    "disk-posts": f"--scenario disk {POSTED} --calm 7",
+    "growth": "--scenario growth --core new --nodes 4 --rate 200 --lean",
+    "kafka": "--scenario kafka --nodes 4 --rate 300 --lean",
+}
 SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
-          "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS, "sites": SITES}
+          "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS, "sites": SITES,
+          "features": FEATURES}
 # A long calm shows a verdict that is stuck, but lets each recovery end. These runs strike again before it has.
 SUITES["hurried"] = {f"{name}-hurried": f"{options} --hurried" for suite in ("faults", "hostile") for name, options in SUITES[suite].items()}
 SUITES["suite"] = {name: options for runs in SUITES.values() for name, options in runs.items()}

@@ -134,3 +134,10 @@ class Workload:
         starts = [0, *sorted(set(cuts) - {0})]
         parts = [{"node": node, "epoch": epoch, "offset": a, "end": "more", "events": events[a:b]} for a, b in zip(starts, starts[1:])]
         return parts + [{**last, "offset": starts[-1], "events": events[starts[-1]:]}]
+
+
+class UnbrokenWorkload(Workload):
+    """For sources, whose writers know no epochs: each is one batch, and none is a gap."""
+
+    def _cut(self, node, events):
+        return [{"node": node, "epoch": self._epoch, "offset": 0, "end": "seal", "events": events}]

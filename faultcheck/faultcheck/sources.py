@@ -1,0 +1,173 @@
+"""For `--sources`: every node takes plain JSON records from two writers, and keeps its own epochs.
+
+What the node must make of the records is recorded as its batches, each at the first moment at which it may be sealed.
+So all the checks of a ledger's node apply, and a seal that comes sooner is a guess.
+"""
+import itertools
+import random
+import threading
+import time
+from dataclasses import replace
+from datetime import datetime, timedelta, timezone
+
+from .delay_checks import GRACE_S
+from .driver import Driver
+from .ledger import TRY_AGAIN, encode
+from .trace import position_after
+from .web import Caller
+
+EPOCH_US, LATENESS_US = 100_000, 1_000_000
+HELD_US = 600_000  # the longest that a writer holds a record back
+WRITERS = 2
+TIMEOUT_S, RETRY_S = 1.5, 3
+MOST_RECORDS_A_POST = 2000
+
+
+def present_epoch():
+    return time.time_ns() // 1000 // EPOCH_US
+
+
+def source_settings(node, kind):
+    common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "lateness": f"{LATENESS_US // 1000}ms", "states": "off"}
+    if kind == "kafka":
+        return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties"}
+    return {"from": "http", **common, "id": "/meta/id", "retry": f"{RETRY_S}s",
+            "writers": "any" if kind == "any" else [f"w{number}" for number in range(WRITERS)]}
+
+
+def as_record(event, time_us):
+    at = datetime.fromtimestamp(0, timezone.utc) + timedelta(microseconds=time_us)
+    return {"meta": {"name": event["type"], "at": at.isoformat(), "id": time_us}, "data": {k: v for k, v in event.items() if k != "type"}}
+
+
+class Writer(threading.Thread):
+    """Posts its records as they fall due, and each post again until it is acknowledged. A record of no declared type gives its time."""
+
+    def __init__(self, source, number, deployment, recorder):
+        super().__init__(daemon=True)
+        self._source, self._number, self._recorder, self._random = source, number, recorder, random.Random(f"{source.node} {number}")
+        self._deployment, self._caller, self._target = deployment, Caller(deployment), deployment.seats[source.node][0]
+        self._waiting, self._lock = [], threading.Lock()  # of (when it is to be sent, its time, the record)
+        self.stated = self.acknowledged = 0  # the greatest time that it has sent, and that is saved
+
+    def owe(self, send_at, time_us, event):
+        with self._lock:
+            self._waiting.append((send_at, time_us, as_record(event, time_us)))
+
+    def run(self):
+        while not self._source.closed:
+            time.sleep(0.01)
+            if not self._source.silent and self._source.drawn_us > self.stated:
+                records, self.stated = self._take(self._source.drawn_us)
+                self._source.note_what_may_be_sealed()
+                if not self._deliver([*records, as_record({"type": "tick"}, self.stated)]):
+                    return
+                self.acknowledged = self.stated
+                self._source.note_what_is_owed()
+
+    def _take(self, until):
+        with self._lock:
+            self._waiting.sort(key=lambda waiting: waiting[:2])
+            until = min([until, *(send_at for send_at, *_ in self._waiting[MOST_RECORDS_A_POST:MOST_RECORDS_A_POST + 1])])
+            records = [record for send_at, _, record in self._waiting if send_at <= until]
+            del self._waiting[:len(records)]
+        return records, until
+
+    def _deliver(self, records):
+        while not self._source.closed:
+            node, began = self._source.node, self._recorder.now()
+            reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}",
+                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S)
+            self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, records=len(records),
+                                 stated=self.stated, status=reply.status, reply=reply.text)
+            if reply.status not in TRY_AGAIN:
+                return reply.status == 200
+            self._target = reply.moved_to or self._random.choice(list(self._deployment.processes))
+            time.sleep(0.05)
+        return False
+
+
+class Source(threading.Thread):
+    """Stands for a node's ledger: deals its events out to the writers, and watches how far the node has sealed."""
+
+    def __init__(self, node, deployment, workload, recorder, writer_type):
+        super().__init__(daemon=True)
+        self.node, self._deployment, self._workload, self._recorder = node, deployment, workload, recorder
+        self._kind, self._random = deployment.business.sources[node], random.Random(f"{deployment.business.rule_seed} {node}")
+        self._caller, self._target, self._lock = Caller(deployment), deployment.seats[node][0], threading.Lock()
+        self._writers = [writer_type(self, number, deployment, recorder) for number in range(WRITERS)]
+        self.silent = self.closed = False
+        self._unix_origin, self.drawn_us = time.time() - recorder.now(), 0
+        self._sealed = self._owed = deployment.business.first_epoch
+        self._sealable = workload.first_epoch
+        self._record({"node": node, "epoch": self._sealed, "through": self._sealable - 1, "offset": 0, "end": "seal", "events": []}, at=0)
+
+    def lag_s(self):
+        return time.time() - (self._sealed * EPOCH_US + LATENESS_US) / 1e6
+
+    def run(self):
+        for thread in [*self._writers, threading.Thread(target=self._watch, daemon=True)]:
+            thread.start()
+        for number in itertools.count():
+            batch = self._workload.batch(self.node, number)
+            time.sleep(max(0, (batch["epoch"] + 1) * EPOCH_US / 1e6 - time.time()))
+            if not all(writer.is_alive() for writer in self._writers):
+                return
+            self._deal(batch)
+
+    def _deal(self, batch):
+        """Some are held back for most of the lateness, and some are repeated. A topic has no ids, so only its offsets keep out repeats."""
+        r = self._random
+        for index, event in enumerate(batch["events"]):
+            time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(batch["events"])
+            for _ in range(2 if self._kind != "kafka" and r.random() < 0.02 else 1):
+                r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, event)
+        self.drawn_us = (batch["epoch"] + 1) * EPOCH_US
+
+    def note_what_may_be_sealed(self):
+        """Named writers must all have passed an epoch by the lateness. Any others need only have sent all its events."""
+        with self._lock:
+            passed = min(writer.stated for writer in self._writers) - (HELD_US if self._kind == "any" else LATENESS_US)
+            while self._sealable < passed // EPOCH_US:
+                self._record(self._workload.batch(self.node, self._sealable - self._workload.first_epoch))
+                self._sealable += 1
+
+    def _record(self, batch, **at):
+        due = (position_after(batch)[0] * EPOCH_US + LATENESS_US) / 1e6 - self._unix_origin
+        self._recorder.write(f"batches-{self.node}", due=due, batch=batch, **at)
+
+    def note_what_is_owed(self):
+        with self._lock:
+            passed = (min(writer.acknowledged for writer in self._writers) - LATENESS_US) // EPOCH_US
+            if passed > max(self._owed, self._workload.first_epoch):
+                self._recorder.write(f"passed-{self.node}", kind="send", status=200, first=(self._owed, 0), end=(passed, 0))
+                self._owed = passed
+
+    def _watch(self):
+        while not self.closed:
+            began = self._recorder.now()
+            reply = self._caller.call(self._target, f"/v1/nodes/{self.node}/position", self._deployment.tokens["reader"], timeout=1)
+            self._recorder.write(f"exchanges-{self.node}", kind="position", began=began, process=self._target, status=reply.status, reply=reply.text)
+            if reply.status == 200:
+                self._sealed = reply.json()["epoch"]
+            else:
+                self._target = reply.moved_to or self._random.choice(self._deployment.seats[self.node])
+            time.sleep(0.25)
+
+
+class SourceDriver(Driver):
+    def _make_ledgers(self, out_of_phase):
+        """Nothing has happened between the cluster's first epoch and now."""
+        self.workload = replace(self.deployment.business, first_epoch=present_epoch() + 2).workload(self._seed, self._rate)
+        return {node: Source(node, self.deployment, self.workload, self.recorder, self._writer_type(node)) for node in self.deployment.seats}
+
+    def _writer_type(self, node):
+        return Writer
+
+    def _probers(self):
+        return []
+
+    def _settle(self):
+        """The writers never stop. What is due by now is owed, and later verdicts need only be right."""
+        self.recorder.write("phases", phase="open-ended")
+        time.sleep(2 * GRACE_S)
