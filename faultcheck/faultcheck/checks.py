@@ -226,7 +226,7 @@ def check(deployment, record, owed):
     for stream in record.streams("subscriber-"):
         check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations, until)
     batches = {node: [entry["batch"] for entry in record.batches(node)] for node in deployment.seats}
-    trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch)
+    trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch, version_starts(record))
     check_abandoned(record, owed, first_heard, violations)
     check_lost_epochs(owed, first_heard, violations)
     check_evidence(deployment.business, record, trace, violations)

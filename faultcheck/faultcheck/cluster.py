@@ -10,6 +10,8 @@ from pathlib import Path
 from .deployment import Deployment
 from .network import sh
 
+SMALL_JVM = "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+
 
 class Cluster:
     def __init__(self, obligo, deployment, network, recorder, as_machines, crowded):
@@ -42,13 +44,14 @@ class Cluster:
             with open(self._logs / f"{name}.kafka", "a") as log:
                 self._connectors[name] = subprocess.Popen(
                     [*self._network.enter(process["host"]), self._obligo, "kafka", deployment.file, process["machine"]], stdout=log, stderr=log,
-                    env={"OBLIGO_JAVA_OPTS": "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1", **os.environ})
+                    start_new_session=True, env={"OBLIGO_JAVA_OPTS": SMALL_JVM, "OBLIGO_PROCESS_OPTS": SMALL_JVM, **os.environ})
 
     def _kill_connector(self, name):
         if connector := self._connectors.pop(name, None):
             if connector.poll() is not None:
                 self._recorder.write("deaths", process=f"the connector beside {name}", exit=connector.returncode)
-            connector.kill()
+            else:
+                os.killpg(connector.pid, signal.SIGKILL)
             connector.wait()
 
     def restart_connectors(self):
@@ -109,8 +112,8 @@ class Cluster:
         for name in names:
             if self._running[name].poll() is None:
                 os.killpg(self._running[name].pid, number)
-            if name in self._connectors:
-                self._connectors[name].send_signal(number)
+            if name in self._connectors and self._connectors[name].poll() is None:
+                os.killpg(self._connectors[name].pid, number)
 
     def kill(self, *names):
         for name in names:

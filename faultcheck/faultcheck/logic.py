@@ -120,14 +120,14 @@ class Atom:
 class State(Atom):
     """A state with one key field, which the event `on` turns on and the event `off` turns off."""
 
-    def __init__(self, name, on, off, place, field, key):
+    def __init__(self, name, on, off, place, field, key, added_by=None):
         super().__init__(name, place, (field, "==", key))
-        self.on, self.off = on, off
+        self.on, self.off, self._added_by = on, off, added_by
 
     def bind_node(self, view, node, trigger):
         field, _, key = self.tests[0]
         key = trigger.fields[key.name] if isinstance(key, Field) else key
-        is_on, sealed = view.trace.state(node, self.on, self.off, (field, key)), view.sealed[node]
+        is_on, sealed = view.trace.state(node, self.on, self.off, (field, key), self._added_by), view.sealed[node]
 
         def value(t):
             now = is_on(t)

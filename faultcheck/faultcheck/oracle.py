@@ -46,7 +46,7 @@ class Oracle:
         groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources leave no gaps, and never close.
         sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
-        self._trace = Trace(groups, batches, business.first_epoch)
+        self._trace = Trace(groups, batches, business.first_epoch, version_starts(record))
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)

@@ -151,7 +151,7 @@ class Business:
         declared = DECLARATIONS + (LOGIN_DECLARATIONS if self.logins else "") + (orders.declarations(version) if self.orders else "")
         declared += (accounts.DECLARATIONS if self.accounts else "") + (random_rules.DECLARATIONS if self.random_events else "")
         declared += (loans.DECLARATIONS if self.loans else "") + (money.DECLARATIONS if self.money else "")
-        declared += branches.DECLARATIONS if self.grows else ""
+        declared += branches.declarations(version) if self.grows else ""
         return "\n".join([declared, *map(str, self.lasting_rules() + self.changing_rules(version))])
 
     def workload(self, seed, rate):

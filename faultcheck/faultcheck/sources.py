@@ -156,6 +156,11 @@ class Source(threading.Thread):
 
 
 class SourceDriver(Driver):
+    def start(self, *arguments):
+        """Until every source seals, the cluster is not yet healthy."""
+        super().start(*arguments)
+        self.await_health()
+
     def _make_ledgers(self, out_of_phase):
         """Nothing has happened between the cluster's first epoch and now."""
         self.workload = replace(self.deployment.business, first_epoch=present_epoch() + 2).workload(self._seed, self._rate)

@@ -24,9 +24,9 @@ def position_after(batch):
 
 
 class Trace:
-    def __init__(self, groups, batches, first_epoch):
-        """`batches` has each node's batches, in order."""
-        self.groups, self.batches, self.first_epoch = groups, batches, first_epoch
+    def __init__(self, groups, batches, first_epoch, starts=None):
+        """`batches` has each node's batches, in order, and `starts` each later version's first epoch."""
+        self.groups, self.batches, self.first_epoch, self._starts = groups, batches, first_epoch, starts
         self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
         self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
         self.restated = {node: set() for node in batches}
@@ -70,9 +70,11 @@ class Trace:
                 index[event.epoch].append(event)
         return self._by_epoch[node, kind]
 
-    def state(self, node, on, off, key):
+    def state(self, node, on, off, key, added_by=None):
         """A function from an epoch to whether the state is on at its end, or to None if that is not known."""
         seals, gaps, restatements = self.seals[node], self._gaps[node], self._restatements[node]
+        if added_by:  # All before that version is as unknown as a gap.
+            gaps = sorted([*gaps, self._starts[added_by] - 1])
         switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
         last_switch = {event.epoch: event.fields["type"] == on for event in switches if event.epoch in seals}
         switch_epochs = list(last_switch)
