@@ -47,8 +47,6 @@ public final class HubMonitor implements Hub {
   /** A node that is further behind than the promised delay is shown as holding instances up. */
   private static final int LATE_EPOCHS = 5;
 
-  private static final int OBLIGATIONS_A_STEP = 20_000;
-
   private final MonitorContext context;
   private final int self;
   private final VerdictProducer producer;
@@ -135,7 +133,7 @@ public final class HubMonitor implements Hub {
     long nextMs = nowMs + context.epochMs();
     if (owner != null) {
       membership.keepInTouch(nowMs);
-      nextMs = Math.min(nextMs, router.step(nowMs, OBLIGATIONS_A_STEP));
+      nextMs = Math.min(nextMs, router.step(nowMs, context.limits().workAStep()));
       sessions.deliverToSelf();
       nextMs = Math.min(nextMs, progress(owner));
     }
@@ -163,6 +161,7 @@ public final class HubMonitor implements Hub {
 
   /** Returns when to call again. */
   private long progress(GlobalOwner owner) {
+    owner.setLogIsFull(producer.logIsFull());
     if (producer.congested()) {
       return Long.MAX_VALUE;
     }
@@ -171,15 +170,17 @@ public final class HubMonitor implements Hub {
     // To start an epoch that a coming version may claim would cost this monitor its lease.
     long end = Math.min(allowed, logServer.limitAt(plans.rulebook().version()));
     if (nowMs < progressAtMs) {
-      return owner.hasNews() || producer.pending().next() < end ? progressAtMs : Long.MAX_VALUE;
+      return owner.hasNews(nowMs) || producer.pending().next() < end
+          ? progressAtMs
+          : Long.MAX_VALUE;
     }
     boolean isBehind = owner.declare(end - 1, ended.anyClosed(), producer::logHasRoom);
-    if (isBehind || owner.hasNews()) {
+    if (isBehind || owner.hasNews(nowMs)) {
       progressAtMs = nowMs + PROGRESS_EVERY_MS;
-      owner.progress();
+      owner.progress(context.limits().instanceBytes().getAsLong(), nowMs);
     }
     checkpoints.step(owner, nowMs);
-    return isBehind || owner.hasNews() ? progressAtMs : Long.MAX_VALUE;
+    return isBehind || owner.hasNews(nowMs) ? progressAtMs : Long.MAX_VALUE;
   }
 
   /** Hands this hub's own instances and verdicts to the log. Returns when to call again. */
@@ -206,7 +207,7 @@ public final class HubMonitor implements Hub {
     boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
     return Producers.status(
         producer,
-        owner.waits(membership.ended().epoch() - LATE_EPOCHS, producer.logIsFull()),
+        owner.waits(membership.ended().epoch() - LATE_EPOCHS),
         hasAllVersions && logServer.hasCheckedEveryNode(),
         nowMs);
   }
@@ -214,6 +215,11 @@ public final class HubMonitor implements Hub {
   @Override
   public boolean hasLease() {
     return owner != null;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return sessions.hasHadABacklogLately();
   }
 
   @Override
@@ -240,6 +246,7 @@ public final class HubMonitor implements Hub {
   private final class Host implements Sessions.Host, VerdictLogServer.Listener {
     @Override
     public void accept(Obligations batch, long answeredThrough, Reply reply) {
+      sessions.noteAge(router.newestEpoch() - batch.lastEpoch());
       router.accept(batch, answeredThrough, reply);
     }
 

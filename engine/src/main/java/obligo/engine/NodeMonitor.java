@@ -302,7 +302,7 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public boolean isCatchingUp() {
-    return owner != null && owner.isRecovering();
+    return (owner != null && owner.isRecovering()) || sessions.hasHadABacklogLately();
   }
 
   @Override

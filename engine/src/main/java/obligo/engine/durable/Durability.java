@@ -1,5 +1,6 @@
 package obligo.engine.durable;
 
+import obligo.engine.rules.RecentPast;
 import obligo.engine.store.StateStore;
 import obligo.planner.RulePlan;
 
@@ -14,7 +15,7 @@ import obligo.planner.RulePlan;
  */
 public record Durability(StateStore store, boolean isReplicated, long ageEpochs, int fewNodes) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
-  public static final long USUAL_AGE_EPOCHS = 300;
+  public static final long USUAL_AGE_EPOCHS = RecentPast.STORED_AGE_EPOCHS;
 
   /** Whether the old instances of a rule go to the store, at the usual age. */
   public static boolean usuallyTakes(RulePlan rule) {

@@ -22,6 +22,7 @@ final class EpochRule extends GlobalRule {
   private long start;
   private long end = FOREVER;
   private int allowance;
+  private boolean logIsFull;
 
   EpochRule(int version, int number, Plan plan, PendingInstances pending, long pastEpochs) {
     super(version, number, plan, pending, pastEpochs);
@@ -87,6 +88,9 @@ final class EpochRule extends GlobalRule {
       }
       long first = Math.max(from, run.getValue());
       long last = Math.min(Math.min(to, run.getKey()), first + allowance - 1);
+      if (logIsFull && run.getValue() < first && to < run.getKey()) {
+        return; // These would make two runs of one.
+      }
       for (long epoch = first; epoch <= last; epoch++, allowance--) {
         record(requireNonNull(pending.epochInstances(epoch)), verdict, reason);
       }
@@ -111,6 +115,14 @@ final class EpochRule extends GlobalRule {
   @Override
   int runs() {
     return open.size();
+  }
+
+  @Override
+  void setLogIsFull(boolean isFull) {
+    if (logIsFull && !isFull) {
+      wake();
+    }
+    logIsFull = isFull;
   }
 
   @Override

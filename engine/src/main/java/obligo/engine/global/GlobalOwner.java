@@ -33,6 +33,9 @@ public final class GlobalOwner {
   private static final int VERDICTS_A_TURN = 512;
   private static final int VERDICTS_A_SHORT_TURN = 4;
 
+  /** An epoch takes some 800 bytes once it leaves its run, and ten turns' may be unlogged. */
+  private static final int ROOM_FOR_A_VERDICT = 8_000;
+
   /** Each failure takes some 100 bytes until it is logged. After so many, turns are short. */
   private static final int FAILURES_A_STEP = 1_024;
 
@@ -57,7 +60,9 @@ public final class GlobalOwner {
   /** A rule that has had its turn goes to the back, so a costly one holds up no other for long. */
   private final SequencedMap<Name, GlobalRule> rules = new LinkedHashMap<>();
 
+  private final RuleQueue queue = new RuleQueue();
   private @Nullable Declaration lastAsked;
+  private boolean logIsFull;
   private boolean hasNews;
   private int versionsSeen;
   private long workDone;
@@ -139,7 +144,8 @@ public final class GlobalOwner {
   }
 
   private void add(GlobalRule rule) {
-    rule.whenWoken(() -> hasNews = true);
+    rule.whenWoken(() -> hasNews |= !queue.has(rule));
+    rule.setLogIsFull(logIsFull);
     rule.follow(plans);
     rules.put(new Name(rule.version, rule.number), rule);
   }
@@ -160,21 +166,28 @@ public final class GlobalOwner {
     }
   }
 
-  public boolean hasNews() {
-    return hasNews;
+  public boolean hasNews(long nowMs) {
+    return hasNews || queue.isTurnOver(nowMs);
   }
 
-  /** Judges some of the rules that have news. */
-  public void progress() {
+  /** While it is, a verdict waits if it would split a run of open instances. */
+  public void setLogIsFull(boolean isFull) {
+    if (isFull != logIsFull) {
+      logIsFull = isFull;
+      rules.values().forEach(rule -> rule.setLogIsFull(isFull));
+    }
+  }
+
+  /** Judges some of the rules that have news. All their facts may take so much heap. */
+  public void progress(long roomBytes, long nowMs) {
+    int turn = Math.clamp(roomBytes / ROOM_FOR_A_VERDICT, VERDICTS_A_SHORT_TURN, VERDICTS_A_TURN);
     long enough = workDone + WORK_A_STEP;
     long failures = 0;
     for (Map.Entry<Name, GlobalRule> entry : List.copyOf(rules.entrySet())) {
       GlobalRule rule = entry.getValue();
-      if (rule.hasNews() && !rule.isOver() && workDone < enough) {
+      if (mayProgress(rule) && !rule.isOver() && workDone < enough) {
         long before = rule.failures();
-        workDone +=
-            rule.progress(
-                asker, failures < FAILURES_A_STEP ? VERDICTS_A_TURN : VERDICTS_A_SHORT_TURN);
+        workDone += rule.progress(asker, failures < FAILURES_A_STEP ? turn : VERDICTS_A_SHORT_TURN);
         failures += rule.failures() - before;
         rules.putLast(entry.getKey(), rule);
       }
@@ -183,8 +196,13 @@ public final class GlobalOwner {
         rules.remove(entry.getKey());
       }
     }
-    hasNews = rules.values().stream().anyMatch(GlobalRule::hasNews);
     asker.flush();
+    queue.review(rules.values(), roomBytes, pending.next() - 1, nowMs);
+    hasNews = rules.values().stream().anyMatch(this::mayProgress);
+  }
+
+  private boolean mayProgress(GlobalRule rule) {
+    return rule.hasNews() && !queue.has(rule);
   }
 
   public long workDone() {
@@ -193,14 +211,19 @@ public final class GlobalOwner {
 
   /**
    * The instances that wait for nodes which have not answered through this epoch. While the log is
-   * full, the rule that takes most of it is costly.
+   * full, the rule that takes most of it is costly. So is one that waits for its turn.
    */
-  public Waits waits(long epoch, boolean logIsFull) {
+  public Waits waits(long epoch) {
     Waits waits = new Waits();
-    rules.values().forEach(rule -> rule.countWaits(epoch, waits));
+    for (GlobalRule rule : rules.values()) {
+      rule.countWaits(epoch, waits);
+      if (queue.has(rule)) {
+        waits.addCostly(rule.rule().source().name(), rule.openBetween(0, FOREVER));
+      }
+    }
     if (logIsFull) {
       rules.values().stream()
-          .filter(rule -> rule.runs() > 1)
+          .filter(rule -> rule.runs() > 1 && !queue.has(rule))
           .max(Comparator.comparingInt(GlobalRule::runs))
           .ifPresent(
               rule -> waits.addCostly(rule.rule().source().name(), rule.openBetween(0, FOREVER)));

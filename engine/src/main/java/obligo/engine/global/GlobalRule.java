@@ -31,14 +31,18 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   /** Later steps pile up with the keys that have been seen, so a rule sheds them now and then. */
   private static final int LOOKUPS_BEFORE_SHEDDING = 1_000;
 
+  /** A row of a slot, in an array that is two thirds full. */
+  private static final int FACT_BYTES = 60;
+
   private static final String RETIRED = "the rule was changed or removed";
 
   final int version;
   final int number;
-  final Facts facts;
   final PendingInstances pending;
+  Facts facts;
   private final Plan plan;
   private final long stepReach;
+  private final long pastEpochs;
   private final List<SlotReader> readers = new ArrayList<>();
   private RulePlan withSteps;
   private int slotsAsked;
@@ -49,6 +53,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   /** All slots have been answered through this epoch, those of the steps that it calls for too. */
   private long settled = -1;
 
+  private long judged = -1;
   private long lastChance = FOREVER;
   private boolean isAbandoned;
   private boolean hasNews = true;
@@ -59,6 +64,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     this.number = number;
     this.plan = plan;
     this.pending = pending;
+    this.pastEpochs = pastEpochs;
     facts = new Facts(pastEpochs);
     withSteps = plan.rule(number);
     stepReach = new StepReach(withSteps).epochs();
@@ -87,6 +93,9 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   int runs() {
     return 1;
   }
+
+  /** Notes whether the log has room for more {@link #runs}. */
+  void setLogIsFull(boolean isFull) {}
 
   /** How many of its verdicts have been broken or undecided. */
   final long failures() {
@@ -134,16 +143,34 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     int given =
         decide(mostVerdicts, isAbandoned ? Abandonments.REASON : isRetired ? RETIRED : null);
     hasNews = given == mostVerdicts;
+    judged = hasNews ? judged : settled;
     return 1L + given + facts.size();
+  }
+
+  /** The heap that its facts take, by estimate. */
+  final long bytes() {
+    return (long) FACT_BYTES * facts.size();
+  }
+
+  /** Whether it has given every verdict that the answers through this epoch prove. */
+  final boolean hasJudged(long epoch) {
+    return judged >= epoch;
+  }
+
+  /** Its next {@link #progress} asks again for all that it reads. */
+  final void forgetFacts() {
+    close();
+    facts = new Facts(pastEpochs);
+    withSteps = rule();
+    withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
+    slotsAsked = 0;
+    askedFrom = pending.next();
+    settled = -1;
   }
 
   private void ask(Asker asker) {
     if (slotsAsked > rule().lookups().size() + LOOKUPS_BEFORE_SHEDDING && firstRead() > askedFrom) {
-      close();
-      withSteps = rule();
-      withSteps.begin(facts, null, VerdictSink.NONE, 0, VerdictSink.NONE);
-      slotsAsked = 0;
-      askedFrom = pending.next();
+      forgetFacts();
     }
     // What is kept of a slot's past may call for further steps at once.
     withSteps = withSteps.following(facts);

@@ -38,6 +38,13 @@ final class FedEvents implements Rendezvous.Store {
       while (end < fed.size() && commonBits(start, end) >= Integer.SIZE) {
         end++;
       }
+      if (end > start + 1) {
+        LongArrays.unstableSort(
+            sorted,
+            start,
+            end,
+            (one, other) -> Long.compare(fed.epoch((int) one), fed.epoch((int) other)));
+      }
       int common =
           Math.max(
               start == 0 ? 0 : commonBits(start - 1, start),
@@ -157,12 +164,15 @@ final class FedEvents implements Rendezvous.Store {
     }
   }
 
-  /** A key that proves hot is asked about for all the epochs that have yet to be fed. */
+  /**
+   * A key that proves hot is asked about from this epoch on. Only new entries can prove that, and
+   * those of one key and node come in the order of their epochs.
+   */
   private void fetch(Watches watches, int watch, int node, long epoch, int bits) {
     RoutedBatch batch = watches.batch(watch);
     int row = watches.row(watch);
     if (!watches.mayFetch(watch)) {
-      askFrom(watches, watch, node, keys.newestEpoch() + 1);
+      askFrom(watches, watch, node, epoch);
     }
     if (epoch < batch.askedFrom(row, node)) {
       agenda.fetch(batch, row, node, epoch, bits);

@@ -70,10 +70,6 @@ final class FedKeys {
     return end;
   }
 
-  long newestEpoch() {
-    return newestEpoch;
-  }
-
   void link() {
     long size = end - first;
     if (size > 2L * newestOfHash.length || 16 * Math.max(size, CHUNK) < newestOfHash.length) {

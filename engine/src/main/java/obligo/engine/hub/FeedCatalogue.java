@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.rules.RecentPast;
 import obligo.engine.rules.UrgentQueries;
 import obligo.language.Place;
 import obligo.planner.Lookup;
@@ -20,8 +21,10 @@ final class FeedCatalogue {
   static final class Entry {
     final Feed feed;
     final long longestPast;
+    final long keptEpochs;
 
-    Entry(Feed feed, long longestPast) {
+    Entry(Feed feed, long longestPast, long keptEpochs) {
+      this.keptEpochs = keptEpochs;
       this.feed = feed;
       this.longestPast = longestPast;
     }
@@ -54,6 +57,7 @@ final class FeedCatalogue {
   void add(Plan plan) {
     urgent.addPlan(plan);
     Map<QueryName, List<Lookup>> bySubject = new HashMap<>();
+    Map<QueryName, Long> keptEpochs = new HashMap<>();
     for (RulePlan rule : plan.rules()) {
       for (Lookup lookup : rule.lookups()) {
         if (lookup.place() instanceof Place.Named group && group.members().size() > 1) {
@@ -62,13 +66,14 @@ final class FeedCatalogue {
                   ? events.index().name()
                   : lookup.query().name();
           bySubject.computeIfAbsent(subject, _ -> new ArrayList<>()).add(lookup);
+          keptEpochs.merge(subject, RecentPast.epochsFor(rule), Math::max);
         }
       }
     }
-    bySubject.values().forEach(this::add);
+    bySubject.forEach((subject, lookups) -> add(lookups, keptEpochs.getOrDefault(subject, 0L)));
   }
 
-  private void add(List<Lookup> lookups) {
+  private void add(List<Lookup> lookups, long keptEpochs) {
     long longestPast = lookups.stream().mapToLong(lookup -> -lookup.first()).reduce(0, Math::max);
     // Members do not let a feed wait for their rounds if it is asked by an urgent query.
     Query named =
@@ -77,7 +82,7 @@ final class FeedCatalogue {
             .filter(query -> urgent.has(query.name()))
             .findFirst()
             .orElse(lookups.getFirst().query());
-    var entry = new Entry(new Feed(List.of(named), partition, partitions), longestPast);
+    var entry = new Entry(new Feed(List.of(named), partition, partitions), longestPast, keptEpochs);
     for (Lookup lookup : lookups) {
       queries.putIfAbsent(lookup.query().name(), lookup.query());
       entries.putIfAbsent(lookup.query().name(), entry);

@@ -31,7 +31,7 @@ final class Flow {
   /** A rendezvous is judged after each so many epochs. */
   private static final int TRIAL_EPOCHS = 32;
 
-  /** If it has the room, a rendezvous serves an owner that is so many epochs late. */
+  /** Only a backlog has members feed more of their past than this. */
   private static final int LATE_EPOCHS = 600;
 
   /** So many obligations in a short time are no thin flow, and do not wait for a sample. */
@@ -45,6 +45,7 @@ final class Flow {
   private final BitSet members = new BitSet();
 
   private final long longestPast;
+  private final long keptEpochs;
   private final Supplier<Rendezvous> opener;
 
   /** These take no new obligations, and close when theirs have ended. */
@@ -76,6 +77,7 @@ final class Flow {
     this.peers = peers;
     feed = entry.feed;
     longestPast = entry.longestPast;
+    keptEpochs = entry.keptEpochs;
     this.opener = opener;
   }
 
@@ -123,7 +125,7 @@ final class Flow {
       sample = null;
     }
     if (current != null) {
-      current.trim(newest - LATE_EPOCHS - longestPast, mostBytes);
+      current.trim(newest - keptEpochs, mostBytes);
       if (newest - trial.start >= TRIAL_EPOCHS) {
         judge(current, newest);
       }

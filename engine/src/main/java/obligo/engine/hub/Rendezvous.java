@@ -47,6 +47,8 @@ final class Rendezvous implements Legs.Leg {
 
   private record FedGroup(Group group, int number) {}
 
+  private static final int SWEEP_EPOCHS = 32;
+
   private final Store store;
   private final Agenda agenda;
   private final Peers peers;
@@ -60,6 +62,7 @@ final class Rendezvous implements Legs.Leg {
   private final GapSet gaps = new GapSet();
   private @Nullable RoutedBatch lastReader;
   private long first;
+  private long sweepFrom = Long.MIN_VALUE;
   private long epochsFed;
   private long rowsFed;
 
@@ -161,6 +164,10 @@ final class Rendezvous implements Legs.Leg {
   }
 
   void trim(long keepFrom, long mostBytes) {
+    if (keepFrom >= sweepFrom) {
+      sweepFrom = keepFrom + SWEEP_EPOCHS;
+      watches.sweepIfAnyIsLate();
+    }
     long kept = store.trim(keepFrom, mostBytes);
     isCramped |= kept > Math.max(0, keepFrom);
     if (kept > first) {

@@ -29,6 +29,9 @@ public final class Router implements Answerer {
 
   private static final int MOST_ARRIVED_ROWS = 1 << 19;
 
+  /** A round routes for no longer, or owners would take a hub that is behind for absent. */
+  private static final int LONGEST_ROUTING_MS = 1_000;
+
   private record Arrival(Obligations batch, Reply reply) {}
 
   /** Rows of a batch that no rendezvous serves yet, and that are routed together. */
@@ -56,6 +59,8 @@ public final class Router implements Answerer {
 
   /** How many of the arrivals are of this round, which may take several steps to route them. */
   private int leftInRound;
+
+  private long routingUntilMs;
 
   /** The router of one of so many partitions. */
   public Router(Peers peers, int partition, int partitions) {
@@ -110,6 +115,7 @@ public final class Router implements Answerer {
    */
   public long step(long nowMs, int budget) {
     Rounds rounds = agenda.rounds();
+    leftInRound = nowMs < routingUntilMs ? leftInRound : Math.min(leftInRound, 1);
     arrivedAtMs = arrivals.size() == leftInRound ? Long.MAX_VALUE : Math.min(arrivedAtMs, nowMs);
     if (leftInRound > 0) {
       routeSome(budget);
@@ -119,6 +125,7 @@ public final class Router implements Answerer {
         case ASK -> {
           tendFlows();
           leftInRound = arrivals.size();
+          routingUntilMs = nowMs + LONGEST_ROUTING_MS;
           arrivedAtMs = Long.MAX_VALUE;
           routeSome(budget);
         }
@@ -139,6 +146,11 @@ public final class Router implements Answerer {
   /** A running count: one unit for each obligation, and less for each fed row, match and answer. */
   public long workDone() {
     return agenda.workDone();
+  }
+
+  /** The newest epoch that some node has told of, or -1. */
+  public long newestEpoch() {
+    return agenda.newestEpoch();
   }
 
   private long newsAtMs() {

@@ -187,6 +187,14 @@ final class Watches {
     return (int) high & (heads.length - 1);
   }
 
+  /** Lets go of cancelled batches, of which there are many while a member is away. */
+  void sweepIfAnyIsLate() {
+    if (!groups.stream().allMatch(Group::isInStep)) {
+      dropExpired();
+      link();
+    }
+  }
+
   private void dropExpired() {
     long[] heard = groups.stream().mapToLong(Group::least).toArray();
     int kept = 0;

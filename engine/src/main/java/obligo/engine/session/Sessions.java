@@ -83,6 +83,9 @@ public final class Sessions implements Peers {
 
   private static final int BEHIND_MS = 30_000;
 
+  /** A backlog comes in bursts, which are less than this apart. */
+  private static final int BACKLOG_MS = 3_000;
+
   private static final long NO_NEWS = Long.MAX_VALUE;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
@@ -113,6 +116,7 @@ public final class Sessions implements Peers {
   private boolean areEndsAwaited;
   private long falseMatches;
   private long behindUntilMs = Long.MIN_VALUE;
+  private long backlogUntilMs = Long.MIN_VALUE;
   private long oldestNews = NO_NEWS;
   private long nowMs;
 
@@ -233,6 +237,7 @@ public final class Sessions implements Peers {
     if (turns.areOver() || host.isUrgent(batch)) {
       batch.setUrgent();
     }
+    noteAge(turns.areOver() ? 0 : turns.present() - batch.lastEpoch());
     long id = nextBatch[participant]++;
     var asked =
         new OutgoingBatch(
@@ -302,6 +307,16 @@ public final class Sessions implements Peers {
   @Override
   public boolean isAnyBehind() {
     return nowMs < behindUntilMs;
+  }
+
+  /** Notes how many epochs ago the windows of a new batch ended. */
+  public void noteAge(long epochs) {
+    backlogUntilMs = epochs > BEHIND_EPOCHS ? nowMs + BACKLOG_MS : backlogUntilMs;
+  }
+
+  /** Whether it has just dealt with obligations that were due seconds ago. */
+  public boolean hasHadABacklogLately() {
+    return nowMs < backlogUntilMs;
   }
 
   @Override
@@ -512,6 +527,7 @@ public final class Sessions implements Peers {
       oldestNews = Math.min(oldestNews, peer == self ? NO_NEWS : asked.oldestNewsIn(answers));
       if (asked.getsNoFurtherThan(answers, turns.present() - BEHIND_EPOCHS)) {
         behindUntilMs = nowMs + BEHIND_MS;
+        backlogUntilMs = nowMs + BACKLOG_MS;
       }
       asked.take(answers, meter);
       if (answers.isLast()) {

@@ -23,6 +23,8 @@ final class Join {
   /** A batch whose asker has no credit leaves once it holds so many matches and gaps. */
   private static final int MOST_UNSENT = 1024;
 
+  private static final int FEW_MEMBERS = 64;
+
   /** What a hit calls any key of a state. Those of events are called by their groups. */
   private static final int A_STATE = Integer.MAX_VALUE;
 
@@ -53,6 +55,7 @@ final class Join {
   private int found;
 
   private int size;
+  private int leftInEpoch;
   private long through;
   private long answeredThrough;
   private long serials;
@@ -88,6 +91,11 @@ final class Join {
     if (batch.through() < through) {
       throw new IllegalArgumentException("epoch " + batch.through() + " is before " + through);
     }
+    if (leftInEpoch > FEW_MEMBERS + size / 4) {
+      // No epoch may come for long, while owners cancel what they have asked.
+      leftInEpoch = 0;
+      watches.dropExpired();
+    }
     if (members.size() > 4 * size) {
       members.removeIf(Member::hasLeft);
     }
@@ -105,6 +113,7 @@ final class Join {
 
   /** Takes the next epochs, which end a segment, and returns how many bundles met a key. */
   int take(Batch epochs, Segment segment) {
+    leftInEpoch = 0;
     watches.begin(epochs.epoch());
     for (int row = segment.firstRowFrom(epochs.epoch()); row < segment.size(); row++) {
       if (segment.count(row) > 0) {
@@ -262,6 +271,7 @@ final class Join {
     void leave() {
       batch = null;
       size--;
+      leftInEpoch++;
       if (alarm - through > OpenBatch.BRIEF_EPOCHS) {
         sleepers.remove(alarm, this);
       }

@@ -18,7 +18,7 @@ final class KeyIndex {
   private static final int LEAST_EPOCHS = 16;
 
   private final List<Segment> segments = new ArrayList<>();
-  private final long mostReads;
+  private long mostReads;
   private long mostBytes;
   private long next;
   private long floor;
@@ -45,8 +45,9 @@ final class KeyIndex {
     floor = epoch;
   }
 
-  void resize(long most) {
-    mostBytes = most;
+  void resize(long bytesAtMost, long readsAtMost) {
+    mostBytes = bytesAtMost;
+    mostReads = readsAtMost;
   }
 
   long bytes() {

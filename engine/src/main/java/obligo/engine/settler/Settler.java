@@ -8,14 +8,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import obligo.engine.rules.RecentPast;
 import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
-import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.Query;
-import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -46,9 +45,6 @@ import org.jspecify.annotations.Nullable;
  * its asker polls while there is a shortage.
  */
 public final class Settler implements Answerer {
-
-  /** If it has the room, the index serves an owner that is so many epochs late. */
-  private static final int LATE_EPOCHS = 600;
 
   /** Owners that are on time ask about so many epochs of states. */
   private static final int UNSHED_EPOCHS = 16;
@@ -94,7 +90,7 @@ public final class Settler implements Answerer {
   private boolean hasPlan;
   private boolean hasStates;
   private boolean isIdle;
-  private long longestPast;
+  private long keptEpochs = 1;
   private long workDone;
   private int busiest;
   private Crowd crowd = Crowd.UNKNOWN;
@@ -131,7 +127,7 @@ public final class Settler implements Answerer {
     lastCheckpoint = checkpoint;
     searcher = new Searcher(node, filer, states, allowances);
     live = new Join(journal.next() - 1, limits.matches(), states);
-    index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS);
+    index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
     followLimits();
   }
 
@@ -141,7 +137,7 @@ public final class Settler implements Answerer {
     brief.resize(3 * limits.roomBytes());
     past.resize(limits.roomBytes());
     others.resize(limits.roomBytes());
-    index.resize(limits.indexBytes());
+    index.resize(limits.indexBytes(), keptEpochs);
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -161,14 +157,11 @@ public final class Settler implements Answerer {
         outdatesIndex |= filer.serve(events);
       }
     }
-    for (RulePlan rule : plan.rules()) {
-      for (Lookup lookup : rule.lookups()) {
-        outdatesIndex |= -lookup.first() > longestPast;
-        longestPast = Math.max(longestPast, -lookup.first());
-      }
-    }
+    keptEpochs =
+        plan.rules().stream().mapToLong(RecentPast::epochsFor).reduce(keptEpochs, Math::max);
+    index.resize(limits.indexBytes(), keptEpochs);
     if (outdatesIndex) {
-      index = new KeyIndex(live.through() + 1, limits.indexBytes(), LATE_EPOCHS + longestPast);
+      index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
       index.hideBefore(states.shedUntil());
     }
     unplanned.removeIf(request -> open(request) && forget(request));

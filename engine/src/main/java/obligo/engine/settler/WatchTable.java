@@ -47,7 +47,7 @@ final class WatchTable {
   /** Adds a watch for a key of which so many first bits are known; 0 for all. */
   void add(long high, int bits, long lastEpoch, Join.Member member, int row) {
     if (size == members.length) {
-      dropExpired(base + now);
+      dropExpired();
     }
     int known = bits == 0 ? MOST_BITS : Math.min(bits, MOST_BITS);
     leastBits = Math.min(leastBits, known);
@@ -144,6 +144,10 @@ final class WatchTable {
     seeking = kept;
   }
 
+  void dropExpired() {
+    dropExpired(base + now);
+  }
+
   /** Keeps the watches that want this epoch or a later one, which becomes the base. */
   private void dropExpired(long epoch) {
     int kept = 0;
@@ -159,8 +163,9 @@ final class WatchTable {
         members[kept++] = members[watch];
       }
     }
+    Arrays.fill(members, kept, size, null);
     int capacity = Math.max(SMALLEST, 3 * kept);
-    if (capacity > members.length || capacity < members.length / 2) {
+    if ((size == members.length && capacity > size) || capacity < members.length / 2) {
       cells = Arrays.copyOf(cells, (capacity + kept / 2) * WIDTH);
       members = Arrays.copyOf(members, capacity + kept / 2);
     }

@@ -61,14 +61,14 @@ class GlobalOwnerTest {
       Matches matches = new Matches();
       matches.add(0, 0, tickAt, 1);
       listeners.getFirst().answered(new Answers(matches, List.of(), Coverage.of(through)));
-      owner.progress();
+      owner.progress(1 << 30, 0);
     }
   }
 
   @Test
   void aSuccessorGoesOnFromTheStoredResidualAndAsksNothingEarlier() {
     Hub first = new Hub(TWICE);
-    first.owner.progress();
+    first.owner.progress(1 << 30, 0);
     first.answer(5, 49);
     ByteWriter out = new ByteWriter();
     Format.HUB_CHECKPOINT.writeHeader(out);
@@ -77,7 +77,7 @@ class GlobalOwnerTest {
 
     Hub successor = new Hub(TWICE);
     successor.owner.resume(Format.HUB_CHECKPOINT.open(out.toByteArray()));
-    successor.owner.progress();
+    successor.owner.progress(1 << 30, 0);
     assertThat(successor.asked.getFirst().firstEpoch()).isEqualTo(50);
     assertThat(successor.pending.openInstances()).isOne();
     successor.answer(60, 60);
@@ -93,10 +93,10 @@ class GlobalOwnerTest {
         rule soon on epoch expect eventually[0,10] tick at a
         rule quiet on epoch expect not tick at a
         """);
-    hub.owner.progress();
+    hub.owner.progress(1 << 30, 0);
     hub.answer(45, 49);
     assertThat(hub.asked).singleElement().extracting(Obligations::size).isEqualTo(1);
-    assertThat(hub.owner.waits(99, /* logIsFull= */ false).all().getFirst().instances())
+    assertThat(hub.owner.waits(99).all().getFirst().instances())
         .isEqualTo(Map.of("soon", 54L, "quiet", 50L));
     assertThat(hub.owner.save(new ByteWriter(), 300)).isEqualTo(46);
   }

@@ -10,7 +10,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.KnownBug;
 import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -80,7 +79,6 @@ class AbsenceTest {
   @ParameterizedTest
   @EnumSource
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void settlersAndHubsDoNotGrow(Absence absence) {
     VirtualCluster cluster = start(RULES, Budget.DEFAULT);
     run(cluster, 20, NODES.size());

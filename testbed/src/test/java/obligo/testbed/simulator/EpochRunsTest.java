@@ -70,7 +70,6 @@ class EpochRunsTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void theirVerdictsFitInTheHeapAndHoldUpNoOtherRule() {
     String slow = "rule slow on epoch expect always[0,300] not req at a\n";
     String other = "rule other on epoch expect always not req(k == 2) at b\n";
@@ -164,7 +163,6 @@ class EpochRunsTest {
   /** The first ack meets every other instance, and leaves the rest to the second. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void verdictsThatScatterARunDoNotOverfillTheLog() {
     var cluster =
         new SmallCluster(

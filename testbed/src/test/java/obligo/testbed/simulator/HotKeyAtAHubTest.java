@@ -37,7 +37,6 @@ class HotKeyAtAHubTest {
   @ParameterizedTest
   @ValueSource(strings = {"k == r.k", "k == r.k, n >= r.n"})
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void theCandidatesOfEventsThatCameFirstStayWithinTheShare(String tests) {
     SmallCluster cluster = start("count[-100,0](ack(" + tests + ") at others) == " + 101 * MEMBERS);
     feed(cluster, 150);

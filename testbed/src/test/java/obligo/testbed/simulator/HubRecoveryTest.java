@@ -80,7 +80,6 @@ class HubRecoveryTest {
   /** A stand-in goes by this to keep its lead. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre() {
     start("always[0,5] not recall", Tuning.DEFAULT, 3L << 30);
     run(50);

@@ -130,7 +130,6 @@ class LogHeapTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void rulesOfOnEpochWhoseMatchesDoNotFitTakeTurns() {
     long heap = 4 << 20;
     var cluster =

@@ -11,7 +11,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.KnownBug;
 import obligo.golden.OnBothCores;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -53,7 +52,6 @@ class OverloadTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aHubThatFallsBehindGivesItsOwnersNoMoreWork() {
     long usualWork = run(_ -> Capacity.UNLIMITED);
     long work =

@@ -1,0 +1,92 @@
+package obligo.engine.global;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * Has rules of {@code on epoch} take turns while their facts do not fit together. One that waits
+ * holds no facts, and asks for them again in its turn. A rule that keeps within an equal part of
+ * the room never waits, and one of the others always runs, however large it is.
+ */
+final class RuleQueue {
+  private static final long TURN_MS = 5_000;
+
+  /** A rule that has not caught up by then gives way all the same, since a node may be silent. */
+  private static final long LONGEST_TURN_MS = 60_000;
+
+  /** Each with the heap that its facts last took. */
+  private final SequencedMap<GlobalRule, Long> waiting = new LinkedHashMap<>();
+
+  /** Those whose turn it is, in the order in which they had waited. */
+  private final List<GlobalRule> served = new ArrayList<>();
+
+  private long turnBeganMs;
+  private long epochOfTurn;
+
+  boolean has(GlobalRule rule) {
+    return waiting.containsKey(rule);
+  }
+
+  boolean isTurnOver(long nowMs) {
+    long lastedMs = nowMs - turnBeganMs;
+    return !waiting.isEmpty()
+        && lastedMs >= TURN_MS
+        && (lastedMs >= LONGEST_TURN_MS
+            || served.stream().allMatch(rule -> rule.isOver() || rule.hasJudged(epochOfTurn)));
+  }
+
+  /** Call this after the rules have been judged, with the last epoch that has instances. */
+  void review(Collection<GlobalRule> rules, long roomBytes, long epoch, long nowMs) {
+    long bytes = rules.stream().mapToLong(GlobalRule::bytes).sum();
+    boolean isTurnOver = isTurnOver(nowMs);
+    if (bytes <= roomBytes && !isTurnOver) {
+      return;
+    }
+    List<GlobalRule> large =
+        rules.stream()
+            .filter(rule -> rule instanceof EpochRule && rule.bytes() > roomBytes / rules.size())
+            .sorted(Comparator.comparingInt(this::rank).thenComparingLong(GlobalRule::bytes))
+            .toList();
+    if (isTurnOver) {
+      for (GlobalRule rule : large) {
+        bytes -= rule.bytes();
+        waiting.putLast(rule, rule.bytes());
+        rule.forgetFacts();
+      }
+      beginTurn(roomBytes - bytes, epoch, nowMs);
+      return;
+    }
+    for (int last = large.size() - 1; last > 0 && bytes > roomBytes; last--) {
+      GlobalRule rule = large.get(last);
+      bytes -= rule.bytes();
+      if (served.remove(rule)) {
+        waiting.putFirst(rule, rule.bytes());
+      } else {
+        waiting.putLast(rule, rule.bytes());
+      }
+      rule.forgetFacts();
+    }
+  }
+
+  /** The lowest keeps its place longest. */
+  private int rank(GlobalRule rule) {
+    return served.contains(rule) ? served.indexOf(rule) : served.size();
+  }
+
+  private void beginTurn(long freeBytes, long epoch, long nowMs) {
+    turnBeganMs = nowMs;
+    epochOfTurn = epoch;
+    served.clear();
+    long left = freeBytes;
+    while (!waiting.isEmpty() && (served.isEmpty() || waiting.firstEntry().getValue() <= left)) {
+      var next = waiting.pollFirstEntry();
+      left -= next.getValue();
+      served.add(next.getKey());
+      next.getKey().wake();
+    }
+  }
+}
