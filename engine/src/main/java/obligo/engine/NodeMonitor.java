@@ -181,7 +181,13 @@ public final class NodeMonitor implements Monitor {
             durability,
             sessions,
             (frame, node) -> sessions.send(node, frame));
-    return new DurablePath(shared, producer, settler, context.nonce(), context.epochMs());
+    return new DurablePath(
+        shared,
+        producer,
+        settler,
+        context.nonce(),
+        context.epochMs(),
+        context.limits().workAStep());
   }
 
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
@@ -342,6 +348,11 @@ public final class NodeMonitor implements Monitor {
     @Override
     public boolean hasRoom() {
       return settler.hasRoom();
+    }
+
+    @Override
+    public int rowsAskedAgainAtOnce() {
+      return context.limits().workAStep();
     }
 
     @Override

@@ -44,6 +44,11 @@ public record Coverage(long through, List<Late> late) {
 
   /** The epoch through which all nodes of one place have answered. */
   public long leastAt(int[] nodes) {
+    return leastAt(through, late, nodes);
+  }
+
+  /** The same for a coverage that is held in parts. */
+  public static long leastAt(long through, List<Late> late, int[] nodes) {
     long least = through;
     for (int i = 0; i < late.size(); i++) {
       if (Arrays.binarySearch(nodes, late.get(i).node()) >= 0) {

@@ -31,23 +31,25 @@ import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
+import obligo.verdicts.shelf.ShelfSizes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the instances that one node's events trigger. It declares those of new epochs, which go to
- * the live path, and finds those that an earlier monitor left open, which go to jobs.
+ * the live path, and finds those that an earlier monitor left open, which go to jobs if they are
+ * few.
  */
 public final class EventOwner {
   /** A node counts as behind once an answer is overdue by so many epochs. */
   private static final int OVERDUE_EPOCHS = 5;
 
-  /** Each run of postponed epochs takes room in the log too. */
-  private static final int MOST_POSTPONED_RUNS = 1_000;
-
   /** No epoch is declared while instances that wait take this much of the heap, beside the room. */
   private static final double MOST_HELD = 0.5;
 
-  /** The entries of an epoch that have yet to go to a job. */
+  /** An earlier monitor's epoch goes to the live path if so many of its entries are open. */
+  private static final int LEAST_RECOVERED_LIVE = 128;
+
+  /** The entries of an epoch that have yet to be opened. */
   private static final class Owed {
     final long epoch;
     final List<Event> events;
@@ -75,6 +77,9 @@ public final class EventOwner {
 
   /** How far the others should be. A leap over empty epochs counts once something follows it. */
   private long present;
+
+  /** The epochs before this one have had to wait for a version of the rules. */
+  private long delayedBefore;
 
   private long nextToRecover;
   private @Nullable Owed recovering;
@@ -127,6 +132,7 @@ public final class EventOwner {
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
+    durable.noteShortage(needsTheStore());
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
     workDone += paths.judgeDeferred();
@@ -141,6 +147,7 @@ public final class EventOwner {
     }
     if (mayOpenOld) {
       isLeft |= repeat(budget / 2, () -> recoverSome(budget / 2));
+      paths.openChosen();
       isLeft |= repeat(budget / 2, this::resumeParked);
       isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
     }
@@ -203,9 +210,10 @@ public final class EventOwner {
     }
     // A slice joins the entries that its epoch has, which recovery would then open a second time.
     boolean mayAddSlice = !isRecovering() || pending.next() > firstOwnEpoch;
-    if (!producer.logHasRoom()
-        || paths.held.partOfTheRoom() > MOST_HELD
-        || producer.awaitsAVersion(nowMs)) {
+    if (producer.awaitsAVersion(nowMs)) {
+      delayedBefore = journal.next();
+      return 0;
+    } else if (!producer.logHasRoom() || paths.held.partOfTheRoom() > MOST_HELD) {
       return 0;
     } else if (pending.firstIncomplete() < end && (pending.restFrom() == 0 || mayAddSlice)) {
       return declare(read(pending.firstIncomplete()), end, nowMs);
@@ -219,9 +227,10 @@ public final class EventOwner {
   }
 
   private long declare(Batch epoch, long end, long nowMs) {
+    // The store takes epochs in order, so none may take the room that a postponed one waits for.
     Selection selection =
         pending.selectionFor(
-            pending.postponed().runs() >= MOST_POSTPONED_RUNS
+            !pending.postponed().isEmpty()
                 || postpones()
                 || (pending.restFrom() == 0 && wouldStopItsSlices(epoch)));
     if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
@@ -232,8 +241,8 @@ public final class EventOwner {
         () -> pending.declare(epoch.epoch(), epoch.events(), paths.instancesASlice(), selection));
     present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
-    if (pending.restFrom() == 0 && through > epoch.epoch() && selection instanceof Selection.All) {
-      pending.declare(through, List.of());
+    if (pending.restFrom() == 0 && through > epoch.epoch()) {
+      pending.declare(through, List.of(), paths.instancesASlice(), selection);
     }
     return 1L + epoch.events().size();
   }
@@ -243,8 +252,18 @@ public final class EventOwner {
    * the room that those take, so all other rules would stop.
    */
   private boolean postpones() {
-    return (producer.logIsShort() || paths.held.partOfTheRoom() > MOST_HELD / 2)
-        && paths.areMostlyEndless();
+    return (producer.logIsShort() || holdsMany()) && paths.areMostlyEndless();
+  }
+
+  private boolean holdsMany() {
+    return paths.held.partOfTheRoom() > MOST_HELD / 2;
+  }
+
+  /** The log keeps a shelf's tail in its heap, so to shelve only a few would take more room. */
+  private boolean needsTheStore() {
+    return holdsMany()
+        || producer.logIsFull()
+        || (producer.logIsShort() && pending.openInstances() > 2L * ShelfSizes.USUAL.tail());
   }
 
   /** Whether its own instances with no deadline could keep its later slices waiting for good. */
@@ -336,7 +355,8 @@ public final class EventOwner {
       }
     }
     chosen.events = chosen.size() == 0 ? List.of() : eventsIfKept(epoch);
-    open(chosen, areAdmitted && epoch >= firstOwnEpoch);
+    chosen.isOverdue = true;
+    open(chosen, areAdmitted && (epoch >= firstOwnEpoch || fillsASlab(instances)));
     paths.openChosen();
     return 1L + chosen.events.size() + entriesAndRules.size() / 2;
   }
@@ -432,8 +452,15 @@ public final class EventOwner {
         }
       }
     }
-    open(chosen, !checksTriggers);
+    chosen.isOverdue = checksTriggers || owed.epoch < delayedBefore;
+    open(chosen, !checksTriggers || fillsASlab(instances));
     return work;
+  }
+
+  /** A slab costs much less for each instance than a job, but its batches span only two epochs. */
+  private boolean fillsASlab(EpochInstances recovered) {
+    return recovered.epoch() >= plans.inherited().end()
+        && recovered.openEntries() >= LEAST_RECOVERED_LIVE;
   }
 
   private boolean hasItsTrigger(EpochInstances instances, int entry, List<Event> events) {

@@ -1,6 +1,5 @@
 package obligo.engine.catchup;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,19 +9,25 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.SlowLanes.Rule;
+import obligo.engine.rules.Plans;
 import obligo.model.Epochs;
+import obligo.planner.RulePlan;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The instances of rules that have no time or no room for more. They are declared, but are opened
  * only once their rule's lane is empty and it has room. So they wait in the journal and the pending
- * set, take four bytes each here, and ask nothing of anybody.
+ * set, take about a byte each here, and ask nothing of anybody.
  */
 final class HeldRules {
-  private static final int HELD_BYTES = 12;
+  /** What each takes in the pending set, and the least that it takes here. */
+  private static final int PENDING_BYTES = 4;
+
+  private static final int LEAST_HELD_BYTES = 2;
 
   /** Instances of one epoch that may be opened. Each has its entry above its rule. */
   record Released(long epoch, LongArrayList instances) {
@@ -36,10 +41,8 @@ final class HeldRules {
     }
   }
 
-  private record Run(long epoch, IntArrayFIFOQueue entries) {}
-
   private static final class Queue {
-    final ArrayDeque<Run> runs = new ArrayDeque<>();
+    final ArrayDeque<HeldRun> runs = new ArrayDeque<>();
 
     /** When it began, or last released an instance. */
     long movedAtMs;
@@ -56,7 +59,7 @@ final class HeldRules {
   private final SequencedMap<Rule, Queue> queues = new LinkedHashMap<>();
 
   private long nowMs;
-  private long size;
+  private long bytes;
 
   HeldRules(SlowLanes lanes, InstanceRoom room) {
     this.lanes = lanes;
@@ -72,6 +75,22 @@ final class HeldRules {
     }
   }
 
+  /** Forgets those that the durable path has taken. */
+  void handOver(Handover durable, Plans plans) {
+    queues.forEach(
+        (rule, queue) -> {
+          RulePlan plan = plans.version(rule.version()).rule(rule.number());
+          for (int left = queue.runs.size(); left > 0; left--) {
+            HeldRun run = queue.runs.remove();
+            if (durable.has(run.epoch, plan)) {
+              bytes -= run.bytes() + (long) PENDING_BYTES * run.size();
+            } else {
+              queue.runs.add(run);
+            }
+          }
+        });
+  }
+
   boolean isEmpty() {
     return queues.isEmpty();
   }
@@ -80,11 +99,11 @@ final class HeldRules {
    * The heap that they take, here and in the pending set, as a part of the room for open instances.
    */
   double partOfTheRoom() {
-    return partTakenBy(size);
+    return room.partTakenBy(bytes);
   }
 
   double partTakenBy(long instances) {
-    return room.partTakenBy(instances * HELD_BYTES);
+    return room.partTakenBy(instances * (PENDING_BYTES + LEAST_HELD_BYTES));
   }
 
   boolean has(Rule rule) {
@@ -107,12 +126,14 @@ final class HeldRules {
   }
 
   void hold(Rule rule, long epoch, int entry) {
-    ArrayDeque<Run> runs = queues.computeIfAbsent(rule, _ -> new Queue(nowMs)).runs;
+    ArrayDeque<HeldRun> runs = queues.computeIfAbsent(rule, _ -> new Queue(nowMs)).runs;
     if (runs.isEmpty() || runs.getLast().epoch != epoch) {
-      runs.add(new Run(epoch, new IntArrayFIFOQueue()));
+      runs.add(new HeldRun(epoch));
     }
-    runs.getLast().entries.enqueue(entry);
-    size++;
+    HeldRun run = runs.getLast();
+    bytes -= run.bytes();
+    run.add(entry);
+    bytes += run.bytes() + PENDING_BYTES;
   }
 
   /**
@@ -136,16 +157,18 @@ final class HeldRules {
 
   private void release(Rule rule, Released released, int most) {
     Queue queue = queueOf(rule);
-    Run run = queue.runs.getFirst();
+    HeldRun run = queue.runs.getFirst();
+    bytes -= run.bytes();
     while (run.epoch == released.epoch
-        && !run.entries.isEmpty()
+        && run.size() > 0
         && released.instances.size() < most
         && room.admit(rule.version(), rule.number())) {
-      released.instances.add((long) run.entries.dequeueInt() << Integer.SIZE | rule.number());
+      released.instances.add((long) run.take() << Integer.SIZE | rule.number());
       queue.movedAtMs = nowMs;
-      size--;
+      bytes -= PENDING_BYTES;
     }
-    if (run.entries.isEmpty()) {
+    bytes += run.bytes();
+    if (run.size() == 0) {
       queue.runs.removeFirst();
     }
   }
@@ -161,13 +184,12 @@ final class HeldRules {
   long firstEpoch() {
     return queues.values().stream()
         .flatMap(queue -> queue.runs.stream())
-        .mapToLong(Run::epoch)
+        .mapToLong(run -> run.epoch)
         .min()
         .orElse(Epochs.FOREVER);
   }
 
   void forEach(ObjLongConsumer<Rule> visitor) {
-    queues.forEach(
-        (rule, queue) -> queue.runs.forEach(run -> visitor.accept(rule, run.entries.size())));
+    queues.forEach((rule, queue) -> queue.runs.forEach(run -> visitor.accept(rule, run.size())));
   }
 }

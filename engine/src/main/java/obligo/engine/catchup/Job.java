@@ -279,7 +279,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   void countWaits(long epoch, Waits waits) {
     for (int row = 0; row < rows.size(); row++) {
       if (rows.isOpen(row)) {
-        waits.addOverdue(rows.rule[row].source().name(), lookups.awaited(row), epoch);
+        lookups.countWaits(row, epoch, waits);
       }
     }
   }

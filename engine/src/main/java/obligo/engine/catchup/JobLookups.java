@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.owner.Awaited;
+import obligo.engine.owner.Waits;
 import obligo.logic.Facts;
 import obligo.logic.Formula;
 import obligo.logic.Residual;
@@ -155,6 +156,17 @@ final class JobLookups {
       }
     }
     return all;
+  }
+
+  void countWaits(int row, long overdue, Waits waits) {
+    waits.begin(rows.rule[row].source().name(), 1);
+    for (int slot = 0; slot < rows.readings[row]; slot++) {
+      JobBatch batch = awaited(row, slot);
+      long to = lastRead(row, rows.rule[row].lookups().get(slot));
+      if (batch != null && to <= overdue) {
+        waits.addWindow(batch.asked, readings.row(rows.firstReading[row] + slot), to);
+      }
+    }
   }
 
   /** Whether it lacks an answer about this epoch or an earlier one. */

@@ -46,6 +46,8 @@ final class Paths {
   private long reviewAtMs = Long.MIN_VALUE;
   private long turn;
   private long handedOverBefore;
+  private long declaredBefore;
+  private long declaredAtMs;
   private long nowMs;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
@@ -119,6 +121,7 @@ final class Paths {
       handedOverBefore = durable.before();
       jobs.handOver(durable);
       live.handOver(durable);
+      held.handOver(durable, plans);
     }
   }
 
@@ -135,8 +138,13 @@ final class Paths {
 
   /**
    * Instances need never end, so those that keep others of their rule waiting take turns with them.
+   * That is needless while the durable path is on its way to them all.
    */
   private void endTurns() {
+    if (declaredBefore < pending.firstUndeclared()) {
+      declaredBefore = pending.firstUndeclared();
+      declaredAtMs = nowMs;
+    }
     if (held.isEmpty()) {
       turnsEnded = 0;
       return;
@@ -149,6 +157,10 @@ final class Paths {
         holder.forEachOpen((rule, _) -> rules.set(rule));
       }
       if (rules.stream()
+          .filter(
+              rule ->
+                  declaredAtMs <= sinceMs
+                      || !durable.willTake(plans.version(holder.version()).rule(rule)))
           .anyMatch(
               rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs))) {
         holder.evict(this::hold);

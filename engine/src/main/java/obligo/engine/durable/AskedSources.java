@@ -24,8 +24,8 @@ import obligo.protocol.Question;
 
 /** The sources that an owner's stored instances read. It sends each its obligations, in order. */
 final class AskedSources {
-  /** A batch is made from at most so many instances. */
-  private static final int INSTANCES_A_BATCH = 4096;
+  /** A batch is made from at most so many steps' worth of instances. */
+  private static final int STEPS_A_BATCH = 4;
 
   private static final int WEIGHT_A_BATCH = 1 << 15;
 
@@ -156,13 +156,13 @@ final class AskedSources {
     int work = 0;
     while (work < budget && !byFirst.isEmpty()) {
       var together = byFirst.pollLastEntry();
-      List<StoredInstance> rows = instances.scan(together.getKey(), end, INSTANCES_A_BATCH);
+      List<StoredInstance> rows = instances.scan(together.getKey(), end, STEPS_A_BATCH * budget);
       Map<AskedSource, Lasting.Keep> batches = new HashMap<>();
       int taken = 0;
       for (weight = new Weight(); taken < rows.size() && weight.rows() < WEIGHT_A_BATCH; ) {
         addWhatItLacks(rows.get(taken++), batches);
       }
-      boolean isAll = taken == rows.size() && taken < INSTANCES_A_BATCH;
+      boolean isAll = taken == rows.size() && taken < STEPS_A_BATCH * budget;
       InstanceId reached = isAll ? end : rows.get(taken - 1).id.next();
       together.getValue().forEach(asked -> asked.ask(batches.get(asked), reached));
       work += 1 + rows.size();

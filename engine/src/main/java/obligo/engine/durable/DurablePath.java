@@ -33,8 +33,10 @@ import obligo.verdicts.shelf.ShelvedSet;
  * verdict given before it. So a successor finds a row for each saved instance that is still open.
  */
 public final class DurablePath implements Handover {
-  /** The rows that each of its tasks may read in one step. */
-  private static final int ROWS_A_STEP = 1024;
+  /** To read a row costs about so many units of a step's work. */
+  private static final int WORK_A_ROW = 16;
+
+  private static final int LEAST_ROWS_OF_A_STEP = 32;
 
   private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
 
@@ -55,6 +57,10 @@ public final class DurablePath implements Handover {
   private final VerdictProducer producer;
   private final PendingInstances pending;
   private final long ageMs;
+
+  /** The rows that each of its tasks may read in one step. */
+  private final int rowsAStep;
+
   private final long commitEveryMs;
   private final long handOverWithinMs;
   private final Intake intake;
@@ -69,6 +75,7 @@ public final class DurablePath implements Handover {
   private final DurableSettler settler;
   private final Deque<Saved> overlapping = new ArrayDeque<>();
   private boolean isCopyingLeft;
+  private boolean isHeapShort;
   private long saved;
   private InstanceId endOfSaved;
   private long handedOver;
@@ -81,7 +88,13 @@ public final class DurablePath implements Handover {
 
   /** For a producer that has its lease. The ordinary settler searches the past. */
   public DurablePath(
-      DurableContext context, VerdictProducer producer, Settler ordinary, long nonce, int epochMs) {
+      DurableContext context,
+      VerdictProducer producer,
+      Settler ordinary,
+      long nonce,
+      int epochMs,
+      int workAStep) {
+    rowsAStep = Math.max(LEAST_ROWS_OF_A_STEP, workAStep / WORK_A_ROW);
     this.context = context;
     this.producer = producer;
     tables = context.tables();
@@ -125,6 +138,16 @@ public final class DurablePath implements Handover {
   }
 
   @Override
+  public boolean willTake(RulePlan rule) {
+    return LastingRules.isLasting(rule, context.durability().ageEpochs());
+  }
+
+  @Override
+  public void noteShortage(boolean isShort) {
+    isHeapShort = isShort;
+  }
+
+  @Override
   public void noteParked(long firstEpoch) {
     intake.noteParked(firstEpoch);
   }
@@ -141,7 +164,7 @@ public final class DurablePath implements Handover {
 
   /** Does a bounded amount of what that has to do first. True if any may be left. */
   public boolean searchHistory() {
-    return history.step(ROWS_A_STEP);
+    return history.step(rowsAStep);
   }
 
   public void receive(int node, Lasting frame) {
@@ -184,21 +207,21 @@ public final class DurablePath implements Handover {
   /** Does a bounded amount of work, and returns when to call again. */
   public long step(long timeMs) {
     nowMs = timeMs;
-    long settleAtMs = settler.step(ROWS_A_STEP, nowMs);
+    long settleAtMs = settler.step(rowsAStep, nowMs);
     boolean isLeft = false;
     intake.noteDeclared(pending.firstUndeclared(), nowMs);
     long oldEnough = endOfTheOld();
     if (tables.hasRoom() && !producer.congested()) {
-      int work = owner.step(ROWS_A_STEP);
-      work += recopier.step(ROWS_A_STEP);
-      work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), ROWS_A_STEP);
+      int work = owner.step(rowsAStep);
+      work += recopier.step(rowsAStep);
+      work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), rowsAStep);
       order.noteCopied(copier.next());
-      work += owner.isConsistent() ? sources.askUpTo(endOfSaved, ROWS_A_STEP) : 0;
-      work += sources.release(ROWS_A_STEP);
-      isLeft |= work >= ROWS_A_STEP;
+      work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
+      work += sources.release(rowsAStep);
+      isLeft |= work >= rowsAStep;
       workDone += work;
     } else if (!owner.isConsistent()) {
-      workDone += owner.applyArriving(ROWS_A_STEP); // Only a cut can make room.
+      workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
       isLeft = true;
     }
     owner.askAboutNewSteps();
@@ -211,11 +234,16 @@ public final class DurablePath implements Handover {
     return isLeft ? nowMs : dueMs;
   }
 
-  /** A closed node has no later epochs, so its last instances come of age by the clock. */
+  /**
+   * A closed node has no later epochs, so its last instances come of age by the clock. In a
+   * shortage, the epochs that cannot be declared count too.
+   */
   private long endOfTheOld() {
     closedAtMs = context.journal().closed() ? Math.min(closedAtMs, nowMs) : Long.MAX_VALUE;
     boolean areAllOld = closedAtMs <= nowMs - ageMs;
-    return pending.firstUndeclared() - (areAllOld ? 0 : context.durability().ageEpochs());
+    long declared = pending.firstUndeclared();
+    long present = isHeapShort ? context.journal().next() : declared;
+    return areAllOld ? declared : Math.min(declared, present - context.durability().ageEpochs());
   }
 
   /** The first epoch that a successor could ask about for the instances that are handed over. */

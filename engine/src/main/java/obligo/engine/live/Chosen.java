@@ -14,6 +14,9 @@ public final class Chosen {
   /** All those of the epoch. They are read only if some instance is chosen. */
   public List<Event> events = List.of();
 
+  /** Whether they have waited already, so that their obligations should not wait for company. */
+  public boolean isOverdue;
+
   private final IntArrayList rows;
 
   public Chosen(EpochInstances declared, int expected) {

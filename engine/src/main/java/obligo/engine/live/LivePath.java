@@ -75,7 +75,7 @@ public final class LivePath {
     for (int i = 0; i < shapeOf.length; i++) {
       opener.open(slab, epochs.get(i), shapeOf[i]);
     }
-    opener.send();
+    opener.send(epochs.getFirst().isOverdue);
     slabs.add(slab);
     context.room().grow(slab.triggerBytes());
   }
@@ -235,16 +235,7 @@ public final class LivePath {
 
   /** Counts the instances that wait for a node which has not answered through this epoch. */
   public void countWaits(long epoch, Waits waits) {
-    for (Slab slab : slabs) {
-      openIn(slab)
-          .forEach(
-              instance -> {
-                List<Awaited> awaited = slab.awaited(instance);
-                for (int each = instance; each != Slab.NONE; each = slab.nextTwin(each)) {
-                  waits.addOverdue(nameOf(slab, instance), awaited, epoch);
-                }
-              });
-    }
+    slabs.forEach(slab -> slab.countWaits(epoch, waits));
   }
 
   /** Names the instances that have no news, though their answers prove a verdict. */

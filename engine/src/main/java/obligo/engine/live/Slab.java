@@ -12,6 +12,7 @@ import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.InstanceState;
 import obligo.engine.owner.KeptMatches;
 import obligo.engine.owner.OpenInstance;
+import obligo.engine.owner.Waits;
 import obligo.engine.shapes.Outlooks;
 import obligo.engine.shapes.Shapes;
 import obligo.model.Event;
@@ -447,6 +448,26 @@ final class Slab implements InstanceHolder {
       }
     }
     return all;
+  }
+
+  void countWaits(long overdue, Waits waits) {
+    for (int instance = 0; open > 0 && instance < size; instance++) {
+      if (!isOpen(instance)) {
+        continue;
+      }
+      int alike = 0;
+      for (int each = instance; each != NONE; each = nextTwin(each)) {
+        alike++;
+      }
+      waits.begin(shapes.plan.rule(rule(instance)).source().name(), alike);
+      for (int link = firstLink(instance); link < endOfLinks(instance); link++) {
+        SlabBatch batch = batchOf(link);
+        long to = shapes.lastRead(lookupOf(link), epochOf(instance));
+        if (batch != null && to <= overdue) {
+          waits.addWindow(batch, obligationOf(link), to);
+        }
+      }
+    }
   }
 
   /** Gives an open instance and its twins the verdict met. */

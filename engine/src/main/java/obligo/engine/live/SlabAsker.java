@@ -133,10 +133,13 @@ final class SlabAsker {
     return size() - 1;
   }
 
-  void send() {
+  void send(boolean isOverdue) {
     for (SlabBatch batch : unsent) {
       batches[batch.participant] = null;
       usualRows[batch.participant] = batch.obligations().size();
+      if (isOverdue) {
+        batch.obligations().setOverdue();
+      }
       batch.send(context.peers());
     }
     unsent.clear();

@@ -47,8 +47,8 @@ final class SlabOpener {
   }
 
   /** Asks all that the slab's instances need. */
-  void send() {
-    asker.send();
+  void send(boolean isOverdue) {
+    asker.send(isOverdue);
   }
 
   private void openEntry(Slab slab, Chosen chosen, int[] shapeOf, int first, int end) {

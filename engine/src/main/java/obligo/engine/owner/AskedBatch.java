@@ -124,7 +124,17 @@ public class AskedBatch implements Peers.Listener {
 
   /** The epoch through which all nodes of a row's place have answered. */
   public long answeredThrough(int row) {
-    return hasLate ? coverage().leastAt(obligations.nodesOf(row)) : through;
+    return hasLate ? Coverage.leastAt(through, late, obligations.nodesOf(row)) : through;
+  }
+
+  /** The epoch through which one node has answered. */
+  long throughAt(int node) {
+    for (int i = 0; i < late.size(); i++) {
+      if (late.get(i).node() == node) {
+        return late.get(i).through();
+      }
+    }
+    return through;
   }
 
   /** Whether nothing more can come for an obligation that would matter. */

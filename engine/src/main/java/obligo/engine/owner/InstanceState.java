@@ -14,7 +14,8 @@ package obligo.engine.owner;
  * </pre>
  *
  * <p>A new instance begins live, unless its rule has several steps or is about to end. One that an
- * earlier monitor left open begins in catch-up. Nothing moves one back to the live path yet.
+ * earlier monitor left open begins in catch-up, unless its epoch has many. Nothing moves one back
+ * to the live path yet.
  */
 public enum InstanceState {
   LIVE,

@@ -1,6 +1,8 @@
 package obligo.engine.owner;
 
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,31 +15,48 @@ public final class Waits {
   /** A node, how far it has answered, and the instances that wait for it by their rules' names. */
   public record Wait(int node, long through, Map<String, Long> instances) {}
 
-  private final Map<Integer, Wait> byNode = new TreeMap<>();
-
-  private final Map<String, Long> costly = new TreeMap<>();
-
-  public void add(int node, long through, String rule, long instances) {
-    Wait wait = byNode.get(node);
-    if (wait == null || through < wait.through()) {
-      wait = new Wait(node, through, wait == null ? new TreeMap<>() : wait.instances());
-      byNode.put(node, wait);
-    }
-    wait.instances().merge(rule, instances, Long::sum);
+  private static final class Tally {
+    final Object2LongOpenHashMap<String> instances = new Object2LongOpenHashMap<>();
+    long through = Long.MAX_VALUE;
+    long lastCounted;
   }
 
-  /** Counts an instance once for each node that owes it a window which ended by this epoch. */
-  public void addOverdue(String rule, List<Awaited> awaited, long epoch) {
-    var counted = new BitSet();
-    for (Awaited each : awaited) {
-      if (each.to() <= epoch) {
-        each.forEachBehind(
-            late -> {
-              if (!counted.get(late.node())) {
-                counted.set(late.node());
-                add(late.node(), late.through(), rule, 1);
-              }
-            });
+  private final Int2ObjectMap<Tally> byNode = new Int2ObjectOpenHashMap<>();
+  private final Map<String, Long> costly = new TreeMap<>();
+  private long begun;
+  private String currentRule = "";
+  private int currentInstances;
+
+  public void add(int node, long through, String rule, long instances) {
+    Tally tally = tallyOf(node);
+    tally.through = Math.min(tally.through, through);
+    tally.instances.addTo(rule, instances);
+  }
+
+  private Tally tallyOf(int node) {
+    return byNode.computeIfAbsent(node, _ -> new Tally());
+  }
+
+  /** The windows that are added next are those of so many instances, which all read the same. */
+  public void begin(String rule, int instances) {
+    begun++;
+    currentRule = rule;
+    currentInstances = instances;
+  }
+
+  /**
+   * Counts them for each node that has not answered an obligation through an epoch, but only once
+   * for each. Millions may wait, so this allocates nothing.
+   */
+  public void addWindow(AskedBatch batch, int row, long to) {
+    if (batch.isComplete(row) || batch.answeredThrough(row) >= to) {
+      return;
+    }
+    for (int node : batch.obligations().nodesOf(row)) {
+      long through = batch.throughAt(node);
+      if (through < to && tallyOf(node).lastCounted != begun) {
+        tallyOf(node).lastCounted = begun;
+        add(node, through, currentRule, currentInstances);
       }
     }
   }
@@ -52,6 +71,12 @@ public final class Waits {
   }
 
   public List<Wait> all() {
-    return List.copyOf(byNode.values());
+    return byNode
+        .keySet()
+        .intStream()
+        .sorted()
+        .mapToObj(
+            node -> new Wait(node, tallyOf(node).through, new TreeMap<>(tallyOf(node).instances)))
+        .toList();
   }
 }

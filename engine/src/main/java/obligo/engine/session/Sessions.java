@@ -50,6 +50,11 @@ public final class Sessions implements Peers {
       return true;
     }
 
+    /** How many rows a restarted node is asked again in one go. */
+    default int rowsAskedAgainAtOnce() {
+      return Integer.MAX_VALUE;
+    }
+
     default void lasting(int peer, Lasting frame) {
       throw new BadInput("Only nodes keep lasting obligations");
     }
@@ -113,6 +118,7 @@ public final class Sessions implements Peers {
 
   private final Turns turns;
   private final ThinFlows flows;
+  private final Reasking reasking;
   private boolean areEndsAwaited;
   private long falseMatches;
   private long behindUntilMs = Long.MIN_VALUE;
@@ -136,6 +142,7 @@ public final class Sessions implements Peers {
     nextBatch = new long[sessions.length];
     turns = new Turns(layout, self);
     flows = new ThinFlows(layout.capacity());
+    reasking = new Reasking(host.rowsAskedAgainAtOnce());
     transport = new Transport(layout, self, wire, new Streams());
   }
 
@@ -160,6 +167,7 @@ public final class Sessions implements Peers {
         transport.spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
       }
     }
+    reasking.release(nowMs, this::askForTheRest);
     while (!handedBack.isEmpty() && handedBack.element().dueMs <= nowMs) {
       askForTheRest(handedBack.remove().batch);
     }
@@ -192,7 +200,7 @@ public final class Sessions implements Peers {
       dueMs = Math.min(dueMs, with(peer).channel.dueMs());
     }
     dueMs = handedBack.isEmpty() ? dueMs : Math.min(dueMs, handedBack.element().dueMs);
-    return toSelf.isEmpty() ? dueMs : nowMs;
+    return toSelf.isEmpty() ? Math.min(dueMs, reasking.dueMs()) : nowMs;
   }
 
   private void release(int hub) {
@@ -605,7 +613,7 @@ public final class Sessions implements Peers {
         with(peer).askAgain(open);
         turns.sendBy(peer, nowMs);
       } else {
-        open.forEach(batch -> sendWithin(peer, 0, 0, session -> session.ask(batch)));
+        reasking.begin(open, nowMs).forEach(Sessions.this::askForTheRest);
       }
       open.forEach(OutgoingBatch::noteRestart);
       lost.incoming.values().forEach(IncomingBatch::cancel);

@@ -11,6 +11,7 @@ import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
+import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /** Answers obligations, each of which is about one key. A bundle's key is sought once. */
@@ -166,7 +167,7 @@ final class KeyedBatch extends OpenBatch {
     Unfinished rest = unfinished;
     searchedThrough = rest == null ? segment.to() : rest.through;
     int end = rest == null ? segment.size() : rest.end;
-    int first = rest == null ? 0 : rest.nextRow;
+    int first = rest != null ? rest.nextRow : hasAnyIndexOf(segment) ? 0 : traits.length;
     int work = rest == null ? 0 : resume(rest, mostMatches);
     int row = first;
     while (row < traits.length && mayGoOn(mostMatches)) {
@@ -179,6 +180,17 @@ final class KeyedBatch extends OpenBatch {
       unfinished = null;
     }
     return work + row - first;
+  }
+
+  /** Rare events are in few segments, and no key need be sought in the others. */
+  private boolean hasAnyIndexOf(Segment segment) {
+    for (Question question : rows.questions()) {
+      if (searcher.queryOf(question) instanceof Query.Events events
+          && segment.newestOf(searcher.filer.numberOf(events.index())) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int resume(Unfinished rest, int mostMatches) {

@@ -49,6 +49,9 @@ public final class Settler implements Answerer {
   /** Owners that are on time ask about so many epochs of states. */
   private static final int UNSHED_EPOCHS = 16;
 
+  /** A batch is far behind if it has so many epochs to look up. */
+  private static final int FAR_EPOCHS = 64;
+
   /** A burst of events is remembered for about so many epochs. */
   private static final int CROWD_EPOCHS = 16;
 
@@ -69,6 +72,7 @@ public final class Settler implements Answerer {
   private final Searcher searcher;
   private final List<Request> unplanned = new ArrayList<>();
   private final Deque<OpenBatch> behind = new ArrayDeque<>();
+  private final Deque<OpenBatch> farBehind = new ArrayDeque<>();
   private final Deque<OpenBatch> patient = new ArrayDeque<>();
   private final List<OpenBatch> stalled = new ArrayList<>();
   private final List<OpenBatch> unscanned = new ArrayList<>();
@@ -216,11 +220,13 @@ public final class Settler implements Answerer {
     resumeStalled();
     lookUp(behind, budget);
     followJournal(budget);
+    lookUp(farBehind, budget);
     lookUp(patient, budget / 4);
     scan(budget);
     resumeStalled();
     boolean isLeft =
         !behind.isEmpty()
+            || !farBehind.isEmpty()
             || !patient.isEmpty()
             || scan != null
             || states.next() <= live.through()
@@ -354,8 +360,10 @@ public final class Settler implements Answerer {
     return true;
   }
 
+  /** An owner's backlog has a queue of its own, so that no new batch waits behind it. */
   private Deque<OpenBatch> queueOf(OpenBatch batch) {
-    return batch.isPatient() ? patient : behind;
+    boolean isFar = batch.through() < live.through() - FAR_EPOCHS;
+    return batch.isPatient() ? patient : isFar ? farBehind : behind;
   }
 
   private OpenBatch openFeed(Request request) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import obligo.backtest.VirtualCluster;
 import obligo.engine.store.MemoryStateStore;
+import obligo.verdicts.shelf.HeapShelfFiles;
 
 /**
  * Weighs what a monitor holds by visiting every object that it can reach, short of the virtual
@@ -129,10 +130,11 @@ public final class Scales {
         }
       }
     }
-    // A store in the heap stands for a disk, as a journal there does.
+    // A store or a shelf in the heap stands for a disk, as a journal there does.
     boolean outside =
         type.getPackageName().equals(VirtualCluster.class.getPackageName())
-            || type == MemoryStateStore.class;
+            || type == MemoryStateStore.class
+            || type == HeapShelfFiles.class;
     return new Shape(aligned(bytes), references, outside);
   }
 

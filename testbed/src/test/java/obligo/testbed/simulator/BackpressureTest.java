@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.golden.OldCoreOnly;
+import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -135,6 +136,7 @@ class BackpressureTest {
 
   /** Here they are so many that their entries in the pending set alone fill the room. */
   @Test
+  @OnBothCores
   void norDoTheyHoweverLongTheirLedgerInsists() {
     var cluster =
         new SmallCluster(

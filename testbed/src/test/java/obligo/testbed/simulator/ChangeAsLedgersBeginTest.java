@@ -44,7 +44,6 @@ class ChangeAsLedgersBeginTest {
   @ParameterizedTest
   @MethodSource("leads")
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void everyVerdictIsOnTimeWheneverTheChangeComes(int changeLeadsByMs) {
     int epochs = 4;
     run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
@@ -68,7 +67,6 @@ class ChangeAsLedgersBeginTest {
   @ParameterizedTest
   @MethodSource("leads")
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void soIsItWithSeveralPartitions(int changeLeadsByMs) {
     for (var partitionOfNode : List.of(List.of(0, 1, 2), List.of(1, 0, 2), List.of(1, 2, 2))) {
       run = start(new Layout(partitionOfNode, 3));

@@ -10,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.MonitorStatus;
-import obligo.golden.KnownBug;
 import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ class CostOfStatusTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void theInstancesThatWaitAreCountedWithoutAnObjectForEach() {
     var cluster =
         new SmallCluster(

@@ -5,8 +5,10 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
 import obligo.golden.OnBothCores;
+import obligo.model.Batch;
+import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +25,6 @@ class DrainingTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aBacklogThatFlowsThroughAFullPeerKeepsUpWithItsAnswers() {
     var cluster = new SmallCluster(List.of("a", "s"), RULE, withShortSteps(64), 50);
     cluster.failOver(S, withShortSteps(16));
@@ -45,6 +46,52 @@ class DrainingTest {
     }
 
     assertThat(mostBehind).isLessThan(20);
+  }
+
+  /** They stop their node's epochs long before the first is old enough for the store. */
+  @Test
+  @NewCoreOnly
+  void moreHoldsThanCanEvenWaitInTheHeapDoNotStopTheirNodeForGood() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s"),
+            RULE + "\nrule prompt on r: ack at a expect ack at a",
+            Budget.forHeap(1 << 20));
+    for (int epoch = 0; epoch < 100; epoch++) {
+      long first = epoch * 500L;
+      cluster.seal(A, SmallCluster.events(REQ, 500, i -> first + i));
+      cluster.idle(1, S);
+    }
+    cluster.idle(500, A, S);
+
+    cluster.seal(A, SmallCluster.events(ACK, 1, _ -> 0));
+    cluster.seal(S, SmallCluster.events(ACK, 100, i -> 500 * i));
+    cluster.idle(5, A, S);
+
+    assertThat(cluster.verdictsOf("prompt")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("long")).hasSize(100).containsOnly(Verdict.MET);
+  }
+
+  /** Most are postponed, and so is the leap. The store makes room for them in turn. */
+  @Test
+  @NewCoreOnly
+  void norDoSoManyWithNoDeadlineGoWithoutTheirVerdicts() {
+    var cluster =
+        new SmallCluster(List.of("a", "s"), RULE.replace("[0,864000]", ""), Budget.DEFAULT);
+    cluster.failOver(A, Budget.forHeap(1 << 20));
+    for (int epoch = 0; epoch < 120; epoch++) {
+      long first = epoch * 500L;
+      cluster.seal(A, SmallCluster.events(REQ, 500, i -> first + i));
+      cluster.idle(1, S);
+    }
+    assertThat(cluster.monitor(A).postponesInstances()).isTrue();
+
+    cluster.virtual.save(A, new Batch(120, 0, List.of(), Batch.End.SEAL, 1 << 30, false, false));
+    cluster.seal(S, SmallCluster.events(ACK, 120, i -> 500 * i));
+    cluster.idle(300, A, S);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(120).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(A).postponesInstances()).isFalse();
   }
 
   /** They leave epochs partly opened, as large epochs do with steps of the usual length. */

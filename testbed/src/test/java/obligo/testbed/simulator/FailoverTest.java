@@ -57,14 +57,12 @@ class FailoverTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
     failOver(A);
   }
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void norDoesItsSettlers() {
     failOver(S);
   }
@@ -72,14 +70,14 @@ class FailoverTest {
   /** Its successor has had no watermark yet when it first looks for nodes that are far behind. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void norDoesAnOwnersWhoseSettlerIsSlowToAnswerAtFirst() {
     settlersPauseMs = 700;
     failOver(A);
   }
 
   @Test
-  @KnownBug("P2")
+  @OnBothCores
+  @KnownBug(value = "P2", core = "old")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
     failOver(A);
@@ -88,7 +86,6 @@ class FailoverTest {
   /** The holds are over four times the room. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns() {
     successorsHeapBytes = 32L << 20;
     capturesJudgedInMs = 150_000;
@@ -98,7 +95,6 @@ class FailoverTest {
   /** With node t alive, they take 35 s. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother() {
     VirtualCluster cluster =
         start(

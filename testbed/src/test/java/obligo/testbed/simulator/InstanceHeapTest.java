@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
-import obligo.golden.KnownBug;
 import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -192,7 +191,6 @@ class InstanceHeapTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void anEpochThatLaterRulesMakeTooLargeIsJudged() {
     assertThat(withRulesAddedAfterAnEpochWasSaved().verdictsOf("added0")).hasSize(20_000);
   }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
-import obligo.golden.KnownBug;
 import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -28,6 +27,7 @@ class LogHeapTest {
   private static final Budget BUDGET = Budget.forHeap(HEAP);
 
   @Test
+  @OnBothCores
   void whatWaitsForASilentLedgerLeavesRoomForASnapshotAndAGrant() throws IOException {
     var cluster =
         new SmallCluster(
@@ -51,7 +51,6 @@ class LogHeapTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void anOwnerSaysThatTheLogIsFullAndAbandoningMakesRoom() {
     String prompt = "rule prompt on r: req at a expect not ack(k == r.k) at here\n";
     var cluster =
@@ -76,7 +75,7 @@ class LogHeapTest {
     cluster.idle(100, 0);
     assertThat(cluster.monitor(0).logIsFull()).isFalse();
     assertThat(cluster.verdictsOf("prompt")).hasSize(10 * epochs).containsOnly(Verdict.MET);
-    assertThat(cluster.verdictsOf("slow")).hasSize(10 * (int) start);
+    assertThat(cluster.verdictsOf("slow")).hasSize(10 * (int) Math.min(start, epochs));
   }
 
   @Test
@@ -196,7 +195,7 @@ class LogHeapTest {
   private static long logBytes(SmallCluster cluster) throws IOException {
     VerdictStateMachine stateMachine = cluster.virtual.partitionOf(0).stateMachine();
     var snapshot = new ByteArrayOutputStream();
-    stateMachine.save(snapshot);
+    stateMachine.snapshot().writeTo(snapshot);
     return Scales.bytesReachedFrom(stateMachine) + 2L * snapshot.size();
   }
 

@@ -97,7 +97,6 @@ class SlicedEpochTest {
   /** Those with a deadline wait for s, and are too many for a whole slice to join them. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline() {
     var cluster =
         new SmallCluster(

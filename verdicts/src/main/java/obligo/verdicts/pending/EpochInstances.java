@@ -187,7 +187,7 @@ public final class EpochInstances {
     }
   }
 
-  int openEntries() {
+  public int openEntries() {
     return openEntries;
   }
 
