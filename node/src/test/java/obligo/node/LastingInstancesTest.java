@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.node.inquiry.Findings;
 import obligo.engine.Core;
 import obligo.engine.explain.InstanceHistory;
 import obligo.formats.Json;
@@ -71,7 +72,7 @@ class LastingInstancesTest {
   }
 
   @Test
-  void oneThatOnlyTheStoreHasIsExplained() throws IOException {
+  void oneThatOnlyTheStoreHasIsExplainedAndFound() throws IOException {
     try (var cluster =
         new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
       send(cluster, events("capture", 0, 3) + "," + events("hold", 0, HOLDS), "");
@@ -112,7 +113,20 @@ class LastingInstancesTest {
       }
       assertThat(explain(cluster, 15 + 3).logged()).extracting("verdict").isEqualTo("met");
       assertThat(explain(cluster, 1).outcome()).as("no hold has this index").isEqualTo("unknown");
+
+      assertThat(find(cluster, "77"))
+          .singleElement()
+          .returns(80, Findings.Event::index)
+          .returns(List.of(new Findings.Instance("captured", null, null)), Findings.Event::instances);
+      assertThat(find(cluster, "77&from=1")).isEmpty();
+      assertThat(find(cluster, "15&node=a")).as("it is met").isEmpty();
     }
+  }
+
+  private static List<Findings.Event> find(LocalServers cluster, String query) {
+    var answer = cluster.get("c", "/v1/instances?key=" + query);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    return ReportJson.read(answer.body(), Findings.class).events();
   }
 
   private static Explanation explain(LocalServers cluster, int index) {

@@ -43,6 +43,21 @@ final class InstanceTable {
   private static final long IS_LARGE = 1L << Integer.SIZE;
   private static final long HAS_STEPS = IS_LARGE << 1;
 
+  /** The trigger and the index, with its flags. */
+  record Head(Event small, long flagged) {
+    static Head read(ByteReader in, BatchBytes codec) {
+      return new Head(codec.readEvent(in), in.readVarint());
+    }
+
+    int index() {
+      return (int) flagged;
+    }
+
+    boolean isLarge() {
+      return (flagged & IS_LARGE) != 0;
+    }
+  }
+
   private final Tables tables;
   private final Plans plans;
   private final Names<QueryName> slots;
@@ -166,7 +181,7 @@ final class InstanceTable {
     }
   }
 
-  private static byte[] nameOfTrigger(InstanceId id) {
+  static byte[] nameOfTrigger(InstanceId id) {
     var name = new ByteWriter();
     Keys.writeNumber(name, id.epoch());
     Keys.writeNumber(name, id.entry());
@@ -219,14 +234,13 @@ final class InstanceTable {
     StoredInstance.Step step = StepOrder.isStep(key) ? readStep(in) : null;
     InstanceId id = step == null ? key : step.instance();
     BatchBytes codec = codecOf(versionOf(id));
-    Event small = codec.readEvent(in);
-    long index = in.readVarint();
-    boolean isLarge = (index & IS_LARGE) != 0;
+    Head head = Head.read(in, codec);
+    boolean isLarge = head.isLarge();
     Supplier<Event> trigger =
-        isLarge ? () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent) : () -> small;
+        isLarge ? () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent) : head::small;
     var instance =
-        new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, (int) index);
-    if ((index & HAS_STEPS) != 0) {
+        new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, head.index());
+    if ((head.flagged & HAS_STEPS) != 0) {
       instance.steps =
           IntStream.range(0, in.readCount()).mapToObj(_ -> InstanceKeys.read(in)).toList();
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
@@ -60,9 +61,12 @@ final class SharedValues<T> {
 
   /** It is an error if it has no user. */
   T get(byte[] name, Function<ByteReader, T> reader) {
+    return requireNonNull(find(name, reader));
+  }
+
+  @Nullable T find(byte[] name, Function<ByteReader, T> reader) {
     T value = recent.get(ByteBuffer.wrap(name));
-    if (value == null) {
-      byte[] bytes = requireNonNull(tables.get(Table.PROGRESS, keyOf(name).toByteArray()));
+    if (value == null && tables.get(Table.PROGRESS, keyOf(name).toByteArray()) instanceof byte[] bytes) {
       value = reader.apply(new ByteReader(bytes));
       recent.put(ByteBuffer.wrap(name), value, bytes.length);
     }

@@ -188,7 +188,8 @@ public final class Search {
     return matches(new Event(trigger.type(), trigger.words(), texts));
   }
 
-  private boolean matches(Event event) {
+  /** Whether an event with whole texts has the value. */
+  public boolean matches(Event event) {
     for (Wanted wanted :
         event.type() < 0 || event.type() >= byType.size()
             ? List.<Wanted>of()

@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import obligo.engine.store.StateStore;
 import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
@@ -313,6 +314,11 @@ public final class JournalReplica extends Replica {
   /** Waits for the monitor to answer on its own thread. Empty if none runs, or it is too busy. */
   public Optional<Travel> travel(String rule, long epoch, int index) {
     return monitors.ask(_ -> core.travel(rule, epoch, index), PATIENCE).join();
+  }
+
+  /** See {@link NodeCore#store}. */
+  public Optional<StateStore> monitorsStore() {
+    return core.store();
   }
 
   /** Empty if no monitor answers in time. */

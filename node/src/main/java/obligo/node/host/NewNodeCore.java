@@ -26,6 +26,7 @@ final class NewNodeCore implements NodeCore {
   private final Wire wire;
   private volatile KeyRoom keyRoom = KeyRoom.PLENTY;
   private volatile Optional<Standing> standing = Optional.empty();
+  private volatile Optional<StateStore> store = Optional.empty();
 
   NewNodeCore(Replica replica, Function<Executor, StateStore> stores, Wire wire) {
     this.stores = stores;
@@ -46,10 +47,16 @@ final class NewNodeCore implements NodeCore {
         new NodeMonitor(
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);
     standing = Optional.empty();
+    store = Optional.of(durability.store());
     keyRoom = made.keyRoomIn(replica.heap);
     made.reportKeyRoom(replica.heap, room -> keyRoom = room);
     made.reportTo(now -> standing = Optional.of(now));
     return made;
+  }
+
+  @Override
+  public Optional<StateStore> store() {
+    return store;
   }
 
   @Override

@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import java.util.List;
 import java.util.Optional;
+import obligo.engine.store.StateStore;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
 import obligo.engine.explain.Recollection;
@@ -38,5 +39,10 @@ interface NodeCore {
   /** What the state store says of an open instance. For the monitor's own thread. */
   default Recollection recall(String rule, long epoch, int index) {
     return Recollection.NONE;
+  }
+
+  /** The store of the last monitor. Any thread may read it, and is told if it has been closed. */
+  default Optional<StateStore> store() {
+    return Optional.empty();
   }
 }

@@ -99,6 +99,7 @@ public final class Api {
             post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
             post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),
             post(Inquiry.Late.PATH, READER, (request, _) -> records.late(request)),
+            post(Inquiry.Open.PATH, READER, (request, _) -> records.open(request)),
             post(Inquiry.Stored.PATH, READER, (request, _) -> records.stored(request)),
             post(Inquiry.Subformulas.PATH, READER, (request, _) -> records.subformulas(request)),
             post(Inquiry.Evidence.PATH, READER, (request, _) -> records.evidence(request)),

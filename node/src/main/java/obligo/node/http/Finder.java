@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import obligo.engine.durable.StoredSearch;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.Search;
 import obligo.model.Epochs;
@@ -27,7 +28,7 @@ import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ReportJson;
 
 /**
- * Answers {@code GET /v1/instances}: asks the journals for events, and the log for those that they
+ * Answers {@code GET /v1/instances}: asks the journals for events, and the log and the state stores for those that they
  * lack. It then asks the log for their verdicts.
  */
 final class Finder {
@@ -38,7 +39,7 @@ final class Finder {
   /** How far from a first hit the other events of the same matter are looked for. */
   private static final long NEAR_EPOCHS = 100;
 
-  /** No partition is asked to go on once a search has taken this long. */
+  /** No partition or store is asked to go on once a search has taken this long. */
   private static final Duration TIME_TO_SEARCH = Duration.ofSeconds(8);
 
   /** {@code logged} has the verdicts that led to the event, if it was found in the log. */
@@ -76,6 +77,7 @@ final class Finder {
     private final int limit;
     private final List<String> notes = new ArrayList<>();
     private final SortedSet<Found> newest = new TreeSet<>(OLDEST_FIRST);
+    private final Map<Found, List<String>> openRules = new TreeMap<>(OLDEST_FIRST);
     private long bytes;
     private boolean hasMore;
 
@@ -101,6 +103,7 @@ final class Finder {
       searchNearTheNewest(results);
       noteWhatIsLeft(results);
       searchTheLog(results);
+      searchTheStores(where(results, result -> result.leftThrough() >= 0 || result.firstKept() > from));
       if (hasMore) {
         notes.add("There are more events; these are the newest " + newest.size() + ".");
       }
@@ -162,6 +165,49 @@ final class Finder {
       return Optional.of(unread == 0);
     }
 
+    private void searchTheStores(List<Integer> owners) {
+      // Once there are enough events, it remains only to learn which of them are open.
+      long first = newest.size() < limit ? from : newest.getFirst().hit.epoch();
+      Map<Integer, Long> leftFrom = leaders.askEach(owners, node -> searchStore(node, first));
+      List<Integer> silent = owners.stream().filter(node -> !leftFrom.containsKey(node)).toList();
+      List<Integer> cut =
+          owners.stream().filter(node -> leftFrom.getOrDefault(node, -1L) >= 0).toList();
+      if (!silent.isEmpty()) {
+        notes.add("No answer came about the open instances of " + names(silent) + ".");
+      }
+      if (!cut.isEmpty()) {
+        long left = leftFrom.values().stream().filter(epoch -> epoch >= 0).reduce(to, Math::min);
+        notes.add(
+            "The search of open instances stopped early at %s. To go on, search the epochs from %d."
+                .formatted(names(cut), left));
+      }
+    }
+
+    /** Gives the first epoch that is left, or -1. */
+    private Optional<Long> searchStore(int node, long first) {
+      var done = new StoredSearch.Result(List.of(), first, 0);
+      do {
+        var inquiry =
+            new Inquiry.Open(
+                cluster.nameOf(node), key, done.leftFrom(), done.leftEntry(), to, limit + 1);
+        Optional<StoredSearch.Result> result =
+            leaders.ask(node, Inquiry.Open.PATH, inquiry, request.token(), StoredSearch.Result.class);
+        if (result.isEmpty()) {
+          return Optional.empty();
+        }
+        done = result.get();
+        done.open().forEach(open -> keepOpen(node, open));
+      } while (done.leftFrom() >= 0 && System.nanoTime() - beganNanos < TIME_TO_SEARCH.toNanos());
+      return Optional.of(done.leftFrom());
+    }
+
+    private synchronized void keepOpen(int node, StoredSearch.Open open) {
+      var found = new Found(node, open.hit(), List.of());
+      openRules.put(found, open.rules());
+      keep(found);
+      openRules.keySet().retainAll(newest);
+    }
+
     private Map<Integer, Search.Result> search(
         List<Integer> asked, Function<Integer, Long> last, long first) {
       return new TreeMap<>(
@@ -204,7 +250,7 @@ final class Finder {
         notes.add("The verdict log did not answer, so some events lack their instances.");
       }
       return found.stream()
-          .map(each -> answers.getOrDefault(each, bare(each)).knowing(each.logged))
+          .map(each -> answers.getOrDefault(each, bare(each)).knowing(each.logged).withOpen(openRules.getOrDefault(each, List.of())))
           .toList();
     }
 

@@ -11,6 +11,9 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import obligo.engine.durable.StoredSearch;
+import obligo.engine.store.StateStore;
+import obligo.engine.store.StoreClosed;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Lookup;
@@ -87,6 +90,28 @@ final class Records {
         asked,
         (journal, mayGoOn) ->
             new Search(vocabulary(), asked.key()).in(journal, epochs, limit, mayGoOn));
+  }
+
+  void open(Request request) throws IOException {
+    Inquiry.Open asked = parse(request, Inquiry.Open.class);
+    fromJournal(
+        request,
+        asked,
+        (_, mayGoOn) ->
+            host.journal(numberOf(cluster, asked.node()))
+                .flatMap(JournalReplica::monitorsStore)
+                .map(store -> search(store, asked, mayGoOn))
+                .orElse(StoredSearch.Result.NOTHING));
+  }
+
+  private StoredSearch.Result search(StateStore store, Inquiry.Open asked, BooleanSupplier mayGoOn) {
+    int limit = Math.clamp(asked.limit(), 1, MOST_HITS + 1);
+    try {
+      return new StoredSearch(store, host.newestRulebook(), cluster.offset(), asked.key(), limit)
+          .run(asked.from(), asked.entry(), asked.to(), mayGoOn);
+    } catch (StoreClosed e) {
+      throw Problem.unavailable(asked.node() + " is changing its monitor");
+    }
   }
 
   void matches(Request request) throws IOException {

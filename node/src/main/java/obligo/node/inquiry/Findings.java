@@ -3,6 +3,8 @@ package obligo.node.inquiry;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import obligo.formats.VerdictJson;
 import obligo.model.Evidence;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,15 @@ public record Findings(String key, List<Event> events, List<String> notes) {
       instances.forEach(each -> byRule.put(each.rule, each));
       logged.forEach(each -> byRule.put(each.rule, each));
       return new Event(node, epoch, time, index, event, List.copyOf(byRule.values()));
+    }
+
+    /** With the rules that a state store has open, unless the log has their verdicts by now. */
+    public Event withOpen(List<String> rules) {
+      Set<String> open = new LinkedHashSet<>(rules);
+      instances.stream()
+          .filter(each -> each.verdict != null && !each.verdict.equals(UNKNOWN))
+          .forEach(each -> open.remove(each.rule));
+      return knowing(open.stream().map(rule -> new Instance(rule, null, null)).toList());
     }
   }
 

@@ -14,6 +14,10 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.engine.durable.StoredSearch;
+import obligo.model.EpochOffset;
+import obligo.engine.NodeMonitor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import obligo.backtest.Completion;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
@@ -634,6 +638,30 @@ class DurablePathTest {
 
     closeAndCheck(cluster);
     assertThat(storedBytes(cluster, 0)).isLessThan(10_000);
+  }
+
+  @Test
+  void aSearchOfTheStoreFindsALargeTriggerAndGoesOnWhereItStopped() {
+    VirtualCluster cluster = startManyRules("eventually%s capture(id == n.id, amount == %d) at b");
+    seal(cluster, 0, 0, LongStream.range(0, 110).mapToObj(id -> note(id, "x")).toList());
+    IntStream.range(1, 20).forEach(epoch -> seal(cluster, epoch, 0, List.of()));
+    var owner = (NodeMonitor) cluster.leader(0).orElseThrow().monitor();
+    var search =
+        new StoredSearch(
+            cluster.stores().of(0).copy().open(_ -> {}),
+            owner.pending().orElseThrow().rulebook(),
+            EpochOffset.NONE,
+            "105",
+            5);
+    var mayRead = new AtomicBoolean(true);
+
+    var first = search.run(0, 0, 9, () -> mayRead.getAndSet(false));
+    var rest = search.run(first.leftFrom(), first.leftEntry(), 9, () -> true);
+
+    assertThat(first).isEqualTo(new StoredSearch.Result(List.of(), 0, 102));
+    assertThat(rest.leftFrom()).isNegative();
+    assertThat(rest.open()).singleElement().returns(105, open -> open.hit().index());
+    assertThat(rest.open().getFirst().rules()).hasSize(40).contains("r0", "r39");
   }
 
   @Test
