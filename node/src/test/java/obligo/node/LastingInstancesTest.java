@@ -8,12 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import obligo.node.inquiry.Findings;
 import obligo.engine.Core;
 import obligo.engine.explain.InstanceHistory;
 import obligo.formats.Json;
 import obligo.node.deployment.Settings;
 import obligo.node.inquiry.Explanation;
+import obligo.node.inquiry.Findings;
 import obligo.node.report.ReportJson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,7 +117,8 @@ class LastingInstancesTest {
       assertThat(find(cluster, "77"))
           .singleElement()
           .returns(80, Findings.Event::index)
-          .returns(List.of(new Findings.Instance("captured", null, null)), Findings.Event::instances);
+          .returns(
+              List.of(new Findings.Instance("captured", null, null)), Findings.Event::instances);
       assertThat(find(cluster, "77&from=1")).isEmpty();
       assertThat(find(cluster, "15&node=a")).as("it is met").isEmpty();
     }

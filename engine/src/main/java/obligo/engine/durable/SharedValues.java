@@ -6,12 +6,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import obligo.engine.store.Keys;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values whose texts are too long to be copied into a row for every rule. Each is kept once in
@@ -66,7 +66,8 @@ final class SharedValues<T> {
 
   @Nullable T find(byte[] name, Function<ByteReader, T> reader) {
     T value = recent.get(ByteBuffer.wrap(name));
-    if (value == null && tables.get(Table.PROGRESS, keyOf(name).toByteArray()) instanceof byte[] bytes) {
+    if (value == null
+        && tables.get(Table.PROGRESS, keyOf(name).toByteArray()) instanceof byte[] bytes) {
       value = reader.apply(new ByteReader(bytes));
       recent.put(ByteBuffer.wrap(name), value, bytes.length);
     }

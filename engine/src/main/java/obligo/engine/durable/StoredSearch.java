@@ -12,14 +12,14 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
 import obligo.formats.EventJson;
+import obligo.formats.EvidenceTexts;
 import obligo.formats.Vocabulary;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.formats.ByteReader;
-import obligo.formats.EvidenceTexts;
 import obligo.protocol.InstanceId;
 
 /**

@@ -2,12 +2,12 @@ package obligo.node.host;
 
 import java.util.List;
 import java.util.Optional;
-import obligo.engine.store.StateStore;
 import obligo.engine.Monitor;
 import obligo.engine.Standing;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Travel;
 import obligo.engine.heap.ProcessHeap;
+import obligo.engine.store.StateStore;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;

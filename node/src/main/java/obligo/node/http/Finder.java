@@ -28,8 +28,8 @@ import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ReportJson;
 
 /**
- * Answers {@code GET /v1/instances}: asks the journals for events, and the log and the state stores for those that they
- * lack. It then asks the log for their verdicts.
+ * Answers {@code GET /v1/instances}: asks the journals for events, and the log and the state stores
+ * for those that they lack. It then asks the log for their verdicts.
  */
 final class Finder {
   private static final int AT_ONCE = 4;
@@ -103,7 +103,8 @@ final class Finder {
       searchNearTheNewest(results);
       noteWhatIsLeft(results);
       searchTheLog(results);
-      searchTheStores(where(results, result -> result.leftThrough() >= 0 || result.firstKept() > from));
+      searchTheStores(
+          where(results, result -> result.leftThrough() >= 0 || result.firstKept() > from));
       if (hasMore) {
         notes.add("There are more events; these are the newest " + newest.size() + ".");
       }
@@ -191,7 +192,8 @@ final class Finder {
             new Inquiry.Open(
                 cluster.nameOf(node), key, done.leftFrom(), done.leftEntry(), to, limit + 1);
         Optional<StoredSearch.Result> result =
-            leaders.ask(node, Inquiry.Open.PATH, inquiry, request.token(), StoredSearch.Result.class);
+            leaders.ask(
+                node, Inquiry.Open.PATH, inquiry, request.token(), StoredSearch.Result.class);
         if (result.isEmpty()) {
           return Optional.empty();
         }
@@ -250,7 +252,12 @@ final class Finder {
         notes.add("The verdict log did not answer, so some events lack their instances.");
       }
       return found.stream()
-          .map(each -> answers.getOrDefault(each, bare(each)).knowing(each.logged).withOpen(openRules.getOrDefault(each, List.of())))
+          .map(
+              each ->
+                  answers
+                      .getOrDefault(each, bare(each))
+                      .knowing(each.logged)
+                      .withOpen(openRules.getOrDefault(each, List.of())))
           .toList();
     }
 

@@ -12,14 +12,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.engine.durable.StoredSearch;
-import obligo.engine.store.StateStore;
-import obligo.engine.store.StoreClosed;
 import obligo.engine.explain.JournalAnswer.Span;
 import obligo.engine.explain.JournalQuery;
 import obligo.engine.explain.Lookup;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
+import obligo.engine.store.StateStore;
+import obligo.engine.store.StoreClosed;
 import obligo.formats.AddedTypes;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
@@ -104,7 +104,8 @@ final class Records {
                 .orElse(StoredSearch.Result.NOTHING));
   }
 
-  private StoredSearch.Result search(StateStore store, Inquiry.Open asked, BooleanSupplier mayGoOn) {
+  private StoredSearch.Result search(
+      StateStore store, Inquiry.Open asked, BooleanSupplier mayGoOn) {
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS + 1);
     try {
       return new StoredSearch(store, host.newestRulebook(), cluster.offset(), asked.key(), limit)

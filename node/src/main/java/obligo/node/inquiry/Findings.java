@@ -1,10 +1,10 @@
 package obligo.node.inquiry;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import obligo.formats.VerdictJson;
 import obligo.model.Evidence;
 import org.jspecify.annotations.Nullable;

@@ -56,7 +56,8 @@ public sealed interface Inquiry {
    * For the stored instances whose triggers have a value. The answer is a {@link
    * obligo.engine.durable.StoredSearch.Result}.
    */
-  record Open(String node, String key, long from, int entry, long to, int limit) implements Inquiry {
+  record Open(String node, String key, long from, int entry, long to, int limit)
+      implements Inquiry {
     public static final String PATH = "/v1/inquiries/open";
   }
 

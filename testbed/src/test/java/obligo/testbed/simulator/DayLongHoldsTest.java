@@ -10,6 +10,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -46,7 +47,17 @@ class DayLongHoldsTest {
     run(Core.OLD, LOG_HEAP_BYTES);
   }
 
+  @Test
+  @KnownBug("H66")
+  void soItDoesUnderTheOldCoreWithATinyHeap() {
+    run(Core.OLD, LOG_HEAP_BYTES / 300, 4_000);
+  }
+
   private static void run(Core core, long logHeapBytes) {
+    run(core, logHeapBytes, EPOCHS);
+  }
+
+  private static void run(Core core, long logHeapBytes, int epochs) {
     var heaps =
         new Conditions() {
           @Override
@@ -76,7 +87,7 @@ class DayLongHoldsTest {
     cluster.use(core);
     cluster.start();
 
-    for (int epoch = 0; epoch <= EPOCHS; epoch++) {
+    for (int epoch = 0; epoch <= epochs; epoch++) {
       for (int node = 0; node < NODES.size(); node++) {
         cluster.save(
             node, Batch.sealed(epoch, List.of(new Event(0, new long[] {epoch}, Event.NO_TEXTS))));
@@ -84,6 +95,6 @@ class DayLongHoldsTest {
       cluster.runFor(100);
     }
 
-    assertThat(newest[0]).isGreaterThanOrEqualTo(EPOCHS - 5);
+    assertThat(newest[0]).isGreaterThanOrEqualTo(epochs - 5);
   }
 }

@@ -8,16 +8,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import obligo.engine.durable.StoredSearch;
-import obligo.model.EpochOffset;
-import obligo.engine.NodeMonitor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import obligo.backtest.Completion;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
@@ -28,6 +25,7 @@ import obligo.engine.MonitorStatus;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Tuning;
 import obligo.engine.durable.Durability;
+import obligo.engine.durable.StoredSearch;
 import obligo.engine.store.Keys;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Row;
@@ -39,6 +37,7 @@ import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.Topology;
@@ -460,11 +459,24 @@ class DurablePathTest {
         .isBetween(100_000L, 400_000L);
   }
 
-  /** Every other hold has been captured while its ledger was away, long after its own epoch. */
   @Test
   void aBacklogCostsItsSettlerNoScanForEachBatchAndLeavesNoEventFiled() {
-    VirtualCluster cluster =
-        start("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 0);
+    checkABacklog("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b");
+  }
+
+  @Test
+  @KnownBug("backlog of states")
+  void norDoesOneThatAsksAboutAState() {
+    checkABacklog(
+        """
+        state paid(id) from capture to refund
+        rule r on h: hold at a expect eventually[0,25920000] paid(id == h.id) at b
+        """);
+  }
+
+  /** Every other hold has been captured while its ledger was away, long after its own epoch. */
+  private void checkABacklog(String rules) {
+    VirtualCluster cluster = start(rules, 0);
     int epochs = 200;
     int captures = 1_000;
     for (int epoch = 0; epoch < epochs; epoch++) {
@@ -795,7 +807,7 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug("look-backs")
+  @KnownBug("journals held back")
   void aLongLookBackHoldsBackOnlyTheJournalThatItReads() {
     VirtualCluster cluster =
         start("rule r on h: hold at a expect not once[1,9000] hold(id == h.id) at here", 0);
@@ -806,7 +818,7 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug("local journals")
+  @KnownBug("journals held back")
   void anOpenInstanceHoldsBackOnlyTheLocalJournalsThatItReads() {
     hasLocalJournals = true;
     VirtualCluster cluster =
