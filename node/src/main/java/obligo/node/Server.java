@@ -15,6 +15,7 @@ import obligo.node.host.Host;
 import obligo.node.http.Api;
 import obligo.node.http.HttpPort;
 import obligo.node.security.Identity;
+import obligo.node.security.Keyring;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
 import org.slf4j.Logger;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+  private final Keyring keyring;
   private final Host host;
   private final Api api;
   private final HttpPort http;
@@ -31,7 +33,8 @@ public final class Server implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("chores").daemon().factory());
 
-  private Server(Host host, Api api, HttpPort http) {
+  private Server(Keyring keyring, Host host, Api api, HttpPort http) {
+    this.keyring = keyring;
     this.api = api;
     this.host = host;
     this.http = http;
@@ -70,19 +73,19 @@ public final class Server implements AutoCloseable {
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
     Secrets secrets = Secrets.of(deployment);
-    Identity identity = Identity.load(secrets, name);
+    Keyring keyring = new Keyring(secrets, name);
     if (deployment.settings().clientTls()) {
       secrets.requireCertified(process);
     }
     Tokens tokens = secrets.tokens();
-    Host host = new Host(identity, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
+    Host host = new Host(keyring, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
     try {
       host.open();
-      Api api = new Api(host, directory, identity);
+      Api api = new Api(host, directory, keyring);
       HttpPort http =
-          HttpPort.open(process.httpPort(), deployment.settings(), identity, tokens, api);
+          HttpPort.open(process.httpPort(), deployment.settings(), keyring, tokens, api);
       LOG.info("{} listens at {}", name, directory.url(name));
-      return new Server(host, api, http);
+      return new Server(keyring, host, api, http);
     } catch (RuntimeException e) {
       host.close();
       throw e;
@@ -92,6 +95,10 @@ public final class Server implements AutoCloseable {
   /** Waits until the process must stop: its data has proved unreadable, or it has been replaced. */
   BadInput awaitFatal() {
     return host.awaitFatal();
+  }
+
+  Identity identity() {
+    return keyring.identity();
   }
 
   Host host() {
@@ -104,6 +111,7 @@ public final class Server implements AutoCloseable {
 
   private void tend() {
     try {
+      keyring.reloadIfChanged();
       host.tend();
     } catch (RuntimeException e) {
       LOG.error("A chore failed", e);

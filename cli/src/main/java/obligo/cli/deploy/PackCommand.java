@@ -83,6 +83,9 @@ public final class PackCommand implements Subcommand {
     files.addAll(DataFolder.filesOfWorkload(Path.of(deployment.rules())));
     files.addAll(new KafkaSetUp(deployment).filesFor(processes));
     files.add(secrets.authorityCertificate());
+    if (DurableFiles.exists(secrets.revoked())) {
+      files.add(secrets.revoked());
+    }
     files.add(secrets.tokens().file());
     processes.forEach(process -> files.add(secrets.identity(process.name())));
     return files;

@@ -45,6 +45,7 @@ import obligo.node.report.ProcessReport;
 import obligo.node.report.Trouble;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
+import obligo.node.security.Keyring;
 import obligo.node.security.Umask;
 import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
@@ -93,11 +94,12 @@ public final class Host implements AutoCloseable {
   private volatile @Nullable ControlWitness witness;
 
   public Host(
-      Identity identity,
+      Keyring keyring,
       Cluster cluster,
       Directory directory,
       LongSupplier monotonicMs,
       LongSupplier timeOfDayMs) {
+    Identity identity = keyring.identity();
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
@@ -107,6 +109,7 @@ public final class Host implements AutoCloseable {
     replacements = new Replacements(identity, directory, fatal::complete);
     lost = new LostProcesses(directory, replacements);
     Credentials credentials = new Credentials(identity, cluster.digestForPeers());
+    keyring.onChange(credentials::use);
     boolean datagrams = directory.deployment().settings().datagrams();
     monitoring =
         new Links(

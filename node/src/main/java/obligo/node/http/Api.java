@@ -19,7 +19,7 @@ import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.NoSuchInstance;
-import obligo.node.security.Identity;
+import obligo.node.security.Keyring;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +31,8 @@ public final class Api {
   private final Forwarding forwarding;
   private final EventPosts events;
 
-  public Api(Host host, Directory directory, Identity identity) {
-    Peers peers = new Peers(directory, identity);
+  public Api(Host host, Directory directory, Keyring keyring) {
+    Peers peers = new Peers(directory, keyring);
     Metrics metrics = new Metrics(host);
     Leaders leaders = new Leaders(host.cluster(), peers);
     Schemas schemas = new Schemas(host, leaders);

@@ -27,6 +27,7 @@ import obligo.node.deployment.Port;
 import obligo.node.deployment.Settings;
 import obligo.node.net.ConnectionLimit;
 import obligo.node.security.Identity;
+import obligo.node.security.Keyring;
 import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +79,8 @@ public final class HttpPort implements AutoCloseable {
   /** Nothing that needs no token waits for anything, so those requests share one thread. */
   private final ExecutorService anonymousRequests;
 
+  private volatile @Nullable SslContext tls;
+
   HttpPort(HttpLimits limits, Tokens tokens, Handler handler) {
     this.limits = limits;
     this.tokens = tokens;
@@ -97,14 +100,17 @@ public final class HttpPort implements AutoCloseable {
 
   /** Starts serving the API. */
   public static HttpPort open(
-      Port port, Settings settings, Identity identity, Tokens tokens, Api api) {
+      Port port, Settings settings, Keyring keyring, Tokens tokens, Api api) {
     InetSocketAddress address = safeAddress(port, settings);
-    SslContext tls = settings.clientTls() ? tls(identity) : null;
+    SslContext tls = settings.clientTls() ? tls(keyring.identity()) : null;
     HttpPort http = new HttpPort(HttpLimits.DEFAULT, tokens, api.handler());
     ChannelFuture bound = http.listen(address, tls);
     if (!bound.isSuccess()) {
       http.close();
       throw port.cannotListen(bound.cause());
+    }
+    if (tls != null) {
+      keyring.onChange(identity -> http.tls = tls(identity));
     }
     return http;
   }
@@ -133,7 +139,8 @@ public final class HttpPort implements AutoCloseable {
   }
 
   /** Returns once the socket is bound, or has failed to be. */
-  ChannelFuture listen(InetSocketAddress address, @Nullable SslContext tls) {
+  ChannelFuture listen(InetSocketAddress address, @Nullable SslContext atFirst) {
+    tls = atFirst;
     return new ServerBootstrap()
         .group(eventLoop)
         .channel(NioServerSocketChannel.class)
@@ -144,8 +151,9 @@ public final class HttpPort implements AutoCloseable {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                if (tls != null) {
-                  channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                SslContext now = tls;
+                if (now != null) {
+                  channel.pipeline().addLast(now.newHandler(channel.alloc()));
                 }
                 channel
                     .pipeline()

@@ -24,6 +24,7 @@ import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
+import obligo.node.security.Keyring;
 import obligo.node.subscription.Halted;
 import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Tap;
@@ -62,14 +63,18 @@ final class Peers {
   }
 
   private final Directory directory;
-  private final Optional<SSLSocketFactory> tls;
+  private volatile Optional<SSLSocketFactory> tls = Optional.empty();
 
-  Peers(Directory directory, Identity identity) {
+  Peers(Directory directory, Keyring keyring) {
     this.directory = directory;
-    this.tls =
-        directory.deployment().settings().clientTls()
-            ? Optional.of(identity.httpsContext().getSocketFactory())
-            : Optional.empty();
+    if (directory.deployment().settings().clientTls()) {
+      use(keyring.identity());
+      keyring.onChange(this::use);
+    }
+  }
+
+  private void use(Identity identity) {
+    tls = Optional.of(identity.httpsContext().getSocketFactory());
   }
 
   /** A process's report, or nothing if it does not answer in time. */

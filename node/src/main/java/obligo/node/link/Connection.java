@@ -7,16 +7,19 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.node.link.Frames.Frame;
 import obligo.node.security.Identity;
 import obligo.node.security.Subject;
+import obligo.node.security.Trust;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Link link;
   private @Nullable DtlsHandshake handshake;
   private @Nullable UdpPath datagrams;
+  private Trust checkedBy;
   private int peerGeneration;
   private boolean dismissed;
   private boolean flushDue;
@@ -43,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.links = links;
     this.channel = channel;
     this.dialledFor = dialledFor;
+    this.checkedBy = links.credentials().trust();
   }
 
   boolean dialled() {
@@ -51,7 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends a frame, unless too much is waiting. Frames sent together share a record. */
   boolean send(Frame frame) {
-    if (!channel.isActive() || !channel.isWritable()) {
+    if (!channel.isActive() || !channel.isWritable() || closeIfDistrusted()) {
       links.meter().dropped(1);
       return false;
     }
@@ -114,7 +119,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message)
       throws SSLPeerUnverifiedException {
     Frame frame = (Frame) message;
-    if (link == null) {
+    if (closeIfDistrusted()) {
+      return;
+    } else if (link == null) {
       if (channel.isActive() && !dismissed) {
         greeted(frame);
       }
@@ -129,11 +136,37 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void deliver(Frame frame) {
     String peer = Objects.requireNonNull(link).peer();
     // Its successor may have been admitted already, before anybody hung up on this one.
-    if (peerGeneration == links.generations().of(peer)) {
+    if (peerGeneration == links.generations().of(peer) && !closeIfDistrusted()) {
       links.protocol().receive(peer, this, frame);
     } else {
       close();
     }
+  }
+
+  /**
+   * Since the handshake, the peer's certificate may have been revoked, or its authority dropped.
+   */
+  @SuppressWarnings("ReferenceEquality") // It is asked for every frame, and seldom changes.
+  private boolean closeIfDistrusted() {
+    Trust trust = links.credentials().trust();
+    if (trust == checkedBy) {
+      return false;
+    }
+    try {
+      if (channel.isActive()
+          && trust.accepts((X509Certificate) session().getPeerCertificates()[0])) {
+        checkedBy = trust;
+        return false;
+      }
+      fail(new BadInput("its certificate is no longer trusted"));
+    } catch (SSLPeerUnverifiedException e) {
+      fail(e);
+    }
+    return true;
+  }
+
+  private SSLSession session() {
+    return channel.pipeline().get(SslHandler.class).engine().getSession();
   }
 
   /** A handshake that gets no answer leaves both ends on TCP. */
@@ -171,8 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void greeted(Frame greeting) throws SSLPeerUnverifiedException {
-    Subject subject =
-        Identity.peerOf(channel.pipeline().get(SslHandler.class).engine().getSession());
+    Subject subject = Identity.peerOf(session());
     String peer = subject.process();
     if (dialledFor != null && !dialledFor.peer().equals(peer)) {
       throw new BadInput(peer + " answered at the address of " + dialledFor.peer());

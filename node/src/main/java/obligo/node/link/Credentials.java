@@ -6,11 +6,13 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.security.GeneralSecurityException;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import obligo.model.BadInput;
 import obligo.node.security.Identity;
+import obligo.node.security.Trust;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,23 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final int HANDSHAKE_TIMEOUT_MS = 15_000;
 
-  private final Identity identity;
   private final byte[] clusterDigest;
-  private final SslContext accepting;
-  private final SslContext dialling;
+  private volatile Identity identity;
+  private volatile SslContext accepting;
+  private volatile SslContext dialling;
   private @Nullable SSLContext datagrams;
 
   public Credentials(Identity identity, byte[] clusterDigest) {
-    this.identity = identity;
     this.clusterDigest = clusterDigest.clone();
+    set(identity);
+  }
+
+  /** From now on. A connection that is up goes on for as long as its peer is trusted. */
+  public synchronized void use(Identity fresh) {
+    set(fresh);
+  }
+
+  private void set(Identity identity) {
     this.accepting =
         build(
             identity,
@@ -42,19 +52,26 @@ public final class Credentials {
             SslContextBuilder.forClient()
                 .keyManager(identity.key(), identity.certificate())
                 .endpointIdentificationAlgorithm(null));
+    this.datagrams = null;
+    // Last, so that no connection takes an older context for this identity's.
+    this.identity = identity;
   }
 
   private static SslContext build(Identity identity, SslContextBuilder builder) {
     try {
       return builder
-          .trustManager(identity.authority())
+          .trustManager(identity.trust().managers())
           .protocols("TLSv1.3")
           // BoringSSL's default, a post-quantum hybrid, would add 2 KB to every handshake.
           .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
           .build();
-    } catch (SSLException e) {
+    } catch (SSLException | GeneralSecurityException e) {
       throw new BadInput(identity + " cannot be used for TLS: " + e.getMessage(), e);
     }
+  }
+
+  Trust trust() {
+    return identity.trust();
   }
 
   String process() {

@@ -3,12 +3,15 @@ package obligo.node.security;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +40,7 @@ import org.bouncycastle.util.IPAddress;
 /** The cluster's own certificate authority. A certificate names its process and its generation. */
 final class Authority {
   private static final X500Name NAME = new X500Name("CN=Obligo CA");
+  private static final String SIGNATURE = "SHA256withECDSA";
   private static final Duration LIFE = Duration.ofDays(3650);
 
   /** Certificates are dated back, so that a machine whose clock is behind still accepts them. */
@@ -44,35 +48,70 @@ final class Authority {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final KeyPair keys;
+  private final PrivateKey key;
+  private final X509Certificate own;
 
-  private Authority(KeyPair keys) {
-    this.keys = keys;
+  private Authority(PrivateKey key, X509Certificate own) {
+    this.key = key;
+    this.own = own;
   }
 
   static Authority openOrCreate(Secrets secrets) throws IOException {
     if (!DurableFiles.exists(secrets.authorityCertificate())) {
-      Authority authority = new Authority(newKeys());
-      DurableFiles.replaceSecret(secrets.authorityKey(), pem(authority.keys.getPrivate()));
-      DurableFiles.replaceSecret(secrets.authorityCertificate(), authority.certifyItself());
-      return authority;
+      DurableFiles.replaceSecret(secrets.authorityCertificate(), create(secrets.authorityKey()));
     }
+    return open(secrets);
+  }
+
+  /** Saves the key of a new authority, and returns its certificate, in PEM. */
+  static String create(Path keyFile) throws IOException {
+    KeyPair keys = newKeys();
+    DurableFiles.replaceSecret(keyFile, pem(keys.getPrivate()));
+    return certifyItself(keys);
+  }
+
+  static Authority open(Secrets secrets) throws IOException {
     if (!DurableFiles.exists(secrets.authorityKey())) {
       throw new BadInput(
           secrets.authorityKey() + " is needed to make certificates, and is missing");
     }
-    return new Authority(
-        new KeyPair(
-            Pem.certificate(secrets.authorityCertificate()).getPublicKey(),
-            Pem.privateKey(secrets.authorityKey())));
+    PrivateKey key = Pem.privateKey(secrets.authorityKey());
+    for (X509Certificate certificate : secrets.trust().authorities()) {
+      if (isPair(key, certificate.getPublicKey())) {
+        return new Authority(key, certificate);
+      }
+    }
+    throw new BadInput(
+        secrets.authorityKey() + " is not the key of " + secrets.authorityCertificate());
+  }
+
+  private static boolean isPair(PrivateKey key, PublicKey other) {
+    try {
+      Signature signature = Signature.getInstance(SIGNATURE);
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(other);
+      return signature.verify(signed);
+    } catch (GeneralSecurityException ofAnotherKind) {
+      // Only a key on a curve can be ours.
+      return false;
+    }
+  }
+
+  String certificatePem() throws IOException {
+    return pem(own);
+  }
+
+  boolean hasSigned(X509Certificate certificate) {
+    return Trust.isSignedBy(certificate, own);
   }
 
   /** A new key and its certificate, in PEM. */
   String issue(ProcessSpec process) throws IOException {
-    KeyPair own = newKeys();
+    KeyPair its = newKeys();
     int kind = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     var certificate =
-        draft(subjectOf(process), own.getPublic())
+        draft(subjectOf(process), its.getPublic())
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,
@@ -80,8 +119,8 @@ final class Authority {
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
-                identifiers().createAuthorityKeyIdentifier(keys.getPublic()));
-    return pem(own.getPrivate()) + pem(sign(certificate));
+                identifiers().createAuthorityKeyIdentifier(own.getPublicKey()));
+    return pem(its.getPrivate()) + pem(sign(key, certificate));
   }
 
   private static X500Name subjectOf(ProcessSpec process) {
@@ -92,9 +131,10 @@ final class Authority {
     return subject.build();
   }
 
-  private String certifyItself() throws IOException {
+  private static String certifyItself(KeyPair keys) throws IOException {
     return pem(
         sign(
+            keys.getPrivate(),
             draft(NAME, keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
@@ -115,9 +155,9 @@ final class Authority {
         key);
   }
 
-  private X509CertificateHolder sign(X509v3CertificateBuilder draft) {
+  private static X509CertificateHolder sign(PrivateKey key, X509v3CertificateBuilder draft) {
     try {
-      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+      return draft.build(new JcaContentSignerBuilder(SIGNATURE).build(key));
     } catch (OperatorCreationException e) {
       throw new IllegalStateException("this Java cannot sign with ECDSA", e);
     }

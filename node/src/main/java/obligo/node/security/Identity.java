@@ -11,26 +11,28 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManagerFactory;
 import obligo.model.BadInput;
 
 /** What one process proves its name with, and what it checks the names of others against. */
-public record Identity(
-    String process, PrivateKey key, X509Certificate certificate, X509Certificate authority) {
+public record Identity(String process, PrivateKey key, X509Certificate certificate, Trust trust) {
 
   public static Identity load(Secrets secrets, String process) {
     Path file = secrets.identity(process);
     X509Certificate certificate = Pem.certificate(file);
-    X509Certificate authority = Pem.certificate(secrets.authorityCertificate());
+    Trust trust = secrets.trust();
     if (!nameIn(certificate).equals(process)) {
       throw new BadInput(file + " is the certificate of " + nameIn(certificate));
     }
-    try {
-      certificate.verify(authority.getPublicKey());
-    } catch (GeneralSecurityException e) {
-      throw new BadInput(file + " was not signed by " + secrets.authorityCertificate(), e);
+    if (trust.isRevoked(certificate)) {
+      throw new BadInput(file + " is revoked. Copy the new one here from where ca.key is");
+    } else if (!trust.accepts(certificate)) {
+      throw new BadInput(file + " was not signed by " + secrets.authorityCertificate());
     }
-    return new Identity(process, Pem.privateKey(file), certificate, authority);
+    return new Identity(process, Pem.privateKey(file), certificate, trust);
+  }
+
+  Identity with(Trust other) {
+    return new Identity(process, key, certificate, other);
   }
 
   /** The process at the other end of a session. */
@@ -57,13 +59,10 @@ public record Identity(
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
       store.setKeyEntry("self", key, new char[0], new Certificate[] {certificate});
-      store.setCertificateEntry("authority", authority);
       var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, new char[0]);
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(store);
       SSLContext context = SSLContext.getInstance(protocol);
-      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.init(keys.getKeyManagers(), trust.managers().getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("this Java cannot set up " + protocol, e);

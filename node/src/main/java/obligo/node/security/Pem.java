@@ -11,8 +11,9 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.regex.Matcher;
+import java.util.List;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
 
@@ -21,10 +22,17 @@ final class Pem {
   private Pem() {}
 
   static X509Certificate certificate(Path file) {
+    return certificates(file).getFirst();
+  }
+
+  static List<X509Certificate> certificates(Path file) {
     try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(block(file, "CERTIFICATE")));
+      var factory = CertificateFactory.getInstance("X.509");
+      List<X509Certificate> all = new ArrayList<>();
+      for (byte[] block : blocks(file, "CERTIFICATE")) {
+        all.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
+      }
+      return List.copyOf(all);
     } catch (GeneralSecurityException e) {
       throw new BadInput(file + " holds no valid certificate", e);
     }
@@ -33,21 +41,24 @@ final class Pem {
   static PrivateKey privateKey(Path file) {
     try {
       return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(block(file, "PRIVATE KEY")));
+          .generatePrivate(new PKCS8EncodedKeySpec(blocks(file, "PRIVATE KEY").getFirst()));
     } catch (GeneralSecurityException e) {
       throw new BadInput(file + " holds no valid elliptic-curve key", e);
     }
   }
 
-  private static byte[] block(Path file, String label) {
+  private static List<byte[]> blocks(Path file, String label) {
     try {
-      Matcher block =
+      List<byte[]> blocks =
           Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-              .matcher(Files.readString(file));
-      if (!block.find()) {
+              .matcher(Files.readString(file))
+              .results()
+              .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+              .toList();
+      if (blocks.isEmpty()) {
         throw new BadInput(file + " holds no " + label);
       }
-      return Base64.getMimeDecoder().decode(block.group(1));
+      return blocks;
     } catch (NoSuchFileException e) {
       throw new BadInput(
           file + " is missing: make the deployment's certificates, and copy it here", e);

@@ -1,6 +1,7 @@
 package obligo.node.security;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +9,9 @@ import java.security.cert.CertificateParsingException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
@@ -36,6 +40,41 @@ public record Secrets(Path folder) {
   /** A process's key and certificate, in PEM. */
   public Path identity(String process) {
     return folder.resolve("processes").resolve(process + ".pem");
+  }
+
+  /**
+   * The serial numbers of revoked certificates, one on each line, in hexadecimal. It may be
+   * missing.
+   */
+  public Path revoked() {
+    return folder.resolve("revoked");
+  }
+
+  Trust trust() {
+    return new Trust(Pem.certificates(authorityCertificate()), revokedSerials());
+  }
+
+  private Set<BigInteger> revokedSerials() {
+    try {
+      String text = DurableFiles.exists(revoked()) ? Files.readString(revoked()) : "";
+      return text.lines()
+          .filter(line -> !line.isBlank())
+          .map(line -> new BigInteger(line.strip(), 16))
+          .collect(Collectors.toUnmodifiableSet());
+    } catch (IOException | NumberFormatException e) {
+      throw new BadInput(revoked() + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  /** Withdraws the present certificates of these processes, and gives them new ones. */
+  public void revokeAndRenew(List<ProcessSpec> processes) throws IOException {
+    var _ = Authority.open(this);
+    Set<BigInteger> serials = new TreeSet<>(revokedSerials());
+    processes.forEach(it -> serials.add(Pem.certificate(identity(it.name())).getSerialNumber()));
+    DurableFiles.replaceSecret(
+        revoked(),
+        serials.stream().map(it -> it.toString(16) + "\n").collect(Collectors.joining()));
+    certify(processes);
   }
 
   public Tokens tokens() {

@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import obligo.model.BadInput;
 import obligo.node.Await;
 import obligo.node.security.Identity;
@@ -84,6 +86,34 @@ class LinksTest {
 
     b.close();
     Await.until("it is not", () -> !wire.prepare(B));
+  }
+
+  @Test
+  void aRevokedPeerIsCutOffUntilItHasItsNewCertificate() throws Exception {
+    Links a = network.links("a");
+    Links b = network.links("b");
+    packets(a);
+    Wire wire = packets(b).wire(B);
+    wire.send(A, bytes("before"));
+    Await.until("it is heard", () -> heard.size() == 1);
+
+    Identity stolen = Identity.load(network.secrets, "b");
+    network.secrets.revokeAndRenew(List.of(network.deployment.process("b")));
+    a.credentials().use(Identity.load(network.secrets, "a"));
+    wire.send(A, bytes("on the old connection"));
+    Await.until("it is cut off", () -> b.traffic().connections() == 0);
+    var managers = Identity.load(network.secrets, "a").trust().managers().getTrustManagers();
+    assertThatThrownBy(
+            () ->
+                ((X509TrustManager) managers[0])
+                    .checkClientTrusted(new X509Certificate[] {stolen.certificate()}, "EC"))
+        .hasMessageContaining("revoked");
+
+    b.credentials().use(Identity.load(network.secrets, "b"));
+    Await.until("it is connected", () -> wire.prepare(A));
+    wire.send(A, bytes("after"));
+    Await.until("it is heard again", () -> heard.size() == 2);
+    assertThat(heard).extracting(Heard::text).containsExactly("before", "after");
   }
 
   @Test
@@ -213,7 +243,7 @@ class LinksTest {
   @Test
   void aClientWithNoCertificateIsRefused() throws Exception {
     calls(network.links("b"), ECHO);
-    var trust = Identity.load(network.secrets, "a").authority();
+    var trust = Identity.load(network.secrets, "a").trust().authorities().getFirst();
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);
     store.setCertificateEntry("authority", trust);

@@ -128,7 +128,7 @@ class SecretsTest {
     secrets.certify(PROCESSES.subList(0, 1));
 
     Identity fresh = Identity.load(secrets, "a");
-    assertThat(fresh.authority()).isEqualTo(old.authority());
+    assertThat(fresh.trust()).isEqualTo(old.trust());
     assertThat(fresh.certificate()).isNotEqualTo(old.certificate());
   }
 

@@ -1,0 +1,101 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import obligo.client.Endpoints;
+import obligo.client.Ledger;
+import obligo.client.Subscriber;
+import obligo.formats.VerdictQuery;
+import obligo.model.Verdict;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Identity;
+import obligo.node.security.Rotation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Certificates change under a cluster that never restarts. */
+@Timeout(300)
+class CertificatesTest {
+  private static final Settings WITH_TLS = Settings.DEFAULT.withClientTls(true);
+
+  @TempDir Path folder;
+  private long epochs;
+
+  @Test
+  void verdictsGoOnThroughARevocationAndARotation() throws IOException {
+    try (var servers = new LocalServers(folder, WITH_TLS).startAll()) {
+      var rotation = new Rotation(servers.secrets, servers.deployment().processes());
+      Identity first = Identity.load(servers.secrets, "a");
+
+      servers.secrets.revokeAndRenew(List.of(servers.deployment().process("b")));
+      trade(servers);
+      rotation.begin();
+      trade(servers);
+      rotation.issue();
+      trade(servers);
+      rotation.finish();
+      trade(servers);
+
+      assertThat(servers.server("b").identity().trust().accepts(first.certificate())).isFalse();
+    }
+  }
+
+  @Test
+  void stepsCanBeRepeatedButNotSkipped() throws IOException {
+    try (var servers = new LocalServers(folder, WITH_TLS)) {
+      var rotation = new Rotation(servers.secrets, servers.deployment().processes());
+
+      assertThatThrownBy(rotation::issue).hasMessageContaining("--rotate begin");
+      rotation.begin();
+      String both = Files.readString(servers.secrets.authorityCertificate());
+      rotation.begin();
+      assertThatThrownBy(rotation::finish).hasMessageContaining("--rotate issue");
+      rotation.issue();
+      Identity issued = Identity.load(servers.secrets, "a");
+      rotation.issue();
+
+      assertThat(servers.secrets.authorityCertificate()).hasContent(both);
+      assertThat(Identity.load(servers.secrets, "a")).isEqualTo(issued);
+    }
+  }
+
+  /**
+   * Once all have read their files, a client that trusts only today's authorities adds an epoch.
+   */
+  private void trade(LocalServers servers) {
+    List<ProcessSpec> processes = servers.deployment().processes();
+    for (ProcessSpec process : processes) {
+      Identity onDisk = Identity.load(servers.secrets, process.name());
+      Await.until("it reloads", () -> servers.server(process.name()).identity().equals(onDisk));
+    }
+    List<URI> urls = processes.stream().map(process -> process.url(WITH_TLS)).toList();
+    var all = Endpoints.of(urls, servers.token).trusting(servers.secrets.authorityCertificate());
+    try (Ledger a = Ledger.open(all, "a");
+        Ledger b = Ledger.open(all, "b")) {
+      a.seal(List.of(a.event("ask").set("id", epochs).build())).join();
+      b.seal(List.of(b.event("reply").set("id", epochs).build())).join();
+    }
+    epochs++;
+    List<Long> met = new ArrayList<>();
+    var reader = new Subscriber(all, VerdictQuery.ALL.following());
+    reader.forEach(
+        verdict -> {
+          assertThat(verdict.verdict()).isEqualTo(Verdict.MET);
+          met.add(verdict.epoch());
+          if (met.size() == epochs) {
+            reader.close();
+          }
+        });
+    assertThat(met).isEqualTo(LongStream.range(0, epochs).boxed().toList());
+  }
+}
