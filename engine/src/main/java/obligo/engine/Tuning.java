@@ -71,6 +71,21 @@ public record Tuning(
         threads);
   }
 
+  /** With timers that are quick enough for epochs of this length. Quicker ones do no harm. */
+  public Tuning forEpochsOf(long ms) {
+    return new Tuning(
+        (int) Math.min(epochMs, ms),
+        patiencePercent,
+        relay,
+        fingerprintBits,
+        rendezvous,
+        subformulas,
+        historyEvents,
+        lagEpochs,
+        checkpointEpochs,
+        routerThreads);
+  }
+
   /**
    * How late an obligation can be, and still find its past in the memory of settlers and routers.
    */

@@ -46,6 +46,26 @@ class DataFolderTest {
     assertThat(nodesWithSources()).containsExactly(0);
   }
 
+  @Test
+  void anEpochIsAsLongAsTheRulesSayAndOtherwiseAsTheSettingsDo(@TempDir Path other)
+      throws IOException {
+    Path file = new DataFolder(data).deploymentFile();
+    Files.writeString(file, Files.readString(file).replaceFirst("(\"epoch_ms\"\\W+)100", "$150"));
+    assertThat(epochMsOf(data)).as("a source fixes it").isEqualTo(100);
+
+    Files.delete(data.resolve(DataFolder.WORKLOAD).resolve("sources.json"));
+    assertThat(epochMsOf(data)).isEqualTo(50);
+
+    Files.writeString(own.resolve("rules.obl"), "epoch 1s\nevent sale(id: int)");
+    var folder = new DataFolder(other);
+    var _ = folder.prepare(WorkloadFolder.load(own), folder.settingsOrDefault(), Set.of());
+    assertThat(epochMsOf(other)).isEqualTo(1000);
+  }
+
+  private static long epochMsOf(Path folder) {
+    return Cluster.of(new DataFolder(folder).deployment()).times().epochMs();
+  }
+
   private void up(String topology, String place) throws IOException {
     Files.writeString(own.resolve("topology.json"), topology.replace('\'', '"'));
     Files.writeString(

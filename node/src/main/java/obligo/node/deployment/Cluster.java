@@ -82,10 +82,18 @@ public record Cluster(
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes())
             .withTimetable(deployment.settings().timetable().timesOfDay(rules.epochMillis())),
         deployment.settings().timetable().offset(),
-        new EpochTimes(deployment.settings().timetable().originMs(), rules.epochMillis()),
+        timesOf(deployment.settings(), rules, sources),
         sources,
         digest(deployment, folder, sources, core == Core.NEW),
         digest(deployment, folder, sources, /* isOnNewCore= */ false));
+  }
+
+  /** Where neither the rules nor a source fix the length of an epoch, the settings give it. */
+  private static EpochTimes timesOf(Settings settings, RuleSet rules, Sources sources) {
+    boolean isFixed = rules.epochMillis() != RuleSet.DEFAULT_EPOCH_MILLIS || !sources.isEmpty();
+    return new EpochTimes(
+        settings.timetable().originMs(),
+        isFixed ? rules.epochMillis() : settings.tuning().epochMs());
   }
 
   /** Compiles a version for this cluster's core, before a monitor needs it. */

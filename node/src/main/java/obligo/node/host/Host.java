@@ -550,7 +550,7 @@ public final class Host implements AutoCloseable {
   }
 
   private List<Trouble> troubles(List<Replica> asked, List<ProcessReport.Replica> answers) {
-    var diagnosis = new Diagnosis(directory.deployment().settings().tuning().epochMs(), cluster);
+    var diagnosis = new Diagnosis(cluster);
     List<Trouble> all = new ArrayList<>();
     for (int each = 0; each < asked.size(); each++) {
       Replica replica = asked.get(each);

@@ -74,7 +74,7 @@ public final class JournalReplica extends Replica {
   private final LedgersClock ledgersClock = new LedgersClock();
   private final LedgerRefusals refusals = new LedgerRefusals();
   private volatile Optional<String> fullestRule = Optional.empty();
-  private final int epochMs;
+  private final long epochMs;
   private final CentralEstimate central;
   private volatile @Nullable Long originMs;
   private volatile long sendingUntilMs;
@@ -95,7 +95,7 @@ public final class JournalReplica extends Replica {
       LostProcesses lost,
       Transport transport) {
     super(cluster, address, settings.tuning(), store, heap);
-    epochMs = settings.tuning().epochMs();
+    epochMs = cluster.times().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
     journal =
         store.openJournal(
@@ -106,7 +106,7 @@ public final class JournalReplica extends Replica {
             monitors);
     fieldsNote = new FieldsNote(journal);
     loss = new JournalLoss(journal);
-    retirement = new Retirement(settings);
+    retirement = new Retirement(settings, epochMs);
     core =
         cluster.core() == Core.NEW
             ? new NewNodeCore(this, journal.store()::open, wire)
@@ -427,7 +427,7 @@ public final class JournalReplica extends Replica {
     Map<Long, Reclaimable<Triggers>> byVersion = new HashMap<>();
     return new IngestQuota(
         settings.limits(),
-        () -> settings.timetable().epochAt(System.currentTimeMillis(), cluster.times().epochMs()),
+        () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
         epoch -> {
           Rulebook known = rulebook();
           Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));

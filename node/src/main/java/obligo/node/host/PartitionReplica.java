@@ -59,7 +59,7 @@ public final class PartitionReplica extends Replica {
                     heap.partOf(HeapShare.PENDING_SETS)),
             cluster.offset(),
             monitors);
-    tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
+    tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(cluster.times().epochMs()));
     monitors.start(
         (term, inbox, account) -> {
           tally.resume();

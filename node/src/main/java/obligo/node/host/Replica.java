@@ -53,7 +53,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
     this.store = store;
     this.cluster = cluster;
     this.address = address;
-    this.tuning = tuning;
+    this.tuning = tuning.forEpochsOf(cluster.times().epochMs());
     this.heap = heap;
     limits = CatchUpLimits.of(heap);
     this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);

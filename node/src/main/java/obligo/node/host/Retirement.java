@@ -17,9 +17,9 @@ final class Retirement {
   private @Nullable Position silentAt;
   private long silentSinceNanos;
 
-  Retirement(Settings settings) {
+  Retirement(Settings settings, long epochMs) {
     patience =
-        Duration.ofMillis(settings.tuning().epochMs())
+        Duration.ofMillis(epochMs)
             .multipliedBy(Math.max(LEAST_EPOCHS, settings.journalRetentionEpochs()));
   }
 

@@ -113,7 +113,11 @@ final class Overviews {
     Deployment deployment = directory.deployment();
     long atMs = System.currentTimeMillis();
     List<ProcessReport> reports = status.reports(deployment, Depth.GLANCE, token);
-    return history.add(deployment, status.of(deployment, reports), new Look(atMs, reports));
+    return history.add(
+        deployment,
+        host.cluster().times().epochMs(),
+        status.of(deployment, reports),
+        new Look(atMs, reports));
   }
 
   private RuleCounts allCounts(String token) {

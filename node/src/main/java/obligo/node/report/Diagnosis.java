@@ -25,9 +25,9 @@ public final class Diagnosis {
   private final long stuckEpochs;
   private final Cluster cluster;
 
-  public Diagnosis(int epochMs, Cluster cluster) {
+  public Diagnosis(Cluster cluster) {
     this.cluster = cluster;
-    this.stuckEpochs = Math.max(PROMISED_EPOCHS, STUCK_MS / epochMs);
+    this.stuckEpochs = Math.max(PROMISED_EPOCHS, STUCK_MS / cluster.times().epochMs());
   }
 
   /** The first thing that is wrong with a replica whose monitor has been asked. */

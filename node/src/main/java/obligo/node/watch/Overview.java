@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Overview(
     String journal,
-    int epochMs,
+    long epochMs,
     long newestEpoch,
     int processes,
     List<String> down,

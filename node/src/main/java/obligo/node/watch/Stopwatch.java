@@ -32,13 +32,13 @@ public final class Stopwatch {
   /** How many verdicts had each origin, in grains. */
   private record Slice(long beganMs, Long2LongOpenHashMap origins) {}
 
-  private final int epochMs;
+  private final long epochMs;
   private final Queue<Stamp> stamps = new ArrayBlockingQueue<>(4096);
   private final Deque<Slice> slices = new ArrayDeque<>();
   private Long2LongOpenHashMap current = new Long2LongOpenHashMap();
   private long blockMs;
 
-  public Stopwatch(int epochMs) {
+  public Stopwatch(long epochMs) {
     this.epochMs = epochMs;
   }
 

@@ -23,7 +23,7 @@ public final class Trends {
   private final Deque<Overview.Sample> samples = new ArrayDeque<>();
   private @Nullable Look last;
 
-  public Overview add(Deployment deployment, ClusterStatus status, Look look) {
+  public Overview add(Deployment deployment, long epochMs, ClusterStatus status, Look look) {
     Look before = last;
     last = look;
     Map<String, Double> eventsPerS = Map.of();
@@ -38,7 +38,7 @@ public final class Trends {
     List<Overview.Node> nodes = nodes(deployment, status, eventsPerS);
     return new Overview(
         deployment.settings().journal().name().toLowerCase(Locale.ROOT),
-        deployment.settings().tuning().epochMs(),
+        epochMs,
         nodes.stream()
             .filter(node -> node.aheadEpochs() == 0)
             .map(Overview.Node::savedThrough)

@@ -8,7 +8,7 @@ import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 
 class RetirementTest {
-  private final Retirement retirement = new Retirement(Settings.DEFAULT);
+  private final Retirement retirement = new Retirement(Settings.DEFAULT, 100);
 
   @Test
   void everyBatchGivesTheLedgerTenMoreMinutes() {
