@@ -93,7 +93,8 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
             old.processes(),
             old.nodes(),
             old.partitions(),
-            old.addedNodes())
+            old.addedNodes(),
+            old.controlSeats())
         .withProcesses(process -> process.withData("data/" + process.name()));
   }
 

@@ -171,6 +171,9 @@ public final class Processes implements AutoCloseable {
 
   private synchronized boolean look(boolean restart, AfterRestart afterRestart, Set<Long> reported)
       throws IOException, InterruptedException {
+    if (!stopped && arrivals.isPresent() && follow(arrivals.get())) {
+      afterRestart.run();
+    }
     for (int i = 0; i < children.size() && !stopped; i++) {
       Child child = children.get(i);
       if (child.process().isAlive()) {
@@ -184,18 +187,31 @@ public final class Processes implements AutoCloseable {
         System.err.println(obituary(child));
       }
     }
-    if (arrivals.isPresent()) {
-      for (Arrivals.Arrival each : arrivals.get().look()) {
-        System.err.println("starting " + each.spec().name() + ", which is new");
-        add(
-            each.spec(),
-            each.command(),
-            children.getFirst().log().resolveSibling(each.spec().name() + ".log"));
-        afterRestart.run();
-      }
-    }
     tendConnector();
     return !stopped;
+  }
+
+  /** Returns whether any process has come or gone. */
+  private boolean follow(Arrivals deployment) throws IOException, InterruptedException {
+    List<Arrivals.Arrival> come = deployment.look();
+    List<Child> gone = children.stream().filter(it -> deployment.hasLeft(it.spec())).toList();
+    if (come.isEmpty() && gone.isEmpty()) {
+      return false;
+    }
+    for (Child child : gone) {
+      System.err.println(child.spec().name() + " has moved away");
+      awaitEnd(child.process().destroyForcibly());
+      children.remove(child);
+    }
+    for (Arrivals.Arrival each : come) {
+      String name = each.spec().name();
+      System.err.println("starting " + name + ", which is new");
+      add(each.spec(), each.command(), logsBeside(deployment.file()).resolve(name + ".log"));
+    }
+    connector().map(Process::destroyForcibly).ifPresent(Processes::awaitEnd);
+    connector = Optional.empty();
+    addConnector(deployment.file(), children.stream().map(Child::spec).toList());
+    return true;
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -32,7 +31,7 @@ public final class AddedNodes {
             machine,
             beside.site(),
             beside.host(),
-            portsBeside(beside, before),
+            before.freePortsAt(beside.host()),
             "data/" + name,
             false,
             0);
@@ -60,24 +59,6 @@ public final class AddedNodes {
       end = Math.max(end, number + 1);
     }
     return written.numberedAs(placed.nodes().subList(0, end));
-  }
-
-  private static ProcessSpec.Ports portsBeside(ProcessSpec beside, Deployment deployment) {
-    List<Integer> taken =
-        deployment.processes().stream()
-            .filter(it -> it.host().equals(beside.host()))
-            .flatMap(it -> numbers(it.ports()))
-            .toList();
-    PortPlan plan =
-        beside.host().equals(Machine.LOCAL.host()) ? PortPlan.free() : PortPlan.counting();
-    return Stream.generate(() -> plan.next(Machine.LOCAL))
-        .filter(ports -> numbers(ports).noneMatch(taken::contains))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static Stream<Integer> numbers(ProcessSpec.Ports ports) {
-    return Stream.of(ports.http(), ports.monitoring(), ports.copy());
   }
 
   /** Copies go to other machines, in the sites that the journal's kind asks for, to the idlest. */

@@ -92,6 +92,7 @@ final class Checks {
           deployment.partitions().get(partition).seats(),
           Address.REPLICAS);
     }
+    seats("the control log", Seats.controlSeats(deployment), Address.REPLICAS);
   }
 
   private void nodes() {

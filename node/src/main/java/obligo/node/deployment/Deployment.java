@@ -23,6 +23,7 @@ import obligo.model.Topology;
  *     the same for as long as the cluster lives, and ledgers should not know it
  * @param nodes in the order of the first topology
  * @param addedNodes in the order of their numbers. See {@link Layout}
+ * @param controlSeats empty until a process has been moved. See {@link Seats#controlSeats}
  */
 public record Deployment(
     String rules,
@@ -32,7 +33,8 @@ public record Deployment(
     List<ProcessSpec> processes,
     List<Node> nodes,
     List<Partition> partitions,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Node> addedNodes) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Node> addedNodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> controlSeats) {
   /** That of a new cluster. */
   public Deployment(
       String rules,
@@ -42,7 +44,8 @@ public record Deployment(
       List<ProcessSpec> processes,
       List<Node> nodes,
       List<Partition> partitions) {
-    this(rules, secrets, digestSecret, settings, processes, nodes, partitions, List.of());
+    this(
+        rules, secrets, digestSecret, settings, processes, nodes, partitions, List.of(), List.of());
   }
 
   /** What a process is for. Either kind may hold replicas of journals. */
@@ -115,7 +118,16 @@ public record Deployment(
 
   /** Without the seats of the nodes that were added. */
   public Deployment asFounded() {
-    return new Deployment(rules, secrets, digestSecret, settings, processes, nodes, partitions);
+    return new Deployment(
+        rules,
+        secrets,
+        digestSecret,
+        settings,
+        processes,
+        nodes,
+        partitions,
+        List.of(),
+        controlSeats);
   }
 
   Deployment with(Node added, ProcessSpec process) {
@@ -127,7 +139,8 @@ public record Deployment(
         Stream.concat(processes.stream(), Stream.of(process)).toList(),
         nodes,
         partitions,
-        Stream.concat(addedNodes.stream(), Stream.of(added)).toList());
+        Stream.concat(addedNodes.stream(), Stream.of(added)).toList(),
+        controlSeats);
   }
 
   public ProcessSpec process(String name) {
@@ -139,6 +152,28 @@ public record Deployment(
 
   public List<ProcessSpec> processesOn(String machine) {
     return processes.stream().filter(process -> process.machine().equals(machine)).toList();
+  }
+
+  public List<Machine> machines() {
+    return processes.stream()
+        .map(process -> new Machine(process.machine(), process.site(), process.host()))
+        .distinct()
+        .toList();
+  }
+
+  /** Ports for one more process. */
+  ProcessSpec.Ports freePortsAt(String host) {
+    PortPlan plan = host.equals(Machine.LOCAL.host()) ? PortPlan.free() : PortPlan.counting();
+    return Stream.generate(() -> plan.next(Machine.LOCAL))
+        .filter(ports -> hasFree(ports, host))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  boolean hasFree(ProcessSpec.Ports ports, String host) {
+    return processes.stream()
+        .filter(process -> process.host().equals(host))
+        .allMatch(process -> Collections.disjoint(process.ports().all(), ports.all()));
   }
 
   /** How much of each partition a process keeps. A disk of unknown size, 0, sets no limit. */
@@ -177,12 +212,26 @@ public record Deployment(
         processes.stream().map(change).toList(),
         nodes,
         partitions,
-        addedNodes);
+        addedNodes,
+        controlSeats);
   }
 
   public Deployment withSettings(Settings other) {
     return new Deployment(
-        rules, secrets, digestSecret, other, processes, nodes, partitions, addedNodes);
+        rules,
+        secrets,
+        digestSecret,
+        other,
+        processes,
+        nodes,
+        partitions,
+        addedNodes,
+        controlSeats);
+  }
+
+  Deployment withControlSeats(List<String> seats) {
+    return new Deployment(
+        rules, secrets, digestSecret, settings, processes, nodes, partitions, addedNodes, seats);
   }
 
   Deployment withPaths(UnaryOperator<String> change) {
@@ -194,7 +243,8 @@ public record Deployment(
             processes,
             nodes,
             partitions,
-            addedNodes)
+            addedNodes,
+            controlSeats)
         .withProcesses(process -> process.withData(change.apply(process.data())));
   }
 }

@@ -82,6 +82,7 @@ public final class DeploymentFile {
       Format.DEPLOYMENT_FILE.require(
           root.has("format") ? root.remove("format").asLong(-1) : Format.DEPLOYMENT_FILE.version());
       root.putIfAbsent("added_nodes", JSON.createArrayNode());
+      root.putIfAbsent("control_seats", JSON.createArrayNode());
       root.putIfAbsent("settings", JSON.createObjectNode());
       // No verdict is deleted unless the file itself says so.
       fillIn(root.get("settings"), JSON.createObjectNode().put("verdict_retention_mib", 0));

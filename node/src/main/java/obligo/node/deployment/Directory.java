@@ -65,7 +65,7 @@ public final class Directory {
     if (kept.stream().anyMatch(it -> it.generation() < process(it.name()).generation())) {
       throw new BadInput(file.path() + " is from before a machine was replaced");
     }
-    Deployment grown = old;
+    Deployment grown = old.withControlSeats(read.controlSeats());
     for (Deployment.Node node : read.addedNodes().subList(known, read.addedNodes().size())) {
       grown = grown.with(node, read.process(node.name()));
     }

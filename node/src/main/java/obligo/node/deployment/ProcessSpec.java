@@ -2,6 +2,7 @@ package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
+import java.util.List;
 
 /**
  * One process of a deployment.
@@ -36,7 +37,11 @@ public record ProcessSpec(
   }
 
   /** Each kind of traffic has its own port, so that the kernel can count and filter it. */
-  public record Ports(int http, int monitoring, int copy) {}
+  public record Ports(int http, int monitoring, int copy) {
+    List<Integer> all() {
+      return List.of(http, monitoring, copy);
+    }
+  }
 
   public Port httpPort() {
     return new Port("HTTP", host, ports.http());
@@ -62,6 +67,14 @@ public record ProcessSpec(
 
   ProcessSpec inNextGeneration() {
     return new ProcessSpec(name, role, machine, site, host, ports, data, busy, generation + 1);
+  }
+
+  /** Its folder gets a new name, since that machine may still have one of an earlier generation. */
+  ProcessSpec movedTo(Machine target, Ports newPorts) {
+    int next = generation + 1;
+    String folder = data.replaceFirst("(\\." + generation + ")?/*$", "." + next);
+    return new ProcessSpec(
+        name, role, target.name(), target.site(), target.host(), newPorts, folder, busy, next);
   }
 
   public ProcessSpec withPorts(Ports newPorts) {

@@ -99,9 +99,12 @@ public final class Seats {
   /**
    * The processes that hold the control log: of those that hold partitions, the first three that
    * are in different sites, and with fewer sites the first others too. A process keeps its site
-   * when its machine is replaced, so these stay the same.
+   * when its machine is replaced, so these stay the same. A move writes them into the deployment.
    */
   public static List<String> controlSeats(Deployment deployment) {
+    if (!deployment.controlSeats().isEmpty()) {
+      return deployment.controlSeats();
+    }
     List<String> logs =
         deployment.partitions().stream().flatMap(it -> it.seats().stream()).distinct().toList();
     Map<String, String> firstOfSite = new LinkedHashMap<>();
@@ -109,6 +112,22 @@ public final class Seats {
     return Stream.concat(firstOfSite.values().stream(), logs.stream())
         .distinct()
         .limit(Address.REPLICAS)
+        .toList();
+  }
+
+  /** Those of the control log, and then of each partition. */
+  public static List<List<String>> ofTheLog(Deployment deployment) {
+    return Stream.concat(
+            Stream.of(controlSeats(deployment)),
+            deployment.partitions().stream().map(Deployment.Partition::seats))
+        .toList();
+  }
+
+  /** The same, with those of each journal. */
+  public static List<List<String>> ofAllGroups(Deployment deployment) {
+    return Stream.concat(
+            Stream.of(controlSeats(deployment)),
+            IntStream.range(0, deployment.participants()).mapToObj(deployment::seats))
         .toList();
   }
 

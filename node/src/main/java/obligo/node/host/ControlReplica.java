@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -133,6 +134,10 @@ public final class ControlReplica implements AutoCloseable {
 
   OptionalInt leaderSeat() {
     return log.join().status().leaderSeat();
+  }
+
+  String phase() {
+    return log.join().status().phase().name().toLowerCase(Locale.ROOT);
   }
 
   /** Never blocks. Fails unless this replica leads, and may never complete if it stops to. */

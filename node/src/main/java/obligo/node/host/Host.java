@@ -545,6 +545,7 @@ public final class Host implements AutoCloseable {
             .map(replica -> replica.obligations.counts())
             .reduce(ObligationCounts.ZERO, ObligationCounts::plus),
         answers,
+        controlLog().map(ControlReplica::phase).orElse(null),
         askMonitors ? activity() : null,
         askMonitors ? troubles(all, answers) : List.of());
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param obligations those that its owners have sent to other monitors
  * @param activity absent if only the counters were asked for
  * @param troubles as this process sees them; none if only the counters were asked for
+ * @param controlLog the phase of its replica of the control log, if it has one
  */
 public record ProcessReport(
     String name,
@@ -32,6 +33,7 @@ public record ProcessReport(
     Traffic copy,
     ObligationCounts obligations,
     List<Replica> replicas,
+    @Nullable String controlLog,
     @Nullable Activity activity,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trouble> troubles) {
 

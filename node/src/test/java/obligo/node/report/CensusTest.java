@@ -68,6 +68,7 @@ class CensusTest {
             ObligationCounts.ZERO,
             List.of(seat),
             null,
+            null,
             List.of());
     return new Census(deployment, List.of(report)).status().nodes().getFirst().behindEpochs();
   }

@@ -87,6 +87,7 @@ class MusterTest {
                   ObligationCounts.ZERO,
                   List.of(),
                   null,
+                  null,
                   List.of()))
           .filter(_ -> !down.contains(process));
     }

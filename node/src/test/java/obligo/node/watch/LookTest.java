@@ -84,6 +84,7 @@ class LookTest {
         NONE,
         ObligationCounts.ZERO,
         List.of(),
+        null,
         activity,
         List.of());
   }
@@ -104,6 +105,7 @@ class LookTest {
         NONE,
         ObligationCounts.ZERO,
         List.of(),
+        null,
         activity,
         List.of());
   }

@@ -1,0 +1,149 @@
+package obligo.node.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MovesTest {
+  private static final Machine NEW = new Machine("new", "s0", "new");
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,2,3,3",
+    "2,1,3,3",
+    "3,1,3,3",
+    "3,2,3,3",
+    "4,2,6,4",
+    "1,8,24,3",
+    "1,8,8,4",
+    "4,5,5,5"
+  })
+  void theLogOfTheFirstReleaseIsSpreadOneReplicaAtATime(
+      int sites, int partitions, int logs, int sitesAfter) {
+    Deployment first = ofTheFirstRelease(sites, partitions, logs);
+    Deployment now = first;
+    List<Machine> machines = machines(sitesAfter);
+
+    for (var left = LogSpread.over(machines, now);
+        !left.isEmpty();
+        left = LogSpread.over(machines, now)) {
+      Deployment before = now;
+      Deployment after = Moves.nextStep(left, before);
+      for (List<String> seats : Seats.ofAllGroups(after)) {
+        assertThat(seats)
+            .filteredOn(it -> !after.process(it).equals(before.process(it)))
+            .hasSizeLessThan(2);
+      }
+      assertThat(after.processes()).allMatch(it -> it.generation() < 2);
+      now = after;
+    }
+
+    assertThat(new Seats(now).roster()).isEqualTo(new Seats(first).roster());
+    for (List<String> seats : Seats.ofTheLog(now)) {
+      assertThat(seats.stream().map(now::process).map(ProcessSpec::site)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  @KnownBug("W52")
+  void fourPartitionsThatShareFourProcessesAreSpreadOverThreeSites() {
+    assertThatCode(() -> LogSpread.over(machines(3), ofTheFirstRelease(1, 4, 4)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aRunningProcessKeepsTheControlLogsSeatsThoughSitesChange(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("deployment.json");
+    Deployment first = ofTheFirstRelease(3, 1, 3);
+    DeploymentFile.write(first, file);
+    var directory = new Directory(file);
+
+    DeploymentFile.write(Moves.nextStep(Map.of("log-1", machines(3).getLast()), first), file);
+
+    assertThat(directory.refresh()).containsExactly("log-1");
+    assertThat(Seats.controlSeats(directory.deployment()))
+        .containsExactly("log-0", "log-3", "log-6");
+  }
+
+  @Test
+  void aProcessThatComesBackHasANewFolder() {
+    Deployment first = ofTheFirstRelease(1, 1, 3);
+    Deployment away = Moves.nextStep(Map.of("log-0", NEW), first);
+    Deployment back = Moves.nextStep(Map.of("log-0", machines(1).getFirst()), away);
+
+    assertThat(away.process("log-0").ports()).isEqualTo(first.process("log-0").ports());
+    assertThat(back.process("log-0").data()).isEqualTo("data/log-0.2");
+  }
+
+  @Test
+  void aMoveThatLosesDataOrPutsCopiesTogetherIsRefused() {
+    Deployment first = ofTheFirstRelease(3, 1, 3);
+
+    assertThatThrownBy(() -> move("a", NEW, first)).hasMessageContaining("only copy");
+    assertThatThrownBy(() -> move("log-1", machines(1).getFirst(), first))
+        .hasMessageContaining("fewer machines");
+    assertThatThrownBy(() -> move("log-3", NEW, first)).hasMessageContaining("fewer sites");
+    assertThatThrownBy(() -> LogSpread.over(machines(2), ofTheFirstRelease(2, 1, 3)))
+        .hasMessageContaining("one more site");
+  }
+
+  private static void move(String process, Machine target, Deployment before) {
+    Moves.requireNoLessSafe(before, Moves.nextStep(Map.of(process, target), before));
+  }
+
+  private static List<Machine> machines(int sites) {
+    return IntStream.range(0, 3 * sites)
+        .mapToObj(it -> new Machine("m" + it, "s" + it / 3, "m" + it))
+        .toList();
+  }
+
+  /** Each site has so many partitions on so many processes of its own. */
+  private static Deployment ofTheFirstRelease(int sites, int partitions, int logs) {
+    PortPlan ports = PortPlan.counting();
+    List<Machine> machines = machines(sites);
+    List<ProcessSpec> processes = new ArrayList<>();
+    List<Deployment.Partition> seats = new ArrayList<>();
+    processes.add(process("a", Deployment.Role.NODE, machines.getFirst(), ports));
+    int stride = logs == 3 * partitions ? partitions : 1;
+    for (int log = 0; log < sites * logs; log++) {
+      Machine machine = machines.get(log / logs * 3 + log % 3);
+      processes.add(process("log-" + log, Deployment.Role.LOG, machine, ports));
+      int firstOfSite = log - log % logs;
+      if (log % logs < partitions) {
+        seats.add(
+            new Deployment.Partition(
+                IntStream.iterate(log, seat -> seat + stride)
+                    .limit(3)
+                    .mapToObj(seat -> "log-" + (firstOfSite + seat % logs))
+                    .toList()));
+      }
+    }
+    return new Deployment(
+        "rules",
+        "secrets",
+        "0".repeat(16),
+        Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL),
+        processes,
+        List.of(new Deployment.Node("a", 0, List.of("a"))),
+        seats);
+  }
+
+  private static ProcessSpec process(
+      String name, Deployment.Role role, Machine on, PortPlan ports) {
+    return new ProcessSpec(
+        name, role, on.name(), on.site(), on.host(), ports.next(on), "data/" + name, false, 0);
+  }
+}
