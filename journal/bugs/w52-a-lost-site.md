@@ -53,4 +53,4 @@ That held in one run with ledgers that sent everything again, and in one with le
 
 ## Still open
 
-Seats are fixed at birth, so a cluster of the first release keeps its partitions in one site. With that site they halt, until [their loss is accepted](../mechanisms/control-log.md#accepting-a-loss).
+A cluster of the first release has its partitions in one site until they are [spread](../moving-replicas.md), and some need more than three sites for that.

@@ -20,3 +20,6 @@ rules in one version. Instead the whole version waits, as before, and over 600 e
 rely on that epoch, so a wait of up to 600 epochs delays the whole version, as it did.
 
 **Not fixed.** A ledger that leaps while all others are silent still puts off changes (U8). Giving back returns only epochs that are granted and unused, and those of the leap are logged.
+
+Nor is a version fixed that the first release logged with a start far ahead. Every reader finds an epoch's version by their starts, in order, so a later one cannot start before it, and to withdraw it would change what stored records mean.
+`ControlServerTest.aChangeNeedNotWaitForAVersionThatTheFirstReleasePutFarAhead` is expected to fail.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import obligo.golden.KnownBug;
 import obligo.language.LookBacks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,21 @@ class ControlServerTest {
     assertThat(outcomes).containsExactly(new Proposal.Enacted(2, 600));
     assertThat(state.grantOf(1).limit()).isEqualTo(600);
     assertThat(state.grantOf(1).version()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("W53")
+  void aChangeNeedNotWaitForAVersionThatTheFirstReleasePutFarAhead() {
+    var far = new RuleVersion(2, 600, 78_000_000, Samples.changeTo("second"));
+    state = state.apply(state.command(List.of(new ControlRecord.RulesChanged(far))));
+    server = lead(Samples.ROSTER);
+
+    server.amend(
+        new Proposal(2, Samples.changeTo("third"), LookBacks.NONE, 0), nowMs, outcomes::add);
+    expectChange(0, 70);
+    expectChange(1, 60);
+
+    assertThat(((Proposal.Enacted) outcomes.getFirst()).start()).isLessThan(700);
   }
 
   @Test

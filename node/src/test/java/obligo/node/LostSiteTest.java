@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.engine.Core;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -82,6 +83,35 @@ class LostSiteTest {
       int last = askAt(cluster, "a", ofA + 4);
       Await.until("b is heard again", () -> verdicts(cluster).contains("a " + last + ".0 broken"));
       assertThat(verdicts(cluster)).hasSize(6).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  @KnownBug("sites")
+  void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+      OTHERS.forEach(cluster::start);
+      Await.until(
+          "it is recorded",
+          () ->
+              OTHERS.stream().filter(it -> lose(cluster, it, "west").statusCode() == 200).count()
+                  == 3);
+      askAt(cluster, "c", 0);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
+      replaceTheWest(cluster);
+      Await.until(
+          "it asks for the operator's word",
+          () -> cluster.get("b", "/v1/nodes/b/position").body().contains("accept-loss"));
+
+      askAt(cluster, "c", 4);
+      save(cluster, "{'node':'c','epoch':8,'through':40}");
+
+      Await.until(
+          "that is decided, or overdue",
+          () ->
+              verdicts(cluster).size() == 2
+                  || !cluster.status("c").nodes().get(1).waiting().isEmpty());
+      assertThat(verdicts(cluster)).hasSize(2);
     }
   }
 

@@ -1,6 +1,7 @@
 package obligo.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -29,7 +30,9 @@ import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
+import obligo.golden.KnownBug;
 import obligo.node.Server;
+import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.report.BackupReply.Step;
@@ -298,6 +301,19 @@ class BackupTest {
   }
 
   private record Taken(Manifest manifest, long copiedBytes) {}
+
+  @Test
+  @KnownBug("backup")
+  void aBackupIsMadeWhileAJournalIsAway() throws IOException {
+    Settings local = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
+    try (Shop shop = Shop.create(at("first"), local);
+        var pin = new ClusterPin(shop.connection, Cluster.of(shop.connection.deployment()))) {
+      assertThat(shop.verdicts("")).isEmpty();
+      shop.stop("idle");
+
+      assertThatCode(() -> pin.pin(_ -> {})).doesNotThrowAnyException();
+    }
+  }
 
   private Taken backUp(Shop shop, Consumer<Step> beforeStep) throws Exception {
     var backup = new Backup(shop.data, shop.connection, backups(), Long.MAX_VALUE, beforeStep);

@@ -1,0 +1,35 @@
+# Moving replicas
+
+**Problem.** A machine could be replaced only once it was gone, all at once, and within its site. So none could be drained with any check, and a cluster of the first release kept each partition in one site ([W52](bugs/w52-a-lost-site.md)).
+
+| option | why or why not |
+| --- | --- |
+| give a seat to another process in four steps: create, add, remove, delete | never has fewer than three copies. But the gate's proof assumes three seats, and the seats are in the digest of every folder, in the control log's roster and in the numbers of packets' routes |
+| swap the process of a seat, with no fourth | spares the gate, but all processes would have to change their routes at one moment |
+| **move the process, with all its seats** | chosen. It is what `replace` does, and a replica with an empty disk is a fault that every test covers. No group changes its members |
+
+Only the last was built. The price is that a group runs on two replicas until the new one has caught up. So `move` takes one seat of a group at a time, and first asks every other seat whether it is sound.
+A move that has not finished fails that check, which is all the state that the command needs. Killed at any point, it has either written the deployment file or not.
+
+**The control log's seats** were computed from the processes' sites, so the first move to another site would have changed them. A move now writes them into the deployment file.
+
+**Spreading** is a colouring: processes that share a group need different sites. Each keeps its own site if it can, so a second run chooses as the first did.
+
+## Runs
+
+The first release placed three nodes on nine machines in three sites, as 12 processes on four cores, each machine with a folder of its own. After 100 epochs it was upgraded, and spread while each ledger sent about 400 events a second. The new file reached the machines half a second apart.
+Then one site was killed, and `lose-site` accepted that. There was one run on each core.
+
+| core | steps | from the first step until all had moved | slowest acknowledgement | verdicts, before and after the loss |
+| --- | --- | --- | --- | --- |
+| old | 2 | 21 s | 0.15 s | all 18,894, each right and once |
+| new | 2 | 22 s | 0.16 s | all 19,074 |
+
+`MoveTest` also moves a journal's leader under its ledger, and kills two of the log's processes in the middle of a step. Neither the simulator nor the fault check makes moves, and no log of any size has been moved.
+
+## Still open
+
+- The first release seated partitions on a ring of processes where machines were few. A ring whose length is no multiple of three needs four sites, and one of five needs five. That takes four partitions or more in a site, or 175 nodes by default. `move` says so, and `MovesTest` has the case.
+- A log process takes its copies of journals along. Where a site's nodes do not form threes, such a journal then waits for another site to acknowledge.
+- If two partitions share three processes, one is then led from another site than its nodes'.
+- A local journal has no other replica to catch up from, so its folder must be carried over by hand.
