@@ -11,7 +11,7 @@ the same entries, and together they erase what was acknowledged.
 - Ratis ignores the vote of an empty member. The gate makes that vote safe and a failover may need it, so ours counts.
 
 **Damage.** The first plan was to set the whole directory aside and rejoin empty. But one power cut can tear the last write
-on all three at once, and that plan would then erase the group (`GateTest.logsTornAtAllThreeAtOnceLoseOnlyWhatIsTorn`). So a
+on all three at once, and that plan would then erase the group (`RecoveryBarrierTest.logsTornAtAllThreeAtOnceLoseOnlyWhatIsTorn`). So a
 replica keeps its log up to the first bad entry. That is an old disk, which the gate already handles, and it is also right for a
 lone replica. The price is one more reading of the log at each start. For the same reason a bad chunk of the archive is
 fetched again by itself.

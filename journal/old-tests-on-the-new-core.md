@@ -526,7 +526,7 @@ One part is not like that: a packet from a restored node of another partition co
 | `ClockThrottleTest.norDoesItIfEpochsAreTimesOfDay` | passes |
 | `ClockThrottleTest.thePastIsStillFedAloneThenAndLedgersThatAgreeOutvoteTheClock` | passes |
 
-Every test of these classes passes, with its input and its checks unchanged: `CommandsTest`, `TypedTimeTest`, `AlertTest`, `EpisodesTest`, `GoldenBookmarkTest`, `RuleLabelsTest`, `StallsTest`, `BacktestTest`, `PlanTextTest`, `BackupTest`, `GoldenManifestTest`, `FeedTest`, `HeapTest`, `ProcessesTest`, `RehearsalTest`, `SteadyPartTest`, `InquiryTextTest`, `StatusTextTest`, `ScriptTest`, `TraceTest`, `ApiFuzzTest`, `ApiTest`, `BackupPinsTest`, `ConsoleTest`, `CostOfRequestsTest`, `DeposedLeaderTest`, `EpochsTest`, `EventPostsTest`, `ExplainNewFormsTest`, `HaltedGroupTest`, `HungOutputTest`, `IngestLimitsTest`, `LargeEventsTest`, `LastingInstancesTest`, `LostJournalTest`, `LostSiteTest`, `MetricsTest`, `NewEventsTest`, `OpenApiTest`, `PassedOnTest`, `PythonClientTest`, `RefusalsTest`, `RelayedReadsTest`, `ReplacedLocalJournalTest`, `ReplacedMachineTest`, `SealsAreNoGuessesTest`, `ServerTest`, `TroublesTest`, `UndoneEventsTest`, `TraceBaselineTest`, `DeploymentFileTest`, `PlacementTest`, `PortPlanTest`, `AgreedClockTest`, `FolderClaimTest`, `IngestLeaseTest`, `IngestQuotaTest`, `JournalReplicaTest`, `MonitorThreadTest`, `RestoreCheckTest`, `SettlingInTest`, `HttpPortTest`, `InquiryQueueTest`, `RequestBodyTest`, `RequestMemoryTest`, `RequestTest`, `TokenQuotaTest`, `VerdictLinesTest`, `DatagramSessionTest`, `DatagramsTest`, `GoldenLinkTest`, `HeadersFuzzTest`, `LinksTest`, `UdpPathTest`, `CensusTest`, `MusterTest`, `TurnsTest`, `GoldenTokensTest`, `SecretsTest`, `SubscriptionTest`, `LookTest`.
+Every test of these classes passes, with its input and its checks unchanged: `CommandsTest`, `TypedTimeTest`, `AlertTest`, `EpisodesTest`, `GoldenBookmarkTest`, `RuleLabelsTest`, `StallsTest`, `BacktestTest`, `PlanTextTest`, `BackupTest`, `GoldenManifestTest`, `FeedTest`, `HeapTest`, `ProcessesTest`, `JitWarmupTest`, `SteadyPartTest`, `InquiryTextTest`, `StatusTextTest`, `ScriptTest`, `TraceTest`, `ApiFuzzTest`, `ApiTest`, `BackupPinsTest`, `ConsoleTest`, `CostOfRequestsTest`, `DeposedLeaderTest`, `EpochsTest`, `EventPostsTest`, `ExplainNewFormsTest`, `HaltedGroupTest`, `HungOutputTest`, `IngestLimitsTest`, `LargeEventsTest`, `LastingInstancesTest`, `LostJournalTest`, `LostSiteTest`, `MetricsTest`, `NewEventsTest`, `OpenApiTest`, `PassedOnTest`, `PythonClientTest`, `RefusalsTest`, `RelayedReadsTest`, `ReplacedLocalJournalTest`, `ReplacedMachineTest`, `SealsAreNoGuessesTest`, `ServerTest`, `TroublesTest`, `UndoneEventsTest`, `TraceBaselineTest`, `DeploymentFileTest`, `PlacementTest`, `PortPlanTest`, `AgreedClockTest`, `FolderClaimTest`, `IngestLeaseTest`, `IngestQuotaTest`, `JournalReplicaTest`, `MonitorThreadTest`, `RestoreCheckTest`, `SettlingInTest`, `HttpPortTest`, `InquiryQueueTest`, `RequestBodyTest`, `RequestMemoryTest`, `RequestTest`, `TokenQuotaTest`, `VerdictLinesTest`, `DatagramSessionTest`, `DatagramsTest`, `GoldenLinkTest`, `HeadersFuzzTest`, `LinksTest`, `UdpPathTest`, `CensusTest`, `StatusCollectorTest`, `TurnsTest`, `GoldenTokensTest`, `SecretsTest`, `SubscriptionTest`, `LookTest`.
 
 ## The rest of `testbed`
 

@@ -19,7 +19,7 @@ The changes below were measured together, except the election. None has been mea
 ## The parts
 
 - **The election.** Ratis's follower sleeps a whole timeout before it looks, so a silence may take two to notice. And if the follower that
-  stands first is behind, it waits out a third for the lost leader's vote. Now `Vigil` watches the silence itself, asks the other follower,
+  stands first is behind, it waits out a third for the lost leader's vote. Now `ElectionTimer` watches the silence itself, asks the other follower,
   and has Ratis stand at once. Thirty failovers of `StorageBenchmark`: median 968 and worst 1,540 ms before, **672 and 684** after. The price: a leader that
   stalls for 0.7 s is now always replaced, where it used to have an even chance. A shorter timeout in Ratis was not tried, since a leader steps down by the same one.
 - **Replaying the journal.** A successor works through all events since the last checkpoint, which could be 30 s old. So the cost depends on

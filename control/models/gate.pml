@@ -1,5 +1,5 @@
 /*
- * When a replica that starts may go on without hearing from one of the other two: Gate and Keeper.
+ * When a replica that starts may go on without hearing from one of the other two: RecoveryBarrier and ReplicaSupervisor.
  *
  * Replica 0 leads, and commits an entry once one follower has it too. Replica 1 restarts, and may
  * come back with an old disk. Replica 0 then dies. The other two go on from the longer of their logs,

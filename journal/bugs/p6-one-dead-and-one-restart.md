@@ -6,7 +6,7 @@ Found by the review of `79f4c43`.
 
 **How it shows.** With one of three replicas dead, a second that restarts waits at [the gate](../mechanisms/storage.md#the-gate), and the group takes nothing until an operator acts.
 
-**Why it stays.** Suppose that A and B saved an entry which C lacks, A died, and B came back with an older disk. Neither B nor C can tell that from a history in which the entry was never written. If they went on, an acknowledged event would be lost. `GateTest.withoutTheGateItIsLost` shows exactly that. So while a disk may be rolled back unseen, B must in general hear from A, or from an operator.
+**Why it stays.** Suppose that A and B saved an entry which C lacks, A died, and B came back with an older disk. Neither B nor C can tell that from a history in which the entry was never written. If they went on, an acknowledged event would be lost. `RecoveryBarrierTest.withoutTheGateItIsLost` shows exactly that. So while a disk may be rolled back unseen, B must in general hear from A, or from an operator.
 
 **Tried again, with the control log.** It is an authority outside each group, but it hears how far a group is only once a second. `gate.pml` lets it vouch for B's disk by that count, and finds the loss in 32 states:
 the entries since are the ones at stake. To tell it of each commit first would put a second commit, between sites, before every acknowledgement.
@@ -16,4 +16,4 @@ logged too, inside Ratis's own counting. And the control log shares its processe
 
 **What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 
-**Tests.** `GateTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` is expected to fail. `HaltedGroupTest` checks what is said.
+**Tests.** `RecoveryBarrierTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` is expected to fail. `HaltedGroupTest` checks what is said.

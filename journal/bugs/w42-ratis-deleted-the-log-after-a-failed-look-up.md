@@ -11,7 +11,7 @@ the replica takes no requests and starts again, and the files are put back first
 
 This brought out [W43](w43-a-folder-that-mixed-two-copies.md).
 
-**Tests.** `KeeperTest`. Its case of the term passes without the fix too: there the file is really gone, and the next start mends it. `SalvageTest` and `GoldenDiskTest` find the same bytes under the closed file's name.
+**Tests.** `ReplicaSupervisorTest`. Its case of the term passes without the fix too: there the file is really gone, and the next start mends it. `SalvageTest` and `GoldenDiskTest` find the same bytes under the closed file's name.
 `PartitionTest.theLogIsPurgedAndAnEmptyOrOldReplicaGetsTheWholeArchive` failed with this fix, and was wrong: it looked for a closed file, and so took a log that was still open for purged. It now looks for both, and has the log really purged.
 
 **Cost.** Two more syncs of a directory at each start, and a new file of the log. Without hard links, the files that Ratis has are copied. No format changes.

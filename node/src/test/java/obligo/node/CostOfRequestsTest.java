@@ -11,9 +11,9 @@ import obligo.engine.explain.Lookup;
 import obligo.node.deployment.Settings;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
-import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
+import obligo.node.report.StatusCollector;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,9 +48,10 @@ class CostOfRequestsTest {
 
   @Test
   void aProcessThatIsNamedManyTimesIsAskedOnce() {
-    String path = "/v1/processes?names=" + String.join(",", Collections.nCopies(Muster.SQUAD, "b"));
+    String path =
+        "/v1/processes?names=" + String.join(",", Collections.nCopies(StatusCollector.SQUAD, "b"));
 
-    var squad = ReportJson.read(cluster.get("a", path).body(), Muster.Squad.class);
+    var squad = ReportJson.read(cluster.get("a", path).body(), StatusCollector.Squad.class);
 
     assertThat(squad.reports()).extracting(ProcessReport::name).doesNotHaveDuplicates();
   }

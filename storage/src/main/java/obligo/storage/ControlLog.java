@@ -22,6 +22,6 @@ public interface ControlLog {
 
   ReplicaStatus status();
 
-  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  /** If the barrier holds its group up: who waits for whom, and what an operator can do. */
   Optional<String> whyHalted();
 }

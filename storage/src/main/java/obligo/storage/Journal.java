@@ -55,7 +55,7 @@ public interface Journal {
 
   /**
    * Whether a witness outside the group has shown, since this replica started, that the group lacks
-   * no epochs but those whose loss is accepted. The gate keeps that true from then on.
+   * no epochs but those whose loss is accepted. The barrier keeps that true from then on.
    */
   boolean isChecked();
 
@@ -68,6 +68,6 @@ public interface Journal {
 
   ReplicaStatus status();
 
-  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  /** If the barrier holds its group up: who waits for whom, and what an operator can do. */
   Optional<String> whyHalted();
 }

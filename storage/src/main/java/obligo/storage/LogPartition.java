@@ -86,6 +86,6 @@ public interface LogPartition {
 
   ReplicaStatus status();
 
-  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  /** If the barrier holds its group up: who waits for whom, and what an operator can do. */
   Optional<String> whyHalted();
 }

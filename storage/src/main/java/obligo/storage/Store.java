@@ -31,11 +31,11 @@ import obligo.storage.journal.Frontier;
 import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
 import obligo.storage.partition.ReplicatedPartition;
-import obligo.storage.raft.Gate;
 import obligo.storage.raft.LeadersPin;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
+import obligo.storage.raft.RecoveryBarrier;
 import obligo.storage.raft.Replica;
 import obligo.verdicts.VerdictStateMachine;
 
@@ -46,7 +46,7 @@ public final class Store implements AutoCloseable {
 
   private final Settings settings;
   private final Transport transport;
-  private final Function<List<Integer>, Gate> gates;
+  private final Function<List<Integer>, RecoveryBarrier> barriers;
   private final FileChannel lock;
   private final DiskProbe probe;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
@@ -55,18 +55,18 @@ public final class Store implements AutoCloseable {
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
-    this(settings, transport, Gate::new, () -> {});
+    this(settings, transport, RecoveryBarrier::new, () -> {});
   }
 
-  /** For tests, which show what is lost without gates, and slow the probe's syncs down. */
+  /** For tests, which show what is lost without barriers, and slow the probe's syncs down. */
   Store(
       Settings settings,
       Transport transport,
-      Function<List<Integer>, Gate> gates,
+      Function<List<Integer>, RecoveryBarrier> barriers,
       Runnable inProbe) {
     this.settings = settings;
     this.transport = transport;
-    this.gates = gates;
+    this.barriers = barriers;
     this.lock = lock(settings.directory());
     this.probe =
         new DiskProbe(
@@ -152,11 +152,12 @@ public final class Store implements AutoCloseable {
     }
     T machines = front.apply(replica);
     replica
-        .keeper()
+        .supervisor()
         .start(
-            (snapshot, gate) ->
-                new Member(settings, peers, replica.disk(), gate, snapshot, machines, leadership),
-            () -> gates.apply(peers.others()),
+            (snapshot, barrier) ->
+                new Member(
+                    settings, peers, replica.disk(), barrier, snapshot, machines, leadership),
+            () -> barriers.apply(peers.others()),
             unreadable::complete);
     return machines;
   }
@@ -222,14 +223,14 @@ public final class Store implements AutoCloseable {
 
   /**
    * The operator's word that a process is gone for good with its disk. Replicas that wait at the
-   * gate for it stop waiting. This is the way out when one member is dead and a second has
+   * barrier for it stop waiting. This is the way out when one member is dead and a second has
    * restarted; it can lose what was saved if that second one came back with an old disk.
    */
   public void giveUpOn(String process) {
     for (Replica replica : replicas.values()) {
       int seat = replica.peers().group().seats().indexOf(process);
       if (seat >= 0) {
-        replica.keeper().giveUpOn(seat);
+        replica.supervisor().giveUpOn(seat);
       }
     }
   }
@@ -237,7 +238,7 @@ public final class Store implements AutoCloseable {
   @Override
   public void close() {
     probe.close();
-    replicas.values().forEach(replica -> replica.keeper().stop());
+    replicas.values().forEach(replica -> replica.supervisor().stop());
     replicas.values().forEach(Replica::close);
     journals.values().forEach(journal -> journal.rows().close());
     try {

@@ -20,8 +20,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import obligo.storage.raft.Gate;
 import obligo.storage.raft.Peers;
+import obligo.storage.raft.RecoveryBarrier;
 import org.apache.ratis.util.FileUtils;
 
 /** The stores of one group in one JVM, joined by a transport that can be cut. */
@@ -46,7 +46,7 @@ final class Cluster<R> implements AutoCloseable {
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
-  Function<List<Integer>, Gate> gates = Gate::new;
+  Function<List<Integer>, RecoveryBarrier> barriers = RecoveryBarrier::new;
 
   private final Path root;
   private final Group group;
@@ -95,7 +95,7 @@ final class Cluster<R> implements AutoCloseable {
         new Store(
             tuning.apply(settings),
             (to, _, request) -> call(seat, to, request),
-            gates,
+            barriers,
             () -> LockSupport.parkNanos(slowDisks.contains(seat) ? 150_000_000 : 0));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =

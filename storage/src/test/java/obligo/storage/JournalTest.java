@@ -31,9 +31,9 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
-import obligo.storage.raft.Gate;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.RatisClose;
+import obligo.storage.raft.RecoveryBarrier;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -374,10 +374,10 @@ class JournalTest {
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 2));
       cluster.killAll();
       AtomicInteger starts = new AtomicInteger();
-      cluster.gates =
+      cluster.barriers =
           others -> {
             starts.incrementAndGet();
-            return new Gate(others);
+            return new RecoveryBarrier(others);
           };
       cluster.start(slow);
       await("it waits", () -> cluster.at(slow).status().phase() == ReplicaStatus.Phase.AT_GATE);

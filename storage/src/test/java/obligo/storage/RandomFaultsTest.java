@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import obligo.storage.raft.Gate;
+import obligo.storage.raft.RecoveryBarrier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,7 +106,7 @@ class RandomFaultsTest {
 
   private void run(Cluster<?> cluster, IntConsumer step, IntConsumer awaitWhole) throws Exception {
     if (!Boolean.parseBoolean(System.getProperty("gate", "true"))) {
-      cluster.gates = _ -> new Gate(List.of());
+      cluster.barriers = _ -> new RecoveryBarrier(List.of());
     }
     cluster.startAll();
     AtomicBoolean done = new AtomicBoolean();

@@ -69,7 +69,7 @@ final class AotCache {
       System.err.println("making a start-up cache, once for this build");
       var options = List.of("-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft);
       Process training =
-          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class, deploymentFile.toString()))
+          new ProcessBuilder(JavaCommand.java(options, JitWarmup.class, deploymentFile.toString()))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
@@ -81,7 +81,7 @@ final class AotCache {
         training.destroyForcibly();
       }
       try (var lines = Files.lines(log)) {
-        lines.filter(line -> line.startsWith(Rehearsal.GOING_ON)).forEach(System.err::println);
+        lines.filter(line -> line.startsWith(JitWarmup.GOING_ON)).forEach(System.err::println);
       }
       Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     }

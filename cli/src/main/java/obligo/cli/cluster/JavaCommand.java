@@ -106,7 +106,7 @@ public final class JavaCommand {
         options.add("-XX:TieredStopAtLevel=1");
       }
     }
-    Class<?> main = rehearses ? Rehearsal.class : Main.class;
+    Class<?> main = rehearses ? JitWarmup.class : Main.class;
     List<String> java = java(options, main, deploymentFile.toString(), process.name());
     boolean yields = !process.busy() && onMachine.stream().anyMatch(ProcessSpec::busy);
     return yields && expectsLoad

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     footer = {"", "Example:", "  ./obligo status --data /tmp/obligo"})
 public final class StatusCommand implements Subcommand {
   /**
-   * The answer waits for every process that is silent, and in a large cluster for a deputy first.
+   * The answer waits for every process that is silent, and in a large cluster for a proxy first.
    */
   private static final Duration SILENCE = Duration.ofSeconds(6);
 

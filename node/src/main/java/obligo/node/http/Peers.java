@@ -20,9 +20,9 @@ import obligo.formats.VerdictFrame;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
-import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
+import obligo.node.report.StatusCollector;
 import obligo.node.security.Identity;
 import obligo.node.security.Keyring;
 import obligo.node.subscription.Halted;
@@ -83,12 +83,13 @@ final class Peers {
         .filter(report -> report.name().equals(process));
   }
 
-  /** The reports that a deputy can get of these processes. */
-  Optional<Muster.Squad> squad(String deputy, List<String> members, Depth depth, String token) {
+  /** The reports that a proxy can get of these processes. */
+  Optional<StatusCollector.Squad> squad(
+      String proxy, List<String> members, Depth depth, String token) {
     String path =
         "/v1/processes?glance=%s&names=%s"
             .formatted(depth == Depth.GLANCE, URLEncoder.encode(String.join(",", members), UTF_8));
-    return ask(deputy, path, token, Muster.Squad.class, 2 * Muster.DEPUTY_MS);
+    return ask(proxy, path, token, StatusCollector.Squad.class, 2 * StatusCollector.PROXY_MS);
   }
 
   /** What a process knows by itself, or nothing if it does not answer in time. */

@@ -14,9 +14,9 @@ import obligo.node.host.Host;
 import obligo.node.report.Census;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.MissingVerdicts;
-import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
+import obligo.node.report.StatusCollector;
 import obligo.node.report.Turns;
 
 /** What an operator asks about this process and its cluster. */
@@ -63,15 +63,15 @@ final class Status {
   void squad(Request request) throws IOException {
     Map<String, String> asked = request.parameters();
     List<String> names = List.of(asked.getOrDefault("names", "").split(",", -1));
-    if (names.size() > Muster.SQUAD) {
-      throw Problem.badRequest("name at most " + Muster.SQUAD + " processes");
+    if (names.size() > StatusCollector.SQUAD) {
+      throw Problem.badRequest("name at most " + StatusCollector.SQUAD + " processes");
     }
     List<String> members = names.stream().distinct().toList();
     members.forEach(directory::url);
     request.memory().reserve(members.size() * BYTES_TO_ASK);
     Depth depth = "true".equals(asked.get("glance")) ? Depth.GLANCE : Depth.PROOF;
-    Muster deputy = muster(depth, request.token(), Muster.DEPUTY_MS);
-    request.json(ReportJson.write(deputy.asDeputy(members)));
+    StatusCollector proxy = collector(depth, request.token(), StatusCollector.PROXY_MS);
+    request.json(ReportJson.write(proxy.asProxy(members)));
   }
 
   void cluster(Request request) throws IOException {
@@ -134,13 +134,13 @@ final class Status {
   }
 
   List<ProcessReport> reports(Deployment deployment, Depth depth, String token) {
-    return muster(depth, token, Long.MAX_VALUE).of(deployment.processes());
+    return collector(depth, token, Long.MAX_VALUE).of(deployment.processes());
   }
 
   /** A process whose turn has not come within {@code patienceMs} is not asked. */
-  private Muster muster(Depth depth, String token, long patienceMs) {
-    return new Muster(
-        new Muster.Caller() {
+  private StatusCollector collector(Depth depth, String token, long patienceMs) {
+    return new StatusCollector(
+        new StatusCollector.Caller() {
           @Override
           public Optional<ProcessReport> report(String process) {
             return process.equals(host.name())
@@ -149,8 +149,8 @@ final class Status {
           }
 
           @Override
-          public Optional<Muster.Squad> squad(String deputy, List<String> members) {
-            return peers.squad(deputy, members, depth, token);
+          public Optional<StatusCollector.Squad> squad(String proxy, List<String> members) {
+            return peers.squad(proxy, members, depth, token);
           }
         });
   }

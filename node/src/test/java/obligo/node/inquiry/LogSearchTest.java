@@ -25,7 +25,7 @@ import obligo.node.Await;
 import obligo.storage.LogPartition;
 import obligo.storage.VerdictProbe;
 import obligo.storage.disk.Archive;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -57,7 +57,7 @@ class LogSearchTest implements Archive.Repairs {
 
   @BeforeEach
   void fill(@TempDir Path root) throws IOException {
-    var disk = new Disk(root, RaftGroupId.emptyGroupId());
+    var disk = new ReplicaFolder(root, RaftGroupId.emptyGroupId());
     archive = new Archive(disk, disk.recover().catalog(), 8, this);
     for (long epoch = 0; epoch < EPOCHS; epoch++) {
       var block = new VerdictBlock.Builder();

@@ -48,9 +48,9 @@ public final class ReplicatedControlLog implements ControlLog, Machine.Factory {
 
   private CompletableFuture<ControlState> submit(long term, byte[] command) {
     return replica
-        .tenure()
-        .filter(tenure -> tenure.term() == term)
-        .map(tenure -> tenure.submit(command).thenApply(_ -> state))
+        .leaderTerm()
+        .filter(leaderTerm -> leaderTerm.term() == term)
+        .map(leaderTerm -> leaderTerm.submit(command).thenApply(_ -> state))
         .orElseGet(
             () -> CompletableFuture.failedFuture(new IOException("term " + term + " is over")));
   }

@@ -93,7 +93,7 @@ public final class Archive implements AutoCloseable {
   /** Whole blocks that lie together in one chunk. */
   private record Run(long chunk, long first, long offset, int bytes) {}
 
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Repairs repairs;
   private final int filesInList;
   private final SequencedMap<ArchiveFile, Index> indexes = new LinkedHashMap<>();
@@ -105,7 +105,8 @@ public final class Archive implements AutoCloseable {
   private OutputStream out;
 
   /** All replicas must put as many files in each of the catalog's lists. */
-  public Archive(Disk disk, Catalog sealed, int filesInList, Repairs repairs) throws IOException {
+  public Archive(ReplicaFolder disk, Catalog sealed, int filesInList, Repairs repairs)
+      throws IOException {
     this.disk = disk;
     this.repairs = repairs;
     this.filesInList = filesInList;

@@ -26,7 +26,7 @@ import obligo.formats.Format;
  */
 public record ArchiveFile(int level, Boundary start, long end, long bytes, long checksum) {
   /** Writes a list of files that follow on from each other. It is not synced. */
-  static ArchiveFile list(List<ArchiveFile> files, Disk disk) throws IOException {
+  static ArchiveFile list(List<ArchiveFile> files, ReplicaFolder disk) throws IOException {
     ByteWriter out = new ByteWriter();
     Format.SNAPSHOT.writeHeader(out);
     writeAll(files, out);

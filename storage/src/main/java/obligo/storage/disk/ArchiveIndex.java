@@ -33,7 +33,7 @@ final class ArchiveIndex implements AutoCloseable {
     List<StoredBlock> read(long from) throws IOException;
   }
 
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Blocks blocks;
   private final Set<ArchiveFile> waiting = ConcurrentHashMap.newKeySet();
   private final ThreadPoolExecutor thread =
@@ -47,7 +47,7 @@ final class ArchiveIndex implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private volatile Catalog catalog = Catalog.EMPTY;
 
-  ArchiveIndex(Disk disk, Blocks blocks) {
+  ArchiveIndex(ReplicaFolder disk, Blocks blocks) {
     this.disk = disk;
     this.blocks = blocks;
   }

@@ -12,13 +12,17 @@ final class ArchiveSearch {
   private static final int MOST_SUMMARIES = 4096;
 
   private final Catalog catalog;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Archive.Repairs repairs;
   private final Predicate<ArchiveFile> mayHold;
   private int summariesRead;
 
   ArchiveSearch(
-      Catalog catalog, Disk disk, Archive.Repairs repairs, ArchiveIndex index, VerdictProbe probe) {
+      Catalog catalog,
+      ReplicaFolder disk,
+      Archive.Repairs repairs,
+      ArchiveIndex index,
+      VerdictProbe probe) {
     this.catalog = catalog;
     this.disk = disk;
     this.repairs = repairs;

@@ -50,7 +50,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
   }
 
   /** With one more chunk, which ends at that position. It may write lists. */
-  Catalog with(ArchiveFile chunk, LogPosition after, int filesInList, Disk disk)
+  Catalog with(ArchiveFile chunk, LogPosition after, int filesInList, ReplicaFolder disk)
       throws IOException {
     List<ArchiveFile> files = new ArrayList<>(roots);
     files.add(chunk);
@@ -66,7 +66,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
   }
 
   /** Without the chunks that are not needed to keep so much. The newest always stays. */
-  Catalog keeping(long bytes, Disk disk, Archive.Repairs repairs) {
+  Catalog keeping(long bytes, ReplicaFolder disk, Archive.Repairs repairs) {
     long offset = end.offset() - bytes;
     if (offset <= first.offset()) {
       return this;
@@ -88,7 +88,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
    * The bytes from the oldest chunk on that was written to after a time. A copy that was fetched
    * counts from then, so none is ever taken for older than it is.
    */
-  long bytesAfter(Instant time, Disk disk) {
+  long bytesAfter(Instant time, ReplicaFolder disk) {
     long verdict = first.count();
     long offset = first.offset();
     try {
@@ -110,16 +110,16 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
   }
 
   /** The chunk of a verdict that {@linkplain #keeps is kept}, or the list above it that is lost. */
-  ArchiveFile chunkWith(long verdict, Disk disk) throws IOException {
+  ArchiveFile chunkWith(long verdict, ReplicaFolder disk) throws IOException {
     return fileWith(verdict, 0, disk);
   }
 
-  LogPosition positionAfter(ArchiveFile file, Disk disk) throws IOException {
+  LogPosition positionAfter(ArchiveFile file, ReplicaFolder disk) throws IOException {
     return (keeps(file.end()) ? chunkWith(file.end(), disk).start() : end).position();
   }
 
   /** The file with a verdict that is kept: the one of that level, or else the highest there is. */
-  private ArchiveFile fileWith(long verdict, int level, Disk disk) throws IOException {
+  private ArchiveFile fileWith(long verdict, int level, ReplicaFolder disk) throws IOException {
     ArchiveFile file = lastFrom(roots, Boundary::count, verdict);
     while (file.level() > level && !disk.isLost(file)) {
       file = lastFrom(disk.filesListedIn(file), Boundary::count, verdict);
@@ -131,7 +131,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
    * Where the chunk begins that holds a verdict, or would, or else the oldest. It may give an
    * earlier one if a list cannot be read.
    */
-  LogPosition boundaryBefore(long verdict, Disk disk) {
+  LogPosition boundaryBefore(long verdict, ReplicaFolder disk) {
     if (!keeps(verdict)) {
       return (verdict < first.count() ? first : end).position();
     }
@@ -146,7 +146,7 @@ public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
   }
 
   /** Whether this has a file of another catalog, with all that the other keeps beneath it. */
-  public boolean includes(ArchiveFile file, Catalog other, Disk disk) {
+  public boolean includes(ArchiveFile file, Catalog other, ReplicaFolder disk) {
     long oldest = Math.max(file.first(), other.first.count());
     try {
       return keeps(oldest) && fileWith(oldest, file.level(), disk).equals(file);

@@ -16,17 +16,18 @@ import obligo.verdicts.shelf.ShelfFile;
  * Nothing may save a snapshot or purge the log meanwhile. If something does, this throws.
  */
 public final class DiskImage {
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Path pins;
   private final List<PinnedFile> files = new ArrayList<>();
 
-  private DiskImage(Disk disk, Path pins) {
+  private DiskImage(ReplicaFolder disk, Path pins) {
     this.disk = disk;
     this.pins = pins;
   }
 
   /** The links lie under {@code pins} as the files do under the process's data folder. */
-  public static List<PinnedFile> pin(Disk disk, long lastEntry, Path pins) throws IOException {
+  public static List<PinnedFile> pin(ReplicaFolder disk, long lastEntry, Path pins)
+      throws IOException {
     var image = new DiskImage(disk, pins);
     Snapshot snapshot = image.pinSnapshot();
     if (snapshot.last().getIndex() > lastEntry) {

@@ -39,13 +39,18 @@ final class Salvage {
   private final Path directory;
   private final Path sealed;
   private final TermIndex snapshot;
-  private final Disk.Damaged damaged;
+  private final ReplicaFolder.Damaged damaged;
   private final FileSyncs syncs;
   private long next;
   private long term;
   private int intactBytes;
 
-  Salvage(Path directory, Path sealed, TermIndex snapshot, Disk.Damaged damaged, FileSyncs syncs) {
+  Salvage(
+      Path directory,
+      Path sealed,
+      TermIndex snapshot,
+      ReplicaFolder.Damaged damaged,
+      FileSyncs syncs) {
     this.directory = directory;
     this.sealed = sealed;
     this.snapshot = snapshot;
@@ -56,7 +61,7 @@ final class Salvage {
 
   /** The log's files, oldest first. */
   static List<Path> segments(Path directory) throws IOException {
-    return Disk.list(directory).stream()
+    return ReplicaFolder.list(directory).stream()
         .filter(file -> SEGMENT.matcher(file.getFileName().toString()).matches())
         .sorted(Comparator.comparingLong(Salvage::firstIn))
         .toList();
@@ -274,7 +279,7 @@ final class Salvage {
     }
   }
 
-  /** A lost vote does no harm, since the gate allows none in a term that has seen one. */
+  /** A lost vote does no harm, since the barrier allows none in a term that has seen one. */
   private long mendTerm(Path file) throws IOException {
     Properties saved = new Properties();
     try (InputStream in = Files.newInputStream(file)) {

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of a partition's shelves in one replica's directory. The state machine writes them, and
- * the keeper syncs and deletes them as it saves snapshots. The folder is made for the first one.
+ * the supervisor syncs and deletes them as it saves snapshots. The folder is made for the first
+ * one.
  */
 public final class ShelfFolder {
   private static final Logger LOG = LoggerFactory.getLogger(ShelfFolder.class);
@@ -52,7 +53,7 @@ public final class ShelfFolder {
   /** Puts a fetched file in its place, durably. */
   public void adopt(ShelfFile file) throws IOException {
     create();
-    Disk.adopt(incomingPathOf(file), pathOf(file));
+    ReplicaFolder.adopt(incomingPathOf(file), pathOf(file));
     syncNames();
   }
 
@@ -64,7 +65,7 @@ public final class ShelfFolder {
   void adoptAll(ShelfManifest fetched, ShelfManifest saved) throws IOException {
     for (ShelfFile file : fetched.filesNotIn(saved)) {
       create();
-      Disk.adopt(incomingPathOf(file), pathOf(file));
+      ReplicaFolder.adopt(incomingPathOf(file), pathOf(file));
     }
   }
 
@@ -102,7 +103,7 @@ public final class ShelfFolder {
     for (ShelfManifest manifest : needed) {
       manifest.files().forEach(file -> kept.add(nameOf(file)));
     }
-    Disk.deleteFrom(
+    ReplicaFolder.deleteFrom(
         folder,
         path -> {
           Matcher name = NAME.matcher(path.getFileName().toString());

@@ -12,10 +12,10 @@ import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
-import obligo.storage.raft.Tenure;
+import obligo.storage.raft.LeaderTerm;
 
 /**
- * Writes a journal for one tenure, on the replica's writer thread. It judges a request against all
+ * Writes a journal for one term, on the replica's writer thread. It judges a request against all
  * that it has submitted, saved yet or not: an answer leaves only once all that is saved.
  */
 final class JournalWriter {
@@ -27,23 +27,23 @@ final class JournalWriter {
           + " journals have grown because a ledger is silent, end its epochs as a gap, or close its"
           + " node. Batches without events are still saved";
 
-  private final Tenure tenure;
+  private final LeaderTerm leaderTerm;
   private final JournalMachine machine;
   private final BatchBytes codec;
   private final Quota quota;
   private Frontier submitted;
   private CompletableFuture<?> lastBatches = CompletableFuture.completedFuture(null);
 
-  JournalWriter(Tenure tenure, JournalMachine machine, BatchBytes codec, Quota quota) {
+  JournalWriter(LeaderTerm leaderTerm, JournalMachine machine, BatchBytes codec, Quota quota) {
     this.quota = quota;
-    this.tenure = tenure;
+    this.leaderTerm = leaderTerm;
     this.machine = machine;
     this.codec = codec;
     this.submitted = machine.frontier();
   }
 
-  Tenure tenure() {
-    return tenure;
+  LeaderTerm leaderTerm() {
+    return leaderTerm;
   }
 
   CompletableFuture<Outcome> append(
@@ -79,15 +79,15 @@ final class JournalWriter {
       return confirmed(overLimit.get());
     }
     submitted = admission.frontier();
-    machine.expect(tenure.term(), fresh);
-    lastBatches = tenure.submit(command);
+    machine.expect(leaderTerm.term(), fresh);
+    lastBatches = leaderTerm.submit(command);
     Outcome saved = new Outcome.Saved(submitted.next());
     return lastBatches.thenApply(_ -> saved);
   }
 
   /** A leader that has been deposed, and does not know it yet, must not give this answer. */
   private CompletableFuture<Outcome> confirmed(Outcome outcome) {
-    return tenure.confirm().thenCombine(lastBatches, (_, _) -> outcome);
+    return leaderTerm.confirm().thenCombine(lastBatches, (_, _) -> outcome);
   }
 
   private static void requireWanted(BooleanSupplier isAbandoned) throws IOException {

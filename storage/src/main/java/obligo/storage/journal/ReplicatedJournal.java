@@ -29,10 +29,10 @@ import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
+import obligo.storage.raft.LeaderTerm;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
-import obligo.storage.raft.Tenure;
 import obligo.storage.state.StoreReplica;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,8 +111,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
   @Override
   public CompletableFuture<Outcome> append(List<Batch> batches) {
-    Optional<Tenure> tenure = replica.tenure();
-    if (tenure.isEmpty()) {
+    Optional<LeaderTerm> leaderTerm = replica.leaderTerm();
+    if (leaderTerm.isEmpty()) {
       return CompletableFuture.completedFuture(notLeading());
     }
     long weight =
@@ -125,7 +125,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     }
     var answer = new CompletableFuture<Outcome>();
     var _ =
-        CompletableFuture.completedFuture(tenure.get())
+        CompletableFuture.completedFuture(leaderTerm.get())
             .thenComposeAsync(held -> write(held, batches, answer::isDone), replica.writer())
             .exceptionally(ReplicatedJournal::unavailable)
             .whenComplete((_, _) -> waitingEvents.addAndGet(-weight))
@@ -145,22 +145,22 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   private CompletableFuture<Outcome> write(
-      Tenure tenure, List<Batch> batches, BooleanSupplier isAbandoned) {
-    if (writer == null || writer.tenure() != tenure) {
-      // If the machine is no longer this tenure's, the tenure is over and confirms nothing.
-      writer = new JournalWriter(tenure, machine, codec, quotas.get());
+      LeaderTerm leaderTerm, List<Batch> batches, BooleanSupplier isAbandoned) {
+    if (writer == null || writer.leaderTerm() != leaderTerm) {
+      // If the machine is no longer this term's, the term is over and confirms nothing.
+      writer = new JournalWriter(leaderTerm, machine, codec, quotas.get());
     }
     try {
-      return writer.append(batches, releasedIn(tenure), replica.isMajorityRoomy(), isAbandoned);
+      return writer.append(batches, releasedIn(leaderTerm), replica.isMajorityRoomy(), isAbandoned);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   /** Every command repeats it, so that it outlasts the commands that are purged. */
-  private long releasedIn(Tenure tenure) {
+  private long releasedIn(LeaderTerm leaderTerm) {
     Release latest = release;
-    return Math.max(machine.released(), latest.term == tenure.term() ? latest.epoch : 0);
+    return Math.max(machine.released(), latest.term == leaderTerm.term() ? latest.epoch : 0);
   }
 
   private Outcome notLeading() {
@@ -184,7 +184,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   @Override
   public SavedEpochs epochs(Executor monitorThread, Runnable whenMore) {
     this.whenMore = whenMore;
-    return new View(replica.tenure(), machine, monitorThread);
+    return new View(replica.leaderTerm(), machine, monitorThread);
   }
 
   @Override
@@ -195,8 +195,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   @Override
   public Optional<SourceJournal> forSource() {
     return replica
-        .tenure()
-        .map(tenure -> new SourceWriter(replica, tenure, machine, codec, () -> releasedIn(tenure)));
+        .leaderTerm()
+        .map(
+            leaderTerm ->
+                new SourceWriter(
+                    replica, leaderTerm, machine, codec, () -> releasedIn(leaderTerm)));
   }
 
   @Override
@@ -221,14 +224,14 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
   private CompletableFuture<Boolean> save(LongFunction<byte[]> command) {
     return replica
-        .tenure()
+        .leaderTerm()
         .map(
-            tenure ->
+            leaderTerm ->
                 replica
                     .hold()
                     .passage()
-                    .thenApplyAsync(_ -> command.apply(releasedIn(tenure)), replica.writer())
-                    .thenCompose(tenure::submit)
+                    .thenApplyAsync(_ -> command.apply(releasedIn(leaderTerm)), replica.writer())
+                    .thenCompose(leaderTerm::submit)
                     .handle((_, failure) -> failure == null)
                     .completeOnTimeout(false, ANSWER_WITHIN_S, TimeUnit.SECONDS))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
@@ -274,17 +277,17 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     return replica.whyHalted();
   }
 
-  /** The journal as one tenure's monitor sees it. */
+  /** The journal as one term's monitor sees it. */
   private final class View implements SavedEpochs {
-    private final Optional<Tenure> tenure;
+    private final Optional<LeaderTerm> leaderTerm;
     private final JournalMachine saved;
     private final Executor monitorThread;
     private final AtomicInteger waitingCheckpoints = new AtomicInteger();
     private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> lastRelease = CompletableFuture.completedFuture(null);
 
-    View(Optional<Tenure> tenure, JournalMachine saved, Executor monitorThread) {
-      this.tenure = tenure;
+    View(Optional<LeaderTerm> leaderTerm, JournalMachine saved, Executor monitorThread) {
+      this.leaderTerm = leaderTerm;
       this.saved = saved;
       this.monitorThread = monitorThread;
     }
@@ -296,7 +299,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
     @Override
     public long released() {
-      return Math.max(saved.released(), tenure.map(ReplicatedJournal.this::releasedIn).orElse(0L));
+      return Math.max(
+          saved.released(), leaderTerm.map(ReplicatedJournal.this::releasedIn).orElse(0L));
     }
 
     @Override
@@ -374,7 +378,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
     @Override
     public synchronized void releaseBefore(long epoch) {
-      if (tenure.filter(held -> !held.isOver()).isEmpty()) {
+      if (leaderTerm.filter(held -> !held.isOver()).isEmpty()) {
         return;
       }
       if (replica.hold().isOn()) {
@@ -382,7 +386,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         return;
       }
       boolean further = released() < epoch;
-      release = new Release(tenure.orElseThrow().term(), Math.max(epoch, released()));
+      release = new Release(leaderTerm.orElseThrow().term(), Math.max(epoch, released()));
       // With a full disk no batch will come to carry the release, and only that can make room.
       if (further && !replica.isMajorityRoomy() && lastRelease.isDone()) {
         lastRelease = submitAfter(lastRelease, () -> JournalCommand.release(released()));
@@ -393,7 +397,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         CompletableFuture<?> earlier, Supplier<byte[]> command) {
       return earlier
           .thenCompose(_ -> replica.hold().passage())
-          .thenComposeAsync(_ -> tenure.orElseThrow().submit(command.get()), replica.writer());
+          .thenComposeAsync(_ -> leaderTerm.orElseThrow().submit(command.get()), replica.writer());
     }
   }
 }

@@ -15,8 +15,8 @@ import obligo.engine.store.StoreClosed;
 import obligo.model.BadInput;
 import obligo.storage.JournalStore;
 import obligo.storage.disk.Pieces;
+import obligo.storage.raft.LeaderTerm;
 import obligo.storage.raft.Replica;
-import obligo.storage.raft.Tenure;
 import obligo.storage.state.CommitId;
 import obligo.storage.state.CommitLog;
 import obligo.storage.state.CommitPart;
@@ -35,7 +35,7 @@ final class ReplicatedStore implements JournalStore {
   private final Replica replica;
   private final StoreReplica rows;
   private final Supplier<CommitLog> commits;
-  private final ToLongFunction<Tenure> released;
+  private final ToLongFunction<LeaderTerm> released;
   private volatile CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
   private volatile boolean isLossAccepted;
 
@@ -43,7 +43,7 @@ final class ReplicatedStore implements JournalStore {
       Replica replica,
       StoreReplica rows,
       Supplier<CommitLog> commits,
-      ToLongFunction<Tenure> released) {
+      ToLongFunction<LeaderTerm> released) {
     this.replica = replica;
     this.rows = rows;
     this.commits = commits;
@@ -52,7 +52,7 @@ final class ReplicatedStore implements JournalStore {
 
   @Override
   public StateStore open(Executor monitorThread) {
-    Tenure tenure = replica.tenure().orElseThrow(StoreClosed::new);
+    LeaderTerm leaderTerm = replica.leaderTerm().orElseThrow(StoreClosed::new);
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
     while (System.nanoTime() - untilNanos < 0) {
       // An earlier monitor of this term may have left a commit on its way.
@@ -62,15 +62,15 @@ final class ReplicatedStore implements JournalStore {
           new LeadersStore(
               rows,
               latest,
-              (id, previous, changes) -> submit(tenure, id, previous, changes),
+              (id, previous, changes) -> submit(leaderTerm, id, previous, changes),
               monitorThread);
-      if (tenure.isOver()) {
+      if (leaderTerm.isOver()) {
         throw new StoreClosed();
       } else if (isSettled && rows.admit(view, latest)) {
         isLossAccepted = false;
         return view;
       } else if (isSettled && mayBeginAfresh(latest)) {
-        var _ = submit(tenure, LeadersStore.idAfter(latest), CommitId.NONE, new Changes());
+        var _ = submit(leaderTerm, LeadersStore.idAfter(latest), CommitId.NONE, new Changes());
       }
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
     }
@@ -103,16 +103,16 @@ final class ReplicatedStore implements JournalStore {
     return replica.peers().group().seats().size() == 1;
   }
 
-  /** If this fails, the tenure is over, and the monitor will be replaced. */
+  /** If this fails, the term is over, and the monitor will be replaced. */
   private CompletableFuture<?> submit(
-      Tenure tenure, CommitId id, CommitId previous, Changes changes) {
+      LeaderTerm leaderTerm, CommitId id, CommitId previous, Changes changes) {
     lastCommit =
         CompletableFuture.supplyAsync(changes::toBytes, rows::execute)
-            .thenCompose(bytes -> submitParts(tenure, id, previous, bytes))
+            .thenCompose(bytes -> submitParts(leaderTerm, id, previous, bytes))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {
-                    tenure.end("a commit of its state store has failed: " + failure);
+                    leaderTerm.end("a commit of its state store has failed: " + failure);
                   }
                 });
     return lastCommit;
@@ -120,14 +120,16 @@ final class ReplicatedStore implements JournalStore {
 
   /** Each part waits for the one before, so that batches can pass between them. */
   private CompletableFuture<?> submitParts(
-      Tenure tenure, CommitId id, CommitId previous, byte[] bytes) {
+      LeaderTerm leaderTerm, CommitId id, CommitId previous, byte[] bytes) {
     CompletableFuture<?> sent = replica.hold().passage();
     for (int at = 0; at == 0 || at < bytes.length; at += PART_BYTES) {
       var part =
           new CommitPart(id, previous, bytes.length, at, Math.min(PART_BYTES, bytes.length - at));
       sent =
           sent.thenComposeAsync(
-              _ -> tenure.submit(JournalCommand.changes(released.applyAsLong(tenure), part, bytes)),
+              _ ->
+                  leaderTerm.submit(
+                      JournalCommand.changes(released.applyAsLong(leaderTerm), part, bytes)),
               replica.writer());
     }
     return sent;

@@ -10,25 +10,29 @@ import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.storage.SourceJournal;
+import obligo.storage.raft.LeaderTerm;
 import obligo.storage.raft.Replica;
-import obligo.storage.raft.Tenure;
 
 /**
- * Submits a source's commands on the replica's writer thread, for one tenure.
+ * Submits a source's commands on the replica's writer thread, for one term.
  *
  * @param released the monitor's latest release, which every command repeats
  */
 record SourceWriter(
-    Replica replica, Tenure tenure, JournalMachine machine, BatchBytes codec, LongSupplier released)
+    Replica replica,
+    LeaderTerm leaderTerm,
+    JournalMachine machine,
+    BatchBytes codec,
+    LongSupplier released)
     implements SourceJournal {
   @Override
   public boolean isOver() {
-    return tenure.isOver();
+    return leaderTerm.isOver();
   }
 
   @Override
   public void end(String reason) {
-    tenure.end(reason);
+    leaderTerm.end(reason);
   }
 
   @Override
@@ -74,7 +78,7 @@ record SourceWriter(
   public CompletableFuture<?> saveSeal(List<Batch> batches, long keepFromStamp, byte[] position) {
     return submit(
         () -> {
-          machine.expect(tenure.term(), batches);
+          machine.expect(leaderTerm.term(), batches);
           return JournalCommand.seal(released.getAsLong(), keepFromStamp, position, batches, codec);
         });
   }
@@ -87,9 +91,9 @@ record SourceWriter(
   /** If a command were left out, those after it would speak of what is not saved. */
   private CompletableFuture<List<byte[]>> submitNow(Supplier<byte[]> command) {
     try {
-      return tenure.submit(command.get());
+      return leaderTerm.submit(command.get());
     } catch (RuntimeException | Error e) {
-      tenure.end("a source's command could not be made: " + e);
+      leaderTerm.end("a source's command could not be made: " + e);
       throw e;
     }
   }

@@ -17,9 +17,9 @@ import obligo.storage.LogPartition;
 import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
 import obligo.storage.disk.Archive;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.OpenShelfFiles;
 import obligo.storage.disk.Pieces;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -63,7 +63,7 @@ final class PartitionMachine implements Machine {
       Settings settings,
       Snapshot snapshot,
       Clerk clerk,
-      Disk disk,
+      ReplicaFolder disk,
       Archive.Repairs repairs,
       Runnable onVerdicts)
       throws IOException {

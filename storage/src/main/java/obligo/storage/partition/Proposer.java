@@ -9,11 +9,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import obligo.formats.ByteWriter;
-import obligo.storage.raft.Tenure;
+import obligo.storage.raft.LeaderTerm;
 import obligo.verdicts.Partition;
 
 /**
- * Gathers one tenure's proposals into few entries, since each entry costs four packets and three
+ * Gathers one term's proposals into few entries, since each entry costs four packets and three
  * syncs. A proposal that finds the log quiet goes at once.
  */
 final class Proposer implements Partition {
@@ -22,7 +22,7 @@ final class Proposer implements Partition {
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 64;
 
-  private final Tenure tenure;
+  private final LeaderTerm leaderTerm;
   private final ScheduledExecutorService writer;
   private final PartitionMachine machine;
 
@@ -37,27 +37,27 @@ final class Proposer implements Partition {
   private long submittedNanos = System.nanoTime() - BETWEEN_ENTRIES.toNanos();
   private long pendingBytes;
 
-  Proposer(Tenure tenure, ScheduledExecutorService writer, PartitionMachine machine) {
+  Proposer(LeaderTerm leaderTerm, ScheduledExecutorService writer, PartitionMachine machine) {
     this.machine = machine;
     this.logged = machine.confirmedChecksum();
-    this.tenure = tenure;
+    this.leaderTerm = leaderTerm;
     this.writer = writer;
   }
 
   long term() {
-    return tenure.term();
+    return leaderTerm.term();
   }
 
   @Override
   public void propose(byte[] command, Consumer<byte[]> onReply) {
-    if (!tenure.isOver() && !gather(command, onReply)) {
-      tenure.end("too many proposals are waiting");
+    if (!leaderTerm.isOver() && !gather(command, onReply)) {
+      leaderTerm.end("too many proposals are waiting");
     }
   }
 
   private synchronized boolean gather(byte[] command, Consumer<byte[]> onReply) {
     if (pendingBytes > MAX_PENDING_BYTES || writer.isShutdown()) {
-      // No later proposal may pass this one, even before the tenure has ended.
+      // No later proposal may pass this one, even before the term has ended.
       pendingBytes = Long.MAX_VALUE / 2;
       return false;
     }
@@ -85,7 +85,8 @@ final class Proposer implements Partition {
       callbacks = new ArrayList<>();
       submittedNanos = System.nanoTime();
     }
-    var _ = tenure.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
+    var _ =
+        leaderTerm.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
     noteLogged(latest);
   }
 
@@ -101,7 +102,7 @@ final class Proposer implements Partition {
   private void confirm() {
     OutputChecksum.Mark latest = machine.checksum();
     if (!latest.equals(logged)) {
-      var _ = tenure.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
+      var _ = leaderTerm.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
       noteLogged(latest);
     }
   }
@@ -109,7 +110,7 @@ final class Proposer implements Partition {
   private void noteLogged(OutputChecksum.Mark latest) {
     if (!latest.equals(logged)) {
       logged = latest;
-      tenure.whenSavedHere(writer, () -> machine.savedHere(latest));
+      leaderTerm.whenSavedHere(writer, () -> machine.savedHere(latest));
     }
   }
 

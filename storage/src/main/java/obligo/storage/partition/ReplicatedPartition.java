@@ -19,9 +19,9 @@ import obligo.storage.StoredBlock;
 import obligo.storage.VerdictProbe;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Snapshot;
+import obligo.storage.raft.LeaderTerm;
 import obligo.storage.raft.Machine;
 import obligo.storage.raft.Replica;
-import obligo.storage.raft.Tenure;
 import obligo.verdicts.Partition;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,12 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   public Machine restore(Snapshot snapshot, Machine.Commands log) throws IOException {
     var restored =
         new PartitionMachine(
-            settings, snapshot, clerks.get(), replica.disk(), replica.keeper(), this::wakeReaders);
+            settings,
+            snapshot,
+            clerks.get(),
+            replica.disk(),
+            replica.supervisor(),
+            this::wakeReaders);
     machine = restored;
     return restored;
   }
@@ -68,11 +73,11 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   @Override
   public synchronized Partition proposer(long term) {
     if (proposer == null || proposer.term() != term) {
-      Optional<Tenure> tenure = replica.tenure().filter(held -> held.term() == term);
-      if (tenure.isEmpty()) {
+      Optional<LeaderTerm> leaderTerm = replica.leaderTerm().filter(held -> held.term() == term);
+      if (leaderTerm.isEmpty()) {
         return (_, _) -> {};
       }
-      proposer = new Proposer(tenure.get(), replica.writer(), Objects.requireNonNull(machine));
+      proposer = new Proposer(leaderTerm.get(), replica.writer(), Objects.requireNonNull(machine));
       proposer.confirmSoon();
     }
     return proposer;
@@ -86,17 +91,17 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   @Override
   public long lossCut() {
     long cut = Optional.ofNullable(machine).map(PartitionMachine::lossCut).orElse(0L);
-    return Math.max(cut, replica.keeper().lostBefore());
+    return Math.max(cut, replica.supervisor().lostBefore());
   }
 
   @Override
   public Optional<String> whyTorn() {
-    return replica.keeper().whyTorn();
+    return replica.supervisor().whyTorn();
   }
 
   @Override
   public void acceptLoss(long beforeEpoch) {
-    replica.keeper().acceptLoss(beforeEpoch);
+    replica.supervisor().acceptLoss(beforeEpoch);
   }
 
   @Override

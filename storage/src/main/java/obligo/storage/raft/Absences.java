@@ -10,8 +10,8 @@ import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 
 /**
- * Finds out whether a group has no leader because one replica waits at the {@link Gate} for another
- * that is absent. This is only for operators to read: nothing is decided by it.
+ * Finds out whether a group has no leader because one replica waits at the {@link RecoveryBarrier}
+ * for another that is absent. This is only for operators to read: nothing is decided by it.
  */
 final class Absences {
   private final Peers peers;

@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
+import obligo.storage.disk.ReplicaFolder;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -29,7 +29,7 @@ final class Applier extends BaseStateMachine {
 
   private final Member member;
   private final Machine machine;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final WholeLog log;
   private final Pieces pieces = new Pieces();
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
@@ -37,7 +37,7 @@ final class Applier extends BaseStateMachine {
   private volatile @Nullable Thread applying;
 
   /** Brings the machine from the snapshot to where Ratis's entries begin. */
-  Applier(Member member, Machine machine, Disk disk, WholeLog log) throws IOException {
+  Applier(Member member, Machine machine, ReplicaFolder disk, WholeLog log) throws IOException {
     this.member = member;
     this.machine = machine;
     this.disk = disk;
@@ -93,7 +93,7 @@ final class Applier extends BaseStateMachine {
     List<byte[]> replies = repliesTo(command);
     notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
     if (command != null) {
-      member.tenure(entry.getTerm()).ifPresent(tenure -> tenure.applied(replies));
+      member.leaderTerm(entry.getTerm()).ifPresent(leaderTerm -> leaderTerm.applied(replies));
     }
   }
 

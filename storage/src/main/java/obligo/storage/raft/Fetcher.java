@@ -13,7 +13,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.storage.disk.ArchiveFile;
 import obligo.storage.disk.Catalog;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.ShelfFolder;
 import obligo.storage.disk.Snapshot;
 import obligo.verdicts.shelf.ShelfFile;
@@ -33,11 +33,11 @@ public final class Fetcher {
   }
 
   private final Peers peers;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final BooleanSupplier closing;
   private int preferredSeat;
 
-  Fetcher(Peers peers, Disk disk, BooleanSupplier closing) {
+  Fetcher(Peers peers, ReplicaFolder disk, BooleanSupplier closing) {
     this.peers = peers;
     this.disk = disk;
     this.closing = closing;

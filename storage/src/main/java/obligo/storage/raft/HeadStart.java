@@ -10,16 +10,18 @@ import org.apache.ratis.server.protocol.TermIndex;
  * replica wait, and for a bounded time, so it has no part in what makes an election safe.
  */
 final class HeadStart {
-  /** On busy cores, a new process may pass its own gate seconds after it has answered at ours. */
+  /**
+   * On busy cores, a new process may pass its own barrier seconds after it has answered at ours.
+   */
   private static final int LENGTH_IN_ELECTION_TIMEOUTS = 10;
 
-  private final Gate gate;
+  private final RecoveryBarrier barrier;
   private final long lengthNanos;
   private OptionalLong beganNanos = OptionalLong.empty();
   private volatile boolean hasEnded;
 
-  HeadStart(Gate gate, Duration electionTimeout) {
-    this.gate = gate;
+  HeadStart(RecoveryBarrier barrier, Duration electionTimeout) {
+    this.barrier = barrier;
     this.lengthNanos = LENGTH_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
@@ -30,7 +32,7 @@ final class HeadStart {
 
   /** Whether a replica whose log ends there must still leave the election to seat 0. */
   synchronized boolean holdsBack(TermIndex last, long nowNanos) {
-    if (hasEnded || !gate.couldWin(0, last)) {
+    if (hasEnded || !barrier.couldWin(0, last)) {
       return false;
     }
     if (beganNanos.isEmpty()) {

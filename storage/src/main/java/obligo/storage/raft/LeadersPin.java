@@ -27,7 +27,7 @@ public final class LeadersPin implements GroupPin {
 
   private final Replica replica;
   private final Member member;
-  private final Tenure tenure;
+  private final LeaderTerm leaderTerm;
   private final Path pins;
   private final Optional<JournalStore> store;
   private List<PinnedFile> rows = List.of();
@@ -36,25 +36,29 @@ public final class LeadersPin implements GroupPin {
   private volatile long lastEntry = -1;
 
   private LeadersPin(
-      Replica replica, Member member, Tenure tenure, Path pins, Optional<JournalStore> store) {
+      Replica replica,
+      Member member,
+      LeaderTerm leaderTerm,
+      Path pins,
+      Optional<JournalStore> store) {
     this.store = store;
     this.pins = pins;
     this.replica = replica;
     this.member = member;
-    this.tenure = tenure;
-    trimming = replica.keeper().trimming().take(LONGEST_WITHOUT_TRIMMING);
+    this.leaderTerm = leaderTerm;
+    trimming = replica.supervisor().trimming().take(LONGEST_WITHOUT_TRIMMING);
   }
 
   /** Stops a replica's snapshots and trimming, if it leads. {@code pins} is on its disk. */
   public static Optional<GroupPin> begin(Replica replica, Path pins, Optional<JournalStore> store) {
     return replica
-        .keeper()
+        .supervisor()
         .member()
         .flatMap(
             member ->
                 member
-                    .tenure()
-                    .map(tenure -> new LeadersPin(replica, member, tenure, pins, store)));
+                    .leaderTerm()
+                    .map(leaderTerm -> new LeadersPin(replica, member, leaderTerm, pins, store)));
   }
 
   @Override
@@ -79,7 +83,7 @@ public final class LeadersPin implements GroupPin {
 
   @Override
   public CompletableFuture<?> cut() {
-    return tenure
+    return leaderTerm
         .sharedBarrier(replica.writer())
         .thenRun(() -> lastEntry = member.applied().getIndex())
         .orTimeout(LONGEST_HOLD.toMillis(), TimeUnit.MILLISECONDS);
@@ -127,7 +131,7 @@ public final class LeadersPin implements GroupPin {
   }
 
   private void requireLead() throws IOException {
-    if (tenure.isOver()) {
+    if (leaderTerm.isOver()) {
       throw new IOException("the leader of " + name() + " has changed");
     }
   }

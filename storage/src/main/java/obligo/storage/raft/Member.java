@@ -19,8 +19,8 @@ import obligo.storage.Leadership;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import obligo.storage.Settings;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -42,7 +42,7 @@ public final class Member implements AutoCloseable {
 
   private final Peers peers;
   private final WholeLog wholeLog;
-  private final Gate gate;
+  private final RecoveryBarrier barrier;
   private final Leadership leadership;
   private final HeadStart headStart;
   private final Machine.Factory machines;
@@ -60,25 +60,25 @@ public final class Member implements AutoCloseable {
   private volatile long heardNanos = System.nanoTime();
   private volatile boolean appending;
   private volatile boolean lacksAFile;
-  private volatile @Nullable Tenure tenure;
+  private volatile @Nullable LeaderTerm leaderTerm;
   private boolean begun;
   private long lastTermLed;
 
   public Member(
       Settings settings,
       Peers peers,
-      Disk disk,
-      Gate gate,
+      ReplicaFolder disk,
+      RecoveryBarrier barrier,
       Snapshot snapshot,
       Machine.Factory machines,
       Leadership leadership)
       throws IOException {
     this.peers = peers;
     this.wholeLog = new WholeLog(disk, this::log, settings.entriesInHeap());
-    this.gate = gate;
+    this.barrier = barrier;
     this.leadership = leadership;
     this.machines = machines;
-    this.headStart = new HeadStart(gate, settings.electionTimeout());
+    this.headStart = new HeadStart(barrier, settings.electionTimeout());
     try {
       this.machine = machines.restore(snapshot, this::readCommands);
     } catch (BadInput e) {
@@ -92,7 +92,7 @@ public final class Member implements AutoCloseable {
             .setStateMachine(applier)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisProperties.of(settings, disk.ratisRoot(), peers.alone()))
-            .setParameters(new Plug(this, peers).asParameters())
+            .setParameters(new RatisTransport(this, peers).asParameters())
             .build();
     this.division = server.getDivision(peers.groupId());
     this.timeout = new RatisTimeout(division.properties());
@@ -110,8 +110,8 @@ public final class Member implements AutoCloseable {
     return division.getRaftLog();
   }
 
-  Gate gate() {
-    return gate;
+  RecoveryBarrier barrier() {
+    return barrier;
   }
 
   HeadStart headStart() {
@@ -165,12 +165,12 @@ public final class Member implements AutoCloseable {
   private Phase phase() {
     if (!isHealthy()) {
       return Phase.DOWN;
-    } else if (!gate.isOpen()) {
+    } else if (!barrier.isOpen()) {
       return Phase.AT_GATE;
-    } else if (tenure != null) {
+    } else if (leaderTerm != null) {
       return Phase.LEADING;
     }
-    boolean caughtUp = !peers.alone() && applied().getIndex() >= 0 && gate.covers(applied());
+    boolean caughtUp = !peers.alone() && applied().getIndex() >= 0 && barrier.covers(applied());
     return caughtUp && !lacksAFile && machine.isWhole() ? Phase.FOLLOWING : Phase.CATCHING_UP;
   }
 
@@ -179,7 +179,7 @@ public final class Member implements AutoCloseable {
     return isHealthy()
         && !lacksAFile
         && !headStart.holdsBack(ballot.last(), System.nanoTime())
-        && gate.mayBack(ballot.term(), ballot.last(), ballot.preVote());
+        && barrier.mayBack(ballot.term(), ballot.last(), ballot.preVote());
   }
 
   /** Stands at once in place of a leader, unless its log falls short of that entry. */
@@ -208,19 +208,19 @@ public final class Member implements AutoCloseable {
     appending = begins;
   }
 
-  Optional<Tenure> tenure() {
-    return Optional.ofNullable(tenure);
+  Optional<LeaderTerm> leaderTerm() {
+    return Optional.ofNullable(leaderTerm);
   }
 
-  Optional<Tenure> tenure(long term) {
-    return tenure().filter(held -> held.term() == term);
+  Optional<LeaderTerm> leaderTerm(long term) {
+    return leaderTerm().filter(held -> held.term() == term);
   }
 
   /** Without a file of its archive it still follows and votes, but neither leads nor serves. */
   void setLacksAFile(boolean lacks) {
     lacksAFile = lacks;
     if (lacks) {
-      tenure().ifPresent(held -> held.end("it lacks a file of its archive"));
+      leaderTerm().ifPresent(held -> held.end("it lacks a file of its archive"));
     }
   }
 
@@ -229,7 +229,7 @@ public final class Member implements AutoCloseable {
     begun = true;
   }
 
-  /** Brings the tenure, and what the host has been told, into line with Ratis. */
+  /** Brings the term, and what the host has been told, into line with Ratis. */
   synchronized void reviewLeadership() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
@@ -239,9 +239,9 @@ public final class Member implements AutoCloseable {
             && info.isLeader()
             && info.isLeaderReady()
             && info.getCurrentTerm() == term;
-    Tenure held = tenure;
+    LeaderTerm held = leaderTerm;
     if (held != null && (!leads || held.term() != term || held.isOver())) {
-      tenure = null;
+      leaderTerm = null;
       held.end(
           !isHealthy()
               ? "it is stopping"
@@ -252,8 +252,8 @@ public final class Member implements AutoCloseable {
     }
     if (leads && begun && term > lastTermLed) {
       lastTermLed = term;
-      tenure =
-          new Tenure(
+      leaderTerm =
+          new LeaderTerm(
               peers, division, term, () -> senders.values().forEach(Sender::notifyLogAppender));
       machines.beginLeading(term);
       leadership.gained(term);
@@ -265,14 +265,16 @@ public final class Member implements AutoCloseable {
     return leadership.isCatchingUp();
   }
 
-  /** Whether it has been elected, and has no tenure until an entry of its term is applied. */
+  /** Whether it has been elected, and has no term until an entry of its term is applied. */
   boolean awaitsItsFirstEntry() {
     return division.getInfo().isLeader() && !division.getInfo().isLeaderReady();
   }
 
-  /** Whether Ratis still leads in a term whose tenure has ended. Only a new term mends that. */
+  /** Whether Ratis still leads in a term whose term has ended. Only a new term mends that. */
   synchronized boolean leadsInVain() {
-    return tenure == null && division.getInfo().isLeader() && (lacksAFile || term() == lastTermLed);
+    return leaderTerm == null
+        && division.getInfo().isLeader()
+        && (lacksAFile || term() == lastTermLed);
   }
 
   /** Gives up the lead, to that seat or to whoever wins the election. */

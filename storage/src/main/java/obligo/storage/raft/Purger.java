@@ -2,7 +2,7 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.util.List;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 
 /**
  * Drops the entries that a snapshot has replaced, but not yet those for a follower that has fetched
@@ -17,11 +17,11 @@ final class Purger {
 
   private final Member member;
   private final Peers peers;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private long allowed = -1;
   private long purged = -1;
 
-  Purger(Member member, Peers peers, Disk disk) {
+  Purger(Member member, Peers peers, ReplicaFolder disk) {
     this.member = member;
     this.peers = peers;
     this.disk = disk;

@@ -22,7 +22,7 @@ final class RatisProperties {
 
   static RaftProperties of(Settings settings, Path directory, boolean alone) {
     RaftProperties properties = new RaftProperties();
-    RaftConfigKeys.Rpc.setType(properties, new Plug.Type());
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimes(properties, settings.electionTimeout().toMillis(), alone);
     setLog(properties, SizeInBytes.valueOf(settings.segmentBytes()));

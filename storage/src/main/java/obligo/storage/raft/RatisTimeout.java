@@ -10,7 +10,8 @@ import org.apache.ratis.util.TimeDuration;
  * Lengthens the time for which Ratis waits for votes, and a leader for a majority, while disks are
  * slow. Voters and followers sync before they answer, so with a fixed time every election would be
  * given up just before it was won. Ratis has no way to change the time of a running server, and a
- * restart would wait at the {@link Gate}, so this sets the field. No answer's safety rests on it.
+ * restart would wait at the {@link RecoveryBarrier}, so this sets the field. No answer's safety
+ * rests on it.
  */
 final class RatisTimeout {
   private static final Duration VOTE_REMEMBERED = Duration.ofMinutes(1);

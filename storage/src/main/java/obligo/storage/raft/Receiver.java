@@ -13,16 +13,16 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * Hands another seat's Raft request to Ratis, if the gate lets it through. A replica takes these
+ * Hands another seat's Raft request to Ratis, if the barrier lets it through. A replica takes these
  * one at a time and to the end, so no vote and no repeated append can overtake a write. It takes
  * none while its own election is saving a term: Ratis would write the same file from two threads.
  */
-record Receiver(Member member, Peers peers, Gate gate, int sender) {
+record Receiver(Member member, Peers peers, RecoveryBarrier barrier, int sender) {
   private static final int HUNG_DISK_S = 60;
 
   Append.Reply append(ByteReader in, Room room) throws IOException, InterruptedException {
     Append append = Append.read(in, peers);
-    require(gate.mayFollow(append.term()) && member.isTermSaved());
+    require(barrier.mayFollow(append.term()) && member.isTermSaved());
     AppendEntriesReplyProto reply;
     member.noteAppending(true);
     try {
@@ -52,7 +52,7 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
   void vote(ByteReader in, ByteWriter out) throws IOException {
     Ballot ballot = Ballot.read(in);
     TermIndex last = ballot.last();
-    if (!gate.mayBack(ballot.term(), last, ballot.preVote()) || !member.isTermSaved()) {
+    if (!barrier.mayBack(ballot.term(), last, ballot.preVote()) || !member.isTermSaved()) {
       // Told of a term that we are still saving, it would be saving it when we ask for its vote.
       new Ballot.Vote(false, member.savedTerm()).write(out);
       return;
@@ -75,7 +75,7 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
 
   void takeOver(ByteReader in, ByteWriter out) throws IOException {
     TermIndex last = TermIndexes.read(in);
-    require(gate.mayFollow(last.getTerm()));
+    require(barrier.mayFollow(last.getTerm()));
     out.writeBool(member.succeed(sender, last));
   }
 

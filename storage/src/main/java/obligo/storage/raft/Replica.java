@@ -20,7 +20,7 @@ import obligo.formats.ByteWriter;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
 import obligo.storage.Settings;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.verdicts.shelf.ShelfFile;
 
 /** One seat of a group: what stays the same while its members come and go. */
@@ -30,8 +30,8 @@ public final class Replica implements AutoCloseable {
   private static final int MAX_WAITING_REQUESTS = 16;
 
   private final Peers peers;
-  private final Disk disk;
-  private final Keeper keeper;
+  private final ReplicaFolder disk;
+  private final ReplicaSupervisor supervisor;
   private final Hold hold = new Hold();
   private final ExecutorService receiving;
   private final ScheduledExecutorService writer;
@@ -45,8 +45,8 @@ public final class Replica implements AutoCloseable {
   public Replica(
       Settings settings, Peers peers, Path directory, Supplier<Optional<Duration>> slowSync) {
     this.peers = peers;
-    this.disk = new Disk(directory, peers.groupId());
-    this.keeper = new Keeper(settings, peers, disk, slowSync);
+    this.disk = new ReplicaFolder(directory, peers.groupId());
+    this.supervisor = new ReplicaSupervisor(settings, peers, disk, slowSync);
     this.receiving =
         new ThreadPoolExecutor(
             1,
@@ -66,12 +66,12 @@ public final class Replica implements AutoCloseable {
     return peers;
   }
 
-  public Disk disk() {
+  public ReplicaFolder disk() {
     return disk;
   }
 
-  public Keeper keeper() {
-    return keeper;
+  public ReplicaSupervisor supervisor() {
+    return supervisor;
   }
 
   /**
@@ -87,42 +87,44 @@ public final class Replica implements AutoCloseable {
     return writer;
   }
 
-  public Optional<Tenure> tenure() {
-    return keeper.member().flatMap(Member::tenure);
+  public Optional<LeaderTerm> leaderTerm() {
+    return supervisor.member().flatMap(Member::leaderTerm);
   }
 
   /** Whether a leader can commit more without using up its own reserve, or a follower's. */
   public boolean isMajorityRoomy() {
-    return keeper.isRoomy() && keeper.member().filter(Member::followersLackRoom).isEmpty();
+    return supervisor.isRoomy() && supervisor.member().filter(Member::followersLackRoom).isEmpty();
   }
 
   /** Whether its own disk has more free space than the reserve. */
   public boolean isRoomy() {
-    return keeper.isRoomy();
+    return supervisor.isRoomy();
   }
 
   public boolean hasASilentFollower() {
-    return keeper.member().filter(Member::hasASilentFollower).isPresent();
+    return supervisor.member().filter(Member::hasASilentFollower).isPresent();
   }
 
   public ReplicaStatus status() {
-    return keeper.member().map(Member::status).orElse(DOWN);
+    return supervisor.member().map(Member::status).orElse(DOWN);
   }
 
-  /** If the gate holds its group up, or its archive is torn: why, and what an operator can do. */
+  /**
+   * If the barrier holds its group up, or its archive is torn: why, and what an operator can do.
+   */
   public Optional<String> whyHalted() {
-    return keeper
+    return supervisor
         .absences()
         .explanation()
         .filter(_ -> status().leaderSeat().isEmpty())
-        .or(keeper::whyTorn);
+        .or(supervisor::whyTorn);
   }
 
   /** Completes once this replica has applied all that was committed before the call. */
   public CompletableFuture<?> catchUp() {
     CompletableFuture<?> caughtUp;
     try {
-      Member member = keeper.member().orElseThrow(this::down);
+      Member member = supervisor.member().orElseThrow(this::down);
       int leader = member.status().leaderSeat().orElseThrow(() -> new IOException("no leader"));
       CompletableFuture<Long> committed =
           leader == peers.seat()
@@ -144,7 +146,7 @@ public final class Replica implements AutoCloseable {
     if (call == Peers.Call.SHELF) {
       return serveShelf(request);
     }
-    Member member = keeper.member().orElseThrow(this::down);
+    Member member = supervisor.member().orElseThrow(this::down);
     if (call == Peers.Call.BARRIER) {
       return serveBarrier(member, sender);
     }
@@ -167,25 +169,25 @@ public final class Replica implements AutoCloseable {
     if (!member.isHealthy()) {
       throw down();
     }
-    Receiver receiver = new Receiver(member, peers, member.gate(), sender);
+    Receiver receiver = new Receiver(member, peers, member.barrier(), sender);
     ByteWriter out = new ByteWriter(32);
     switch (call) {
-      case APPEND -> receiver.append(in, keeper.room()).write(out);
+      case APPEND -> receiver.append(in, supervisor.room()).write(out);
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
-      case STANDING -> member.standing(keeper.isFitToLead()).write(out);
+      case STANDING -> member.standing(supervisor.isFitToLead()).write(out);
       case SNAPSHOT -> {
         // Before the file is read, so that no cut can come between the two unnoticed.
         long last = disk.snapshot().last().getIndex();
         member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
-        keeper.checkSnapshotSoon();
+        supervisor.checkSnapshotSoon();
         Fetcher.serve(disk.snapshotFile(), in, out);
       }
       case CHUNK -> {
         int level = in.readInt();
         long verdict = in.readVarint();
         // The asker's copy is bad. If ours is too, we must not lead in its place.
-        keeper.refetch(verdict);
+        supervisor.refetch(verdict);
         try {
           Fetcher.serve(disk.archiveFile(level, verdict), in, out);
         } catch (NoSuchFileException _) {
@@ -228,8 +230,9 @@ public final class Replica implements AutoCloseable {
   }
 
   private CompletableFuture<Long> confirmedCommit(Member member) throws IOException {
-    Tenure tenure = member.tenure().orElseThrow(() -> new IOException(peers + " does not lead"));
-    return tenure.sharedBarrier(writer).thenApply(_ -> member.applied().getIndex());
+    LeaderTerm leaderTerm =
+        member.leaderTerm().orElseThrow(() -> new IOException(peers + " does not lead"));
+    return leaderTerm.sharedBarrier(writer).thenApply(_ -> member.applied().getIndex());
   }
 
   private IOException down() {
@@ -238,7 +241,7 @@ public final class Replica implements AutoCloseable {
 
   @Override
   public void close() {
-    keeper.close();
+    supervisor.close();
     receiving.shutdownNow();
     writer.shutdown();
   }

@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import obligo.storage.disk.ArchiveFile;
 import obligo.storage.disk.Catalog;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.LossNote;
+import obligo.storage.disk.ReplicaFolder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,7 @@ final class Scrubber {
 
   private record Consent(long beforeEpoch, long givenNanos) {}
 
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Fetcher fetcher;
   private final AtomicLong suspect = new AtomicLong(NO_VERDICT);
   private final AtomicReference<@Nullable Consent> consent = new AtomicReference<>();
@@ -43,7 +43,7 @@ final class Scrubber {
   private @Nullable ArchiveFile lacking;
   private volatile Optional<String> complaint = Optional.empty();
 
-  Scrubber(Disk disk, Fetcher fetcher) {
+  Scrubber(ReplicaFolder disk, Fetcher fetcher) {
     this.disk = disk;
     this.fetcher = fetcher;
   }

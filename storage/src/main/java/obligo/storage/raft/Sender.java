@@ -78,7 +78,7 @@ final class Sender extends LogAppenderBase {
   }
 
   private long confirmationsAsked() {
-    return member.tenure(term).map(Tenure::confirmationsAsked).orElse(0L);
+    return member.leaderTerm(term).map(LeaderTerm::confirmationsAsked).orElse(0L);
   }
 
   @Override
@@ -158,7 +158,7 @@ final class Sender extends LogAppenderBase {
     boolean level = append.lastIndex() >= append.commit();
     heldFrom.updateAndGet(
         held -> level || held == NOTHING_HELD ? NOTHING_HELD : append.lastIndex());
-    member.tenure(term).ifPresent(tenure -> tenure.confirmFirst(confirmationsSent));
+    member.leaderTerm(term).ifPresent(leaderTerm -> leaderTerm.confirmFirst(confirmationsSent));
     getFollower().updateMatchIndex(append.lastIndex());
     getFollower().setNextIndex(append.lastIndex() + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());

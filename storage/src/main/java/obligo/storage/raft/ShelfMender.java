@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.ShelfFolder;
 import obligo.verdicts.shelf.ShelfFile;
 import org.slf4j.Logger;
@@ -19,12 +19,12 @@ final class ShelfMender {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Peers peers;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Fetcher fetcher;
   private long dueNanos = System.nanoTime() + INTERVAL_NANOS;
   private long turn;
 
-  ShelfMender(Peers peers, Disk disk, Fetcher fetcher) {
+  ShelfMender(Peers peers, ReplicaFolder disk, Fetcher fetcher) {
     this.peers = peers;
     this.disk = disk;
     this.fetcher = fetcher;

@@ -8,7 +8,7 @@ import obligo.storage.disk.TermIndexes;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * How far a replica is. It tells this to any other member, even from behind its gate.
+ * How far a replica is. It tells this to any other member, even from behind its barrier.
  *
  * @param last its last entry
  * @param fitToLead whether its disk is not slow, has more free than the reserve, and no snapshot

@@ -35,10 +35,10 @@ final class Succession {
 
   /** It touches no file, and has a thread to itself, so it goes on while the disk hangs. */
   void stepDownIfStuck(Member member) throws IOException {
-    Optional<Tenure> tenure = member.tenure();
-    boolean isStuck = isStuck(member, tenure);
+    Optional<LeaderTerm> leaderTerm = member.leaderTerm();
+    boolean isStuck = isStuck(member, leaderTerm);
     if (isStuck) {
-      tenure.ifPresent(held -> held.end("it commits nothing"));
+      leaderTerm.ifPresent(held -> held.end("it commits nothing"));
     }
     member.reviewLeadership();
     if (member.leadsInVain() || (isStuck && member.awaitsItsFirstEntry())) {
@@ -48,7 +48,7 @@ final class Succession {
 
   void review(Member member, boolean fitToLead) {
     member.reviewLeadership();
-    long ledNanos = member.tenure().map(Tenure::ageNanos).orElse(0L);
+    long ledNanos = member.leaderTerm().map(LeaderTerm::ageNanos).orElse(0L);
     try {
       if (!fitToLead) {
         handToFirstFit(member, peers.others(), 0);
@@ -66,14 +66,14 @@ final class Succession {
   }
 
   /** Ratis notices neither its own hung disk nor, as long as it is busy, that it is cut off. */
-  private boolean isStuck(Member member, Optional<Tenure> tenure) {
+  private boolean isStuck(Member member, Optional<LeaderTerm> leaderTerm) {
     long stallNanos =
         stall.review(
-            tenure.map(Tenure::isWaiting).orElseGet(member::awaitsItsFirstEntry),
+            leaderTerm.map(LeaderTerm::isWaiting).orElseGet(member::awaitsItsFirstEntry),
             member.applied().getIndex(),
             member::cpuNanosIfApplying,
             System.nanoTime());
-    long stuckNanos = Math.min(stallNanos, tenure.map(Tenure::ageNanos).orElse(stallNanos));
+    long stuckNanos = Math.min(stallNanos, leaderTerm.map(LeaderTerm::ageNanos).orElse(stallNanos));
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 
@@ -89,7 +89,7 @@ final class Succession {
   }
 
   private boolean isFit(Member member, int seat, long forNanos) throws IOException {
-    if (member.tenure().isEmpty()
+    if (member.leaderTerm().isEmpty()
         || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
       return false;
     }

@@ -2,7 +2,7 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.util.function.Supplier;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.SealedLog;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * sealed before Ratis purges it, so a reader who asks in the other order misses none.
  */
 final class WholeLog {
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final SealedLog sealed;
   private final Supplier<RaftLog> ratis;
   private final int mostInRatis;
 
-  WholeLog(Disk disk, Supplier<RaftLog> ratis, int mostInRatis) throws IOException {
+  WholeLog(ReplicaFolder disk, Supplier<RaftLog> ratis, int mostInRatis) throws IOException {
     this.disk = disk;
     this.sealed = disk.openSealedLog();
     this.ratis = ratis;

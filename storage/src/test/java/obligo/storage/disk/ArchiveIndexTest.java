@@ -38,12 +38,12 @@ class ArchiveIndexTest implements Archive.Repairs {
 
   private final Random random = new Random(1);
   private final List<Logged> logged = new ArrayList<>();
-  private Disk disk;
+  private ReplicaFolder disk;
   @AutoClose private Archive archive;
 
   @BeforeEach
   void fill(@TempDir Path root) throws IOException {
-    disk = new Disk(root, RaftGroupId.emptyGroupId());
+    disk = new ReplicaFolder(root, RaftGroupId.emptyGroupId());
     archive = open();
     for (int n = 0; n < VERDICTS; n++) {
       long epoch = random.nextInt(10) == 0 ? random.nextInt(n + 1) : n;
@@ -69,7 +69,7 @@ class ArchiveIndexTest implements Archive.Repairs {
   void anArchiveFromBeforeTheIndexGetsOne() throws Exception {
     awaitAnExactIndex();
     archive.close();
-    Disk.deleteFrom(disk.indexFolder(), _ -> true);
+    ReplicaFolder.deleteFrom(disk.indexFolder(), _ -> true);
     Files.delete(disk.indexFolder());
 
     archive = open();
@@ -81,7 +81,7 @@ class ArchiveIndexTest implements Archive.Repairs {
     awaitAnExactIndex();
     archive.close();
     byte[] other = {};
-    for (Path summary : Disk.list(disk.indexFolder())) {
+    for (Path summary : ReplicaFolder.list(disk.indexFolder())) {
       byte[] good = Files.readAllBytes(summary);
       byte[] zeroed = new byte[good.length];
       System.arraycopy(good, 0, zeroed, 0, random.nextInt(good.length));
@@ -101,7 +101,7 @@ class ArchiveIndexTest implements Archive.Repairs {
     save(kept);
 
     assertThat(kept.first().count()).isGreaterThan(VERDICTS / 2);
-    assertThat(Disk.list(disk.indexFolder()))
+    assertThat(ReplicaFolder.list(disk.indexFolder()))
         .map(file -> Long.valueOf(file.getFileName().toString().replaceFirst("\\..*", "")))
         .isNotEmpty()
         .allMatch(kept::keeps);

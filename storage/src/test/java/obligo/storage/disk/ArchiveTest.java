@@ -58,7 +58,7 @@ class ArchiveTest {
       throws IOException {
     for (int seed = 0; seed < 5; seed++) {
       var random = new Random(seed);
-      Disk disk = disk("seed" + seed);
+      ReplicaFolder disk = disk("seed" + seed);
       for (int life = 0; life < 8; life++) {
         int keptChunks = 1 + random.nextInt(40);
         try (Archive archive = open(disk)) {
@@ -102,7 +102,7 @@ class ArchiveTest {
 
   @Test
   void aReplicaLacksOnlyTheFilesThatItHasNotSealedOrHasDropped() throws IOException {
-    Disk disk = disk("behind");
+    ReplicaFolder disk = disk("behind");
     try (Archive behind = archive("behind", LongStream.range(0, 10).toArray());
         Archive ahead = archive("ahead", LongStream.range(0, 18).toArray())) {
       Catalog own = behind.seal(4 * Files.size(disk.chunkFile(2)));
@@ -126,7 +126,7 @@ class ArchiveTest {
 
   @Test
   void aListThatIsGivenUpIsAHoleThatReadersAndRetentionPass() throws IOException {
-    Disk disk = disk("torn");
+    ReplicaFolder disk = disk("torn");
     try (Archive archive = archive("torn", LongStream.range(0, 20).toArray())) {
       LogPosition before = archive.beforeEnd(14);
       LogPosition within = archive.beforeEnd(12);
@@ -146,7 +146,7 @@ class ArchiveTest {
     }
   }
 
-  private static void assertIsWhole(Archive archive, Disk disk) throws IOException {
+  private static void assertIsWhole(Archive archive, ReplicaFolder disk) throws IOException {
     for (long verdict = archive.first(); verdict < archive.end(); verdict++) {
       assertThat(archive.read(verdict, 0).getFirst().first()).isEqualTo(verdict);
       assertThat(archive.contains(archive.beforeEnd(archive.end() - verdict))).isTrue();
@@ -159,19 +159,19 @@ class ArchiveTest {
               named.add(disk.pathOf(file));
               return disk.filesListedIn(file);
             });
-    assertThat(Disk.list(disk.root().resolve("archive")))
+    assertThat(ReplicaFolder.list(disk.root().resolve("archive")))
         .containsExactlyInAnyOrderElementsOf(named);
   }
 
-  private static void save(Catalog catalog, Disk disk) throws IOException {
+  private static void save(Catalog catalog, ReplicaFolder disk) throws IOException {
     disk.save(new Snapshot(TermIndex.valueOf(1, catalog.end().count()), catalog, new byte[0]));
   }
 
-  private Disk disk(String name) {
-    return new Disk(root.resolve(name), RaftGroupId.emptyGroupId());
+  private ReplicaFolder disk(String name) {
+    return new ReplicaFolder(root.resolve(name), RaftGroupId.emptyGroupId());
   }
 
-  private Archive open(Disk disk) throws IOException {
+  private Archive open(ReplicaFolder disk) throws IOException {
     return new Archive(disk, disk.recover().catalog(), FILES_IN_LIST, repairs);
   }
 

@@ -52,7 +52,7 @@ class GoldenDiskTest {
 
   @Test
   void aListOfTheArchiveIsWrittenAndReadAsItWas() throws IOException {
-    var disk = new Disk(root, GROUP);
+    var disk = new ReplicaFolder(root, GROUP);
     disk.recover();
 
     ArchiveFile list = ArchiveFile.list(FILES, disk);
@@ -71,7 +71,7 @@ class GoldenDiskTest {
     ByteBuffer.wrap(file).putLong(checksum.getValue());
     Files.write(root.resolve("snapshot"), file);
 
-    assertThatThrownBy(new Disk(root, GROUP)::recover)
+    assertThatThrownBy(new ReplicaFolder(root, GROUP)::recover)
         .isInstanceOf(UnreadableData.class)
         .hasMessageContaining("snapshot format");
     assertThat(root.resolve("snapshot")).hasBinaryContent(file);
@@ -95,7 +95,7 @@ class GoldenDiskTest {
       out.write(entry);
     }
 
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
 
     Golden golden = Golden.of(Format.RAFT_LOG.id());
     golden.pin("log_inprogress_0", Files.readAllBytes(segment.resolveSibling("log_0-0")));

@@ -33,7 +33,7 @@ class SalvageTest {
     byte[] written = writeLargestEntry();
     Files.write(segment(), Arrays.copyOf(written, SEGMENT_BYTES));
 
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
 
     assertThat(root.resolve("damaged")).doesNotExist();
     assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
@@ -46,7 +46,7 @@ class SalvageTest {
     torn[SEGMENT_BYTES - 1] = 1;
     Files.write(segment(), torn);
 
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
 
     assertThat(root.resolve("damaged")).isNotEmptyDirectory();
     assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
@@ -57,7 +57,7 @@ class SalvageTest {
     // It opens, and then every read fails, as on a disk that is briefly out of order.
     Files.createDirectories(segment());
 
-    assertThatThrownBy(new Disk(root, GROUP)::recover).isInstanceOf(IOException.class);
+    assertThatThrownBy(new ReplicaFolder(root, GROUP)::recover).isInstanceOf(IOException.class);
 
     assertThat(root.resolve("damaged")).doesNotExist();
     assertThat(segment()).exists();
@@ -65,7 +65,7 @@ class SalvageTest {
 
   @Test
   void aSnapshotThatCannotBeLookedUpIsNotTakenForAbsent() throws IOException {
-    var disk = new Disk(root, GROUP);
+    var disk = new ReplicaFolder(root, GROUP);
     var _ = writeLargestEntry();
     Path afterTheSnapshot = Files.move(segment(), segment().resolveSibling("log_inprogress_9"));
     // A link to itself fails every look-up, and not with "no such file".
@@ -83,7 +83,7 @@ class SalvageTest {
     byte[] written = writeLargestEntry();
     Path other = Files.write(segment().resolveSibling(ofTheOther), written);
 
-    assertThatThrownBy(new Disk(root, GROUP)::recover)
+    assertThatThrownBy(new ReplicaFolder(root, GROUP)::recover)
         .isInstanceOf(UnreadableData.class)
         .hasMessageContaining("Empty the");
 
@@ -98,7 +98,7 @@ class SalvageTest {
     byte[] header = Arrays.copyOf(written, SegmentedRaftLogFormat.getHeaderLength());
     Files.write(segment().resolveSibling("log_inprogress_1"), Arrays.copyOf(header, SEGMENT_BYTES));
 
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
 
     assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
   }
@@ -117,7 +117,7 @@ class SalvageTest {
             .array();
     Files.write(segment(), file);
 
-    assertThatThrownBy(new Disk(root, GROUP)::recover).isInstanceOf(UnreadableData.class);
+    assertThatThrownBy(new ReplicaFolder(root, GROUP)::recover).isInstanceOf(UnreadableData.class);
 
     assertThat(segment()).hasBinaryContent(file);
   }
@@ -128,16 +128,16 @@ class SalvageTest {
     byte[] written = writeLargestEntry();
     Path blocks = Files.createLink(root.resolve("blocks"), segment());
 
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
     Files.write(blocks, new byte[written.length]);
-    new Disk(root, GROUP).recover();
+    new ReplicaFolder(root, GROUP).recover();
 
     assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
   }
 
   @Test
   void noDraftOrDownloadIsKeptWhoseSyncMayHaveFailed() throws IOException {
-    var disk = new Disk(root, GROUP);
+    var disk = new ReplicaFolder(root, GROUP);
     disk.recover();
     Path download = Files.writeString(root.resolve("incoming/0.chunk"), "whole in the cache");
     Path draft = Files.writeString(segment().resolveSibling("log_inprogress_0.next"), "the same");

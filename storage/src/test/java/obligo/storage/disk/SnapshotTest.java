@@ -20,7 +20,7 @@ class SnapshotTest {
 
   @Test
   void anOlderFileInThePlaceOfTheLastOneIsNotIntact() throws IOException {
-    var disk = new Disk(root, RaftGroupId.randomId());
+    var disk = new ReplicaFolder(root, RaftGroupId.randomId());
     disk.recover();
     disk.save(new Snapshot(TermIndex.valueOf(1, 10), Catalog.EMPTY, new byte[100]));
     byte[] older = Files.readAllBytes(disk.snapshotFile());
@@ -36,7 +36,7 @@ class SnapshotTest {
   void aStateIsSavedWithNoCopyAndLoadedWithOne() throws IOException {
     byte[] state = new byte[16 << 20];
     new SplittableRandom(1).nextBytes(state);
-    var disk = new Disk(root, RaftGroupId.randomId());
+    var disk = new ReplicaFolder(root, RaftGroupId.randomId());
     disk.recover();
 
     long start = allocatedBytes();
@@ -51,7 +51,7 @@ class SnapshotTest {
 
   @Test
   void aSnapshotDoesNotGrowWithTheArchive() throws IOException {
-    var disk = new Disk(root, RaftGroupId.randomId());
+    var disk = new ReplicaFolder(root, RaftGroupId.randomId());
     int filesInList = Settings.defaults("p", root).filesInList();
     Catalog catalog = disk.recover().catalog();
     for (long n = 0; n < 10_000; n++) {

@@ -20,8 +20,8 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.storage.Group;
 import obligo.storage.Settings;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
@@ -68,11 +68,12 @@ class GoldenPartitionTest {
             settings,
             new Peers(new Group(0, List.of("p")), settings, (_, _, _) -> new CompletableFuture<>()),
             root);
-    Disk disk = replica.disk();
+    ReplicaFolder disk = replica.disk();
     var commands = new ByteWriter();
     Snapshot snapshot;
     try (var machine =
-        new PartitionMachine(settings, disk.recover(), CLERK, disk, replica.keeper(), () -> {})) {
+        new PartitionMachine(
+            settings, disk.recover(), CLERK, disk, replica.supervisor(), () -> {})) {
       for (int index = 0; index < 3; index++) {
         var proposals = new ByteWriter();
         proposals.writeBytes(new byte[] {(byte) index});
@@ -87,7 +88,7 @@ class GoldenPartitionTest {
     GOLDEN.pin("0.chunk", Files.readAllBytes(disk.chunkFile(0)));
 
     try (var restored =
-        new PartitionMachine(settings, snapshot, CLERK, disk, replica.keeper(), () -> {})) {
+        new PartitionMachine(settings, snapshot, CLERK, disk, replica.supervisor(), () -> {})) {
       List<LogPosition> ends =
           restored.archive().read(0, 1000).stream()
               .map(block -> new LogPosition(block.end(), block.history()))

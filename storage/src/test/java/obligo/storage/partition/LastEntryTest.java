@@ -21,8 +21,8 @@ import obligo.model.VerdictSink;
 import obligo.storage.Group;
 import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
-import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
@@ -116,11 +116,11 @@ class LastEntryTest {
     var peers =
         new Peers(new Group(0, List.of("p")), settings, (_, _, _) -> new CompletableFuture<>());
     var replica = new Replica(settings, peers, folder);
-    Disk disk = replica.disk();
+    ReplicaFolder disk = replica.disk();
     Snapshot snapshot = from == null ? disk.recover() : from;
     started.add(
         new PartitionMachine(
-            settings, snapshot, new Build(makes), disk, replica.keeper(), () -> {}));
+            settings, snapshot, new Build(makes), disk, replica.supervisor(), () -> {}));
     return started.getLast();
   }
 

@@ -13,14 +13,14 @@ class HeadStartTest {
   private static final TermIndex LAST = TermIndex.valueOf(2, 50);
   private static final TermIndex EARLIER = TermIndex.valueOf(2, 49);
 
-  private final Gate gate = new Gate(List.of(0, 2));
-  private final HeadStart headStart = new HeadStart(gate, Duration.ofMillis(600));
+  private final RecoveryBarrier barrier = new RecoveryBarrier(List.of(0, 2));
+  private final HeadStart headStart = new HeadStart(barrier, Duration.ofMillis(600));
 
   @Test
-  void itIsCountedFromTheOpeningOfTheGateAndEnds() {
-    gate.heard(0, at(LAST));
+  void itIsCountedFromTheOpeningOfTheBarrierAndEnds() {
+    barrier.heard(0, at(LAST));
     var _ = headStart.holdsBack(LAST, seconds(0));
-    gate.heard(2, at(LAST));
+    barrier.heard(2, at(LAST));
 
     assertThat(headStart.holdsBack(LAST, seconds(20))).isTrue();
     assertThat(headStart.holdsBack(LAST, seconds(25))).isTrue();
@@ -29,8 +29,8 @@ class HeadStartTest {
 
   @Test
   void aFailoverJustAfterAStartDoesNotWait() {
-    gate.heard(0, at(LAST));
-    gate.heard(2, at(LAST));
+    barrier.heard(0, at(LAST));
+    barrier.heard(2, at(LAST));
     assertThat(headStart.holdsBack(LAST, seconds(0))).isTrue();
 
     headStart.end();
@@ -40,23 +40,23 @@ class HeadStartTest {
 
   @Test
   void nobodyWaitsForASeatThatIsBehindIt() {
-    gate.heard(0, at(EARLIER));
-    gate.heard(2, at(EARLIER));
+    barrier.heard(0, at(EARLIER));
+    barrier.heard(2, at(EARLIER));
 
     assertThat(headStart.holdsBack(LAST, seconds(0))).isFalse();
   }
 
   @Test
   void norForOneThatHasBeenGivenUp() {
-    gate.heard(0, Standing.NOTHING);
-    gate.heard(2, at(TermIndex.INITIAL_VALUE));
+    barrier.heard(0, Standing.NOTHING);
+    barrier.heard(2, at(TermIndex.INITIAL_VALUE));
 
     assertThat(headStart.holdsBack(TermIndex.INITIAL_VALUE, seconds(0))).isFalse();
   }
 
   @Test
   void seatZeroDoesNotWaitForItself() {
-    var own = new Gate(List.of(1, 2));
+    var own = new RecoveryBarrier(List.of(1, 2));
     own.heard(1, at(LAST));
     own.heard(2, at(LAST));
 

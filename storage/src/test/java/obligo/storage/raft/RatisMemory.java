@@ -29,7 +29,7 @@ public final class RatisMemory {
   }
 
   static Member memberOf(Journal journal) {
-    return ((Replica) RatisCache.field(journal, "replica")).keeper().member().orElseThrow();
+    return ((Replica) RatisCache.field(journal, "replica")).supervisor().member().orElseThrow();
   }
 
   private static RaftLog logOf(Journal journal) {

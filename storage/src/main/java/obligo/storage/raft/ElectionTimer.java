@@ -11,10 +11,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a follower stands for election. Ratis looks only once in each of its timeouts, so it
  * may take two to notice a silence, and a whole third if the follower that stands first is behind.
- * Its timer stays as the fallback. Either way the same votes are needed, through the same gate.
+ * Its timer stays as the fallback. Either way the same votes are needed, through the same barrier.
  */
-final class Vigil {
-  private static final Logger LOG = LoggerFactory.getLogger(Vigil.class);
+final class ElectionTimer {
+  private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
   private static final int STEPS_IN_ELECTION_TIMEOUT = 12;
 
   /** So long does the higher seat leave to the lower, so that they do not split the vote. */
@@ -26,7 +26,7 @@ final class Vigil {
   private long lookedNanos = System.nanoTime();
   private long watchingSinceNanos = lookedNanos;
 
-  Vigil(Peers peers, Duration electionTimeout) {
+  ElectionTimer(Peers peers, Duration electionTimeout) {
     this.peers = peers;
     this.timeoutNanos = electionTimeout.toNanos();
     this.stepNanos = timeoutNanos / STEPS_IN_ELECTION_TIMEOUT;

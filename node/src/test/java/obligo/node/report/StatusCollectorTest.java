@@ -13,35 +13,35 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.link.Traffic;
 import org.junit.jupiter.api.Test;
 
-class MusterTest {
+class StatusCollectorTest {
   private static final List<ProcessSpec> PROCESSES =
-      IntStream.range(0, 1_000).mapToObj(MusterTest::process).toList();
+      IntStream.range(0, 1_000).mapToObj(StatusCollectorTest::process).toList();
 
   private final Set<String> called = ConcurrentHashMap.newKeySet();
   private final Set<String> down = ConcurrentHashMap.newKeySet();
 
   @Test
   void aLargeClusterIsAskedThroughAFewOfItsQuietProcesses() {
-    assertThat(muster()).hasSameSizeAs(PROCESSES).doesNotHaveDuplicates();
+    assertThat(collector()).hasSameSizeAs(PROCESSES).doesNotHaveDuplicates();
     assertThat(called).hasSize(16).noneMatch(name -> isBusy(Integer.parseInt(name)));
   }
 
   @Test
-  void aDeputyThatIsDownHidesNobodyElse() {
-    muster();
+  void aProxyThatIsDownHidesNobodyElse() {
+    collector();
     down.addAll(called);
 
-    assertThat(muster())
+    assertThat(collector())
         .hasSize(PROCESSES.size() - down.size())
         .doesNotContainAnyElementsOf(down)
         .doesNotHaveDuplicates();
   }
 
   @Test
-  void aDeputyDoesNotWaitForASilentProcess() {
+  void aProxyDoesNotWaitForASilentProcess() {
     var never = new CompletableFuture<Optional<ProcessReport>>();
-    Muster deputy =
-        new Muster(
+    StatusCollector proxy =
+        new StatusCollector(
             new Network() {
               @Override
               public Optional<ProcessReport> report(String process) {
@@ -49,15 +49,16 @@ class MusterTest {
               }
             });
 
-    assertThat(deputy.asDeputy(List.of("1")).reports()).isEmpty();
+    assertThat(proxy.asProxy(List.of("1")).reports()).isEmpty();
     never.complete(Optional.empty());
   }
 
-  private List<String> muster() {
-    return new Muster(new Network()).of(PROCESSES).stream().map(ProcessReport::name).toList();
+  private List<String> collector() {
+    return new StatusCollector(new Network())
+        .of(PROCESSES).stream().map(ProcessReport::name).toList();
   }
 
-  private class Network implements Muster.Caller {
+  private class Network implements StatusCollector.Caller {
     @Override
     public Optional<ProcessReport> report(String process) {
       called.add(process);
@@ -65,10 +66,10 @@ class MusterTest {
     }
 
     @Override
-    public Optional<Muster.Squad> squad(String deputy, List<String> members) {
-      called.add(deputy);
+    public Optional<StatusCollector.Squad> squad(String proxy, List<String> members) {
+      called.add(proxy);
       var reports = members.stream().flatMap(member -> answerOf(member).stream()).toList();
-      return answerOf(deputy).map(_ -> new Muster.Squad(reports));
+      return answerOf(proxy).map(_ -> new StatusCollector.Squad(reports));
     }
 
     private Optional<ProcessReport> answerOf(String process) {

@@ -10,13 +10,13 @@ import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class JitWarmupTest {
   @Test
   void theDeploymentsOwnRulesGetVerdictsFromRealServers() throws Exception {
     RuleSet rules = WorkloadFolder.load(Path.of("../examples/response")).ruleSet();
-    var size = new Rehearsal.Size(2, 1, 10, 60, 200);
+    var size = new JitWarmup.Size(2, 1, 10, 60, 200);
 
-    assertThat(new Rehearsal(rules, Settings.DEFAULT, size, Duration.ofMinutes(5)).run())
+    assertThat(new JitWarmup(rules, Settings.DEFAULT, size, Duration.ofMinutes(5)).run())
         .isGreaterThan(1_000);
   }
 
@@ -24,7 +24,7 @@ class RehearsalTest {
   void oneThatIsStuckDoesNotHoldUpTheStart() throws Exception {
     var never = new CompletableFuture<Long>();
 
-    assertThat(Rehearsal.outcome(never::join, Duration.ofMillis(1))).startsWith("going on");
+    assertThat(JitWarmup.outcome(never::join, Duration.ofMillis(1))).startsWith("going on");
     never.complete(0L);
   }
 }

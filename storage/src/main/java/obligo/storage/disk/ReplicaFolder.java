@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica's directory. Only its keeper changes the snapshot.
+ * One replica's directory. Only its supervisor changes the snapshot.
  *
  * <pre>
  * snapshot               where the log begins
@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * lost/                  what is left of the archive's files whose loss was accepted
  * </pre>
  */
-public final class Disk {
-  private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+public final class ReplicaFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolder.class);
   private static final Pattern ARCHIVED =
       Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+|summary\\d+)");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
@@ -55,7 +55,7 @@ public final class Disk {
   private volatile Snapshot snapshot = Snapshot.NONE;
   private volatile FileTime logNamesSynced = FileTime.fromMillis(0);
 
-  public Disk(Path root, RaftGroupId group) {
+  public ReplicaFolder(Path root, RaftGroupId group) {
     this.root = root;
     this.archive = root.resolve("archive");
     this.incoming = root.resolve("incoming");
@@ -167,7 +167,9 @@ public final class Disk {
     return bytes;
   }
 
-  /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
+  /**
+   * Leaves only what is intact, and gives the snapshot. To the barrier this is just an old disk.
+   */
   public Snapshot recover() throws IOException {
     return recover(/* trustsTheSnapshot= */ true);
   }

@@ -52,7 +52,7 @@ import obligo.node.report.ReportJson;
  * whole way from a ledger to a subscriber, so the first real epoch meets no class that has yet to
  * be loaded, and little code that has yet to be compiled.
  */
-final class Rehearsal {
+final class JitWarmup {
   /** How the report of a failed one begins. */
   static final String GOING_ON = "going on without ";
 
@@ -87,7 +87,7 @@ final class Rehearsal {
   private final Size size;
   private final long untilNanos;
 
-  Rehearsal(RuleSet whole, Settings settings, Size size, Duration limit) {
+  JitWarmup(RuleSet whole, Settings settings, Size size, Duration limit) {
     this.untilNanos = System.nanoTime() + limit.toNanos();
     this.rules = Miniature.of(whole, size.nodes, size.rules);
     this.settings =
@@ -130,7 +130,7 @@ final class Rehearsal {
     try {
       log.println(
           outcome(
-              () -> new Rehearsal(whole, deployment.settings(), size, LIMIT).run(),
+              () -> new JitWarmup(whole, deployment.settings(), size, LIMIT).run(),
               LIMIT.plus(TIME_TO_END)));
     } finally {
       System.setErr(log);

@@ -22,10 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership. Its commands enter the log in that term only, in order and with none left
- * out: the first that cannot ends the tenure.
+ * out: the first that cannot ends the term.
  */
-public final class Tenure {
-  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+public final class LeaderTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
   /**
    * The empty command. Once it is applied, this replica is known to have led when it was submitted.
@@ -49,7 +49,7 @@ public final class Tenure {
   private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
   private boolean barrierWaits;
 
-  Tenure(Peers peers, Division division, long term, Runnable wakeSenders) {
+  LeaderTerm(Peers peers, Division division, long term, Runnable wakeSenders) {
     this.wakeSenders = wakeSenders;
     this.peers = peers;
     this.division = division;
@@ -72,7 +72,7 @@ public final class Tenure {
     return !pending.isEmpty();
   }
 
-  /** Gives the machine's replies once the command is applied, or fails if the tenure ends first. */
+  /** Gives the machine's replies once the command is applied, or fails if the term ends first. */
   public CompletableFuture<List<byte[]>> submit(byte[] command) {
     CompletableFuture<List<byte[]>> replies = new CompletableFuture<>();
     List<ByteString> pieces = Pieces.cut(command);
@@ -109,7 +109,7 @@ public final class Tenure {
 
   /**
    * Runs a task on the writer once all that has been submitted is on this replica's own disk,
-   * unless the tenure ends first. Ratis tells nobody of its syncs, so this looks.
+   * unless the term ends first. Ratis tells nobody of its syncs, so this looks.
    */
   public void whenSavedHere(ScheduledExecutorService writer, Runnable task) {
     whenSavedHere(division.getRaftLog().getNextIndex() - 1, writer, task);

@@ -15,13 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import obligo.golden.KnownBug;
 import obligo.storage.ReplicaStatus.Phase;
-import obligo.storage.raft.Gate;
+import obligo.storage.raft.RecoveryBarrier;
 import obligo.storage.raft.Standing;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class GateTest {
+class RecoveryBarrierTest {
   @TempDir Path root;
 
   @Test
@@ -38,9 +38,9 @@ class GateTest {
   }
 
   @Test
-  void withoutTheGateItIsLost() throws IOException {
+  void withoutTheBarrierItIsLost() throws IOException {
     try (var cluster = Journals.cluster(root, 3)) {
-      cluster.gates = _ -> new Gate(List.of());
+      cluster.barriers = _ -> new RecoveryBarrier(List.of());
       rollBackOneOfTheTwoThatSaved(cluster.startAll());
       assertThat(position(cluster)).isEqualTo(savedUpTo(3));
     }
@@ -134,17 +134,17 @@ class GateTest {
 
   @Test
   void theHigherOfTheTwoAnswersIsTheFloor() {
-    Gate gate = new Gate(List.of(1, 2));
+    RecoveryBarrier barrier = new RecoveryBarrier(List.of(1, 2));
     TermIndex last = TermIndex.valueOf(4, 10);
-    gate.heard(1, new Standing(4, last, Phase.FOLLOWING, 10, true));
-    assertThat(gate.mayFollow(9)).isFalse();
-    assertThat(gate.mayBack(9, last, true)).isFalse();
-    gate.heard(2, new Standing(5, TermIndex.valueOf(3, 20), Phase.FOLLOWING, 8, true));
-    assertThat(gate.mayFollow(4)).isFalse();
-    assertThat(gate.mayFollow(5)).isTrue();
-    assertThat(gate.mayBack(5, last, false)).isFalse();
-    assertThat(gate.mayBack(6, last, false)).isTrue();
-    assertThat(gate.mayBack(6, TermIndex.valueOf(4, 9), false)).isFalse();
+    barrier.heard(1, new Standing(4, last, Phase.FOLLOWING, 10, true));
+    assertThat(barrier.mayFollow(9)).isFalse();
+    assertThat(barrier.mayBack(9, last, true)).isFalse();
+    barrier.heard(2, new Standing(5, TermIndex.valueOf(3, 20), Phase.FOLLOWING, 8, true));
+    assertThat(barrier.mayFollow(4)).isFalse();
+    assertThat(barrier.mayFollow(5)).isTrue();
+    assertThat(barrier.mayBack(5, last, false)).isFalse();
+    assertThat(barrier.mayBack(6, last, false)).isTrue();
+    assertThat(barrier.mayBack(6, TermIndex.valueOf(4, 9), false)).isFalse();
   }
 
   private static void awaitPhase(Cluster<Journal> cluster, int seat, Phase phase) {

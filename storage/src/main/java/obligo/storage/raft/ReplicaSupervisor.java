@@ -15,36 +15,36 @@ import java.util.function.Supplier;
 import obligo.formats.UnreadableData;
 import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
-import obligo.storage.disk.Disk;
+import obligo.storage.disk.ReplicaFolder;
 import obligo.storage.disk.Snapshot;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that looks after one replica: starts it, takes it through the gate, saves and fetches
- * its snapshots, and starts it again when its disk has failed. A second thread watches for a leader
- * that is stuck, since the first may be waiting for the same disk.
+ * The thread that looks after one replica: starts it, takes it through the barrier, saves and
+ * fetches its snapshots, and starts it again when its disk has failed. A second thread watches for
+ * a leader that is stuck, since the first may be waiting for the same disk.
  */
-public final class Keeper implements Archive.Repairs, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final int ROUNDS_IN_ELECTION_TIMEOUT = 3;
 
   /** Starts a member on the disk as it is. */
   @FunctionalInterface
   public interface Members {
-    Member create(Snapshot snapshot, Gate gate) throws IOException;
+    Member create(Snapshot snapshot, RecoveryBarrier barrier) throws IOException;
   }
 
   private final Settings settings;
   private final Peers peers;
-  private final Disk disk;
+  private final ReplicaFolder disk;
   private final Supplier<Optional<Duration>> slowSync;
   private final Fetcher fetcher;
   private final Scrubber scrubber;
   private final ShelfMender shelfMender;
   private final Succession succession;
-  private final Vigil vigil;
+  private final ElectionTimer electionTimer;
   private final Absences absences;
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
@@ -56,7 +56,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private volatile boolean isSnapshotDamaged;
   private String lastComplaint = "";
 
-  Keeper(Settings settings, Peers peers, Disk disk, Supplier<Optional<Duration>> slowSync) {
+  ReplicaSupervisor(
+      Settings settings, Peers peers, ReplicaFolder disk, Supplier<Optional<Duration>> slowSync) {
     this.slowSync = slowSync;
     this.settings = settings;
     this.peers = peers;
@@ -66,16 +67,17 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.shelfMender = new ShelfMender(peers, disk, fetcher);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
-    this.vigil = new Vigil(peers, settings.electionTimeout());
+    this.electionTimer = new ElectionTimer(peers, settings.electionTimeout());
   }
 
   /**
-   * Starts the thread. Each member that starts afresh gets a gate from {@code gates}.
+   * Starts the thread. Each member that starts afresh gets a barrier from {@code barriers}.
    *
    * @param onUnreadable told if the replica stops for good, since this build cannot read its data
    */
-  public void start(Members members, Supplier<Gate> gates, Consumer<UnreadableData> onUnreadable) {
-    Replica.threads("keeper", peers).newThread(() -> run(members, gates, onUnreadable)).start();
+  public void start(
+      Members members, Supplier<RecoveryBarrier> barriers, Consumer<UnreadableData> onUnreadable) {
+    Replica.threads("keeper", peers).newThread(() -> run(members, barriers, onUnreadable)).start();
     Replica.threads("watchdog", peers).newThread(this::watch).start();
   }
 
@@ -140,12 +142,13 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     givenUp.add(seat);
   }
 
-  private void run(Members members, Supplier<Gate> gates, Consumer<UnreadableData> onUnreadable) {
+  private void run(
+      Members members, Supplier<RecoveryBarrier> barriers, Consumer<UnreadableData> onUnreadable) {
     try {
       while (!isClosing()) {
         try {
-          // After a failure nobody knows what reached the disk, so the gate is a new one.
-          keep(members, gates.get());
+          // After a failure nobody knows what reached the disk, so the barrier is a new one.
+          keep(members, barriers.get());
         } catch (UnreadableData e) {
           stop();
           onUnreadable.accept(new UnreadableData("in " + disk.root() + ", " + e.getMessage()));
@@ -180,10 +183,10 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     return settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT;
   }
 
-  private void keep(Members members, Gate gate) throws IOException {
+  private void keep(Members members, RecoveryBarrier barrier) throws IOException {
     while (!isClosing()) {
       Optional<Snapshot> fetched;
-      try (Member started = create(members, gate)) {
+      try (Member started = create(members, barrier)) {
         started.server().start();
         disk.confirmStart(started.term());
         RatisCache.allowEviction(started.log());
@@ -204,13 +207,13 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     }
   }
 
-  private Member create(Members members, Gate gate) throws IOException {
+  private Member create(Members members, RecoveryBarrier barrier) throws IOException {
     Snapshot snapshot = disk.recover();
     if (!shelfMender.mendAll()) {
       snapshot = disk.recoverWithoutSnapshot();
     }
     disk.holdLog();
-    return members.create(snapshot, gate);
+    return members.create(snapshot, barrier);
   }
 
   /** Returns when the store closes, or with a snapshot that must replace the log. */
@@ -235,15 +238,15 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       scrubber.scrub();
       shelfMender.scrub();
       running.setLacksAFile(scrubber.lacksAFile());
-      keepVigil(running, roundNanos());
+      watchForSilence(running, roundNanos());
     }
     return Optional.empty();
   }
 
-  private void keepVigil(Member running, long nanos) {
+  private void watchForSilence(Member running, long nanos) {
     long until = System.nanoTime() + nanos;
     for (long left = nanos; left > 0 && !isClosing(); left = until - System.nanoTime()) {
-      pause(Math.min(left, vigil.review(running)));
+      pause(Math.min(left, electionTimer.review(running)));
     }
   }
 
@@ -267,21 +270,21 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   }
 
   private void askAround(Member running) {
-    Gate gate = running.gate();
-    if (gate.covers(running.standing(isFitToLead()).last())) {
+    RecoveryBarrier barrier = running.barrier();
+    if (barrier.covers(running.standing(isFitToLead()).last())) {
       givenUp.clear();
       return;
     }
     boolean leaderless = running.status().leaderSeat().isEmpty();
-    List<Integer> seats = gate.isOpen() && leaderless ? peers.others() : gate.unheard();
+    List<Integer> seats = barrier.isOpen() && leaderless ? peers.others() : barrier.unheard();
     for (int seat : seats) {
       try {
-        gate.heard(seat, Standing.ask(peers, seat));
+        barrier.heard(seat, Standing.ask(peers, seat));
       } catch (IOException e) {
-        // It is asked again in the next round, and the status shows who waits at the gate.
+        // It is asked again in the next round, and the status shows who waits at the barrier.
         if (givenUp.remove(seat)) {
           LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
-          gate.heard(seat, Standing.NOTHING);
+          barrier.heard(seat, Standing.NOTHING);
         }
       }
     }

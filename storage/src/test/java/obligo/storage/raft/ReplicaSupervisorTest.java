@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  * does to a lone replica's files, just before that start, what Ratis then does.
  */
 @Timeout(30)
-class KeeperTest {
+class ReplicaSupervisorTest {
   private interface Mistake {
     void make(Path ratisRoot) throws IOException;
   }
@@ -65,20 +65,20 @@ class KeeperTest {
     var isFirst = new AtomicBoolean(true);
     try (var replica = new Replica(settings, peers, root)) {
       replica
-          .keeper()
+          .supervisor()
           .start(
-              (snapshot, gate) -> {
+              (snapshot, barrier) -> {
                 if (isFirst.getAndSet(false)) {
                   atFirstStart.make(replica.disk().ratisRoot());
                 }
                 machine.applied.clear();
                 return new Member(
-                    settings, peers, replica.disk(), gate, snapshot, (_, _) -> machine, machine);
+                    settings, peers, replica.disk(), barrier, snapshot, (_, _) -> machine, machine);
               },
-              () -> new Gate(List.of()),
+              () -> new RecoveryBarrier(List.of()),
               _ -> {});
       machine.leads.get();
-      var _ = replica.tenure().orElseThrow().submit(new byte[] {1}).get();
+      var _ = replica.leaderTerm().orElseThrow().submit(new byte[] {1}).get();
       return machine.applied.size();
     }
   }

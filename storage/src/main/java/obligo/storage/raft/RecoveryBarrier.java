@@ -15,11 +15,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  * them, or an entry that one of them holds too. So their terms and last entries, once both are
  * known, are a floor under all that it has ever promised.
  */
-public final class Gate {
+public final class RecoveryBarrier {
   private final List<Integer> others;
   private final Map<Integer, Standing> answers = new HashMap<>();
 
-  public Gate(List<Integer> others) {
+  public RecoveryBarrier(List<Integer> others) {
     this.others = others;
   }
 

@@ -16,29 +16,29 @@ import java.util.stream.Stream;
 import obligo.node.deployment.ProcessSpec;
 
 /**
- * Gets a report from every process. In a large cluster, a deputy in each squad of one site asks the
- * others, so that no process needs a connection to all. Whoever a deputy does not bring is asked
- * directly: a deputy that is down makes nobody else seem so.
+ * Gets a report from every process. In a large cluster, a proxy in each squad of one site asks the
+ * others, so that no process needs a connection to all. Whoever a proxy does not bring is asked
+ * directly: a proxy that is down makes nobody else seem so.
  */
-public final class Muster {
+public final class StatusCollector {
   public static final int SQUAD = 64;
 
-  /** A deputy answers with what it has by then, so one silent process makes no others stale. */
-  public static final int DEPUTY_MS = 700;
+  /** A proxy answers with what it has by then, so one silent process makes no others stale. */
+  public static final int PROXY_MS = 700;
 
-  /** What a deputy answers. */
+  /** What a proxy answers. */
   public record Squad(List<ProcessReport> reports) {}
 
   /** How processes are reached. Both give nothing if the process does not answer in time. */
   public interface Caller {
     Optional<ProcessReport> report(String process);
 
-    Optional<Squad> squad(String deputy, List<String> members);
+    Optional<Squad> squad(String proxy, List<String> members);
   }
 
   private final Caller caller;
 
-  public Muster(Caller caller) {
+  public StatusCollector(Caller caller) {
     this.caller = caller;
   }
 
@@ -50,23 +50,23 @@ public final class Muster {
     return together(
         processes.stream().collect(groupingBy(ProcessSpec::site)).values().stream()
             .flatMap(site -> site.stream().gather(Gatherers.windowFixed(SQUAD)))
-            .map(squad -> soon(() -> throughDeputy(squad))));
+            .map(squad -> soon(() -> throughProxy(squad))));
   }
 
-  /** A deputy's part. */
-  public Squad asDeputy(List<String> members) {
+  /** A proxy's part. */
+  public Squad asProxy(List<String> members) {
     return new Squad(
         together(
             members.stream()
                 .map(this::ask)
-                .map(each -> each.completeOnTimeout(List.of(), DEPUTY_MS, TimeUnit.MILLISECONDS))));
+                .map(each -> each.completeOnTimeout(List.of(), PROXY_MS, TimeUnit.MILLISECONDS))));
   }
 
-  private List<ProcessReport> throughDeputy(List<ProcessSpec> squad) {
-    String deputy = Collections.min(squad.reversed(), comparing(ProcessSpec::busy)).name();
+  private List<ProcessReport> throughProxy(List<ProcessSpec> squad) {
+    String proxy = Collections.min(squad.reversed(), comparing(ProcessSpec::busy)).name();
     List<String> members = namesOf(squad);
     List<ProcessReport> brought =
-        caller.squad(deputy, members).map(Squad::reports).orElse(List.of());
+        caller.squad(proxy, members).map(Squad::reports).orElse(List.of());
     Set<String> present = brought.stream().map(ProcessReport::name).collect(toSet());
     List<ProcessReport> others = directly(members.stream().filter(name -> !present.contains(name)));
     return Stream.concat(brought.stream(), others.stream()).toList();

@@ -28,7 +28,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** Where Ratis would have its sockets. What it sends here, a {@link Receiver} gets. */
-final class Plug implements ServerFactory, RaftServerRpc {
+final class RatisTransport implements ServerFactory, RaftServerRpc {
   /** Ratis makes this from its name. */
   static final class Type implements RpcType {
     @Override
@@ -38,21 +38,21 @@ final class Plug implements ServerFactory, RaftServerRpc {
 
     @Override
     public RpcFactory newFactory(Parameters parameters) {
-      return parameters.getNonNull(name(), Plug.class);
+      return parameters.getNonNull(name(), RatisTransport.class);
     }
   }
 
   private final Member member;
   private final Peers peers;
 
-  Plug(Member member, Peers peers) {
+  RatisTransport(Member member, Peers peers) {
     this.member = member;
     this.peers = peers;
   }
 
   Parameters asParameters() {
     Parameters parameters = new Parameters();
-    parameters.put(getRpcType().name(), this, Plug.class);
+    parameters.put(getRpcType().name(), this, RatisTransport.class);
     return parameters;
   }
 
@@ -71,7 +71,7 @@ final class Plug implements ServerFactory, RaftServerRpc {
             peers,
             addressee(request.getServerRequest()),
             ballot.preVote() ? _ -> {} : member.timeout()::noteVote);
-    // With no last entry in it, Ratis counts the vote of an empty replica, as the gate allows.
+    // With no last entry in it, Ratis counts the vote of an empty replica, as the barrier allows.
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(reply(request.getServerRequest(), vote.granted()))
         .setTerm(vote.term())
