@@ -196,7 +196,14 @@ public final class Assignment implements AutoCloseable {
             .topology()
             .number(name)
             .orElseThrow(() -> new BadInput("the workload has no node called " + name));
-    Ledger ledger = Ledger.open(connection.replicasOf(node).withPatience(OPENING_PATIENCE), name);
+    // By sending acknowledged events again, a ledger would hide that a replicated journal lost
+    // them.
+    var options =
+        deployment.seats(node).size() > 1
+            ? Ledger.Options.DEFAULT.withKeepBytes(0)
+            : Ledger.Options.DEFAULT;
+    Ledger ledger =
+        Ledger.open(connection.replicasOf(node).withPatience(OPENING_PATIENCE), name, options);
     ledgers.put(node, ledger);
     if (!ledger.position().equals(Position.START)) {
       throw new BadInput(name + " has events already; a run needs a cluster with no data");
