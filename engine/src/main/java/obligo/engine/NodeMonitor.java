@@ -34,6 +34,7 @@ import obligo.protocol.Obligations;
 import obligo.transport.Address;
 import obligo.transport.Transport;
 import obligo.transport.Wire;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.LoggedGap;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
@@ -53,6 +54,7 @@ public final class NodeMonitor implements Monitor {
   private final SavedEpochs journal;
   private final VerdictProducer producer;
   private final LoggedGap gap;
+  private final FailureWindow failures;
   private final Settler settler;
   private final UrgentQueries urgent = new UrgentQueries();
   private final Plans plans;
@@ -79,6 +81,7 @@ public final class NodeMonitor implements Monitor {
     this.durability = durability;
     hub = context.layout().hubOf(self);
     producer = context.newProducer();
+    failures = new FailureWindow(context.limits().failuresInFlight());
     gap = new LoggedGap(producer);
     schema = context.rulebook().firstSchema();
     var types = new AddedTypes(() -> schema);
@@ -151,6 +154,7 @@ public final class NodeMonitor implements Monitor {
               context.self().participant(),
               journal,
               producer,
+              failures,
               plans,
               sessions,
               durable,
@@ -184,6 +188,7 @@ public final class NodeMonitor implements Monitor {
     return new DurablePath(
         shared,
         producer,
+        failures,
         settler,
         context.nonce(),
         context.epochMs(),
@@ -192,6 +197,7 @@ public final class NodeMonitor implements Monitor {
 
   /** The settler goes first, since other nodes wait for it. Returns when work is next due. */
   private long work(EventOwner leased, DurablePath lasting) {
+    failures.update(producer.newsStamp(), producer::logged);
     boolean isLeft = lasting.searchHistory();
     isLeft |= settler.step(context.limits().workAStep());
     fingerprints.setCrowd(settler.crowd());
@@ -204,13 +210,22 @@ public final class NodeMonitor implements Monitor {
             : context.throttle().allow(started, Math.min(journal.next(), plannedBefore));
     // A node that falls behind should make only its own instances late.
     int budget = context.limits().workAStep();
-    isLeft |= leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);
+    boolean isBehind = leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);
+    // What a new epoch asks leaves at the end of this step, so costly rules wait for the next.
+    if (isBehind || producer.pending().firstIncomplete() == started) {
+      leased.judgeDeferred();
+    }
+    failures.update(producer.newsStamp(), producer::logged);
+    if (failures.isHalfFull() && producer.hasNews()) {
+      producer.requestPromptAck();
+      records.noteNews(-1, nowMs);
+    }
     release.step(() -> lowWatermark(leased, lasting), nowMs);
     tellTheHub();
-    if (!isLeft) {
+    if (!isBehind && !settler.isBehind()) {
       sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
     }
-    return isLeft ? nowMs : dueMs;
+    return isLeft || isBehind || leased.hasDeferred() ? nowMs : dueMs;
   }
 
   /** Any release would replace the old core's checkpoint, so none comes while that is needed. */

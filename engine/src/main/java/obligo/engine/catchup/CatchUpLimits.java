@@ -100,6 +100,11 @@ public record CatchUpLimits(
         settler);
   }
 
+  /** How many broken and undecided verdicts a node may have on their way to the log. */
+  public int failuresInFlight() {
+    return workAStep / 2;
+  }
+
   int reviewEveryMs() {
     return graceMs / 4;
   }

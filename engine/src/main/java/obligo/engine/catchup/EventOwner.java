@@ -27,6 +27,7 @@ import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Peers;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -92,6 +93,7 @@ public final class EventOwner {
       int node,
       SavedEpochs journal,
       VerdictProducer producer,
+      FailureWindow failures,
       Plans plans,
       Peers peers,
       Handover durable,
@@ -110,7 +112,7 @@ public final class EventOwner {
             peers,
             plans,
             pending,
-            new SlowLanes(limits.workAStep()),
+            new SlowLanes(limits.workAStep(), failures),
             new InstanceRoom(limits.instanceBytes()),
             new KeyDigest(cache.digestSecret()),
             new Facts(cache.pastEpochs()),
@@ -135,7 +137,6 @@ public final class EventOwner {
     durable.noteShortage(needsTheStore());
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
-    workDone += paths.judgeDeferred();
     if (paths.hasNews()) {
       return true;
     }
@@ -152,7 +153,18 @@ public final class EventOwner {
       isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
     }
     workDone += paths.judgeSome(2 * budget);
-    return isLeft || paths.hasNews() || paths.hasDeferred();
+    return isLeft || paths.hasNews();
+  }
+
+  /**
+   * Gives the rules that have too much work a budget between them. It comes after {@link #step}.
+   */
+  public void judgeDeferred() {
+    workDone += paths.judgeDeferred();
+  }
+
+  public boolean hasDeferred() {
+    return paths.hasDeferred();
   }
 
   public long workDone() {

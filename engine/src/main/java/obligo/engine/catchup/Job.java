@@ -57,6 +57,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private long firstEpoch = Epochs.FOREVER;
   private int open;
   private long triggerBytes;
+  private long workOfAFailure;
 
   /** No instance can be parked until this epoch is overdue. */
   private long firstWindowEnd = -1;
@@ -185,7 +186,8 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       woken.clear(row);
       int rule = rows.rule[row].number();
       // An instance's first turn asks its questions, and those should share their batches.
-      if (rows.judged[row] > 0 && owner.lanes().defers(version, rule, this, row)) {
+      boolean mayAsk = rows.judged[row] == 0 && !owner.plans().isAbandoned(version, rule);
+      if (!mayAsk && owner.lanes().defers(version, rule, this, row)) {
         deferred.set(row);
       } else {
         int cost = judgeAndCount(row, routes);
@@ -212,8 +214,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   private int judgeAndCount(int row, Routes routes) {
     long read = lookups.factsRead();
+    workOfAFailure = 0;
     judge(row, routes);
-    return 1 + (int) ((lookups.factsRead() - read) / FACTS_A_UNIT);
+    return 1 + (int) (workOfAFailure + (lookups.factsRead() - read) / FACTS_A_UNIT);
   }
 
   private boolean isAsleep(int row) {
@@ -369,6 +372,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   private void decide(int row, Verdict verdict, String reason) {
     leave(row, InstanceState.DECIDED);
     rows.instance(row).decide(owner.pending(), verdict, reason);
+    workOfAFailure = verdict == Verdict.MET ? 0 : owner.lanes().countFailure();
   }
 
   private void leave(int row, InstanceState next) {

@@ -105,6 +105,16 @@ final class Jobs {
   }
 
   void add(OpenInstance instance) {
+    jobFor(instance).add(instance);
+  }
+
+  void addDeclined(OpenInstance instance) {
+    Job job = jobFor(instance);
+    job.add(instance);
+    job.askPatiently(job.size() - 1);
+  }
+
+  private Job jobFor(OpenInstance instance) {
     int version = owner.plans().rulebook().inForceAt(instance.epoch()).number();
     Job job = filling.get(version);
     if (job == null || job.size() == MOST_INSTANCES_A_JOB) {
@@ -113,7 +123,7 @@ final class Jobs {
       all.add(job);
       young.add(job);
     }
-    job.add(instance);
+    return job;
   }
 
   /** Does up to about so much work, and returns how much. */

@@ -211,7 +211,7 @@ final class Paths {
   }
 
   boolean hasDeferred() {
-    return !lanes.isEmpty();
+    return lanes.hasWork();
   }
 
   /** How many instances have lately asked about epochs before this one, and have no verdict yet. */
@@ -276,6 +276,11 @@ final class Paths {
     @Override
     public void take(OpenInstance instance) {
       jobs.add(instance);
+    }
+
+    @Override
+    public void takeDeclined(OpenInstance instance) {
+      jobs.addDeclined(instance);
     }
 
     @Override

@@ -1,10 +1,12 @@
 package obligo.engine.durable;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.planner.Need;
 import obligo.planner.Values;
@@ -21,6 +23,7 @@ import obligo.protocol.Question;
 /** Ordinary obligations about one place, and all that has been answered for them. */
 final class AskedRows {
   private static final Matches NONE = new Matches();
+  private static final int ROWS_OF_A_HOT_KEY = 32;
 
   private final DurableContext context;
   private final int[] nodes;
@@ -54,11 +57,21 @@ final class AskedRows {
         (participant, part) -> {
           if (isUrgent) {
             part.batch.setUrgent();
+          } else if (hasAHotKey(part.batch)) {
+            part.batch.setPatient();
           }
           if (part.dropped < part.rows.size()) {
             part.inquiry = context.peers().ask(participant, part.batch, part);
           }
         });
+  }
+
+  /** Such rows cost their number times the key's events, and these cannot be declined. */
+  private static boolean hasAHotKey(Obligations batch) {
+    var rowsByKey = new Long2IntOpenHashMap();
+    return IntStream.range(0, batch.size())
+        .filter(row -> !batch.arguments(row).isEmpty())
+        .anyMatch(row -> rowsByKey.addTo(batch.keyHigh(row), 1) >= ROWS_OF_A_HOT_KEY);
   }
 
   void cancel() {

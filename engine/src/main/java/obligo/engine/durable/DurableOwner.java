@@ -3,6 +3,7 @@ package obligo.engine.durable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,14 +14,17 @@ import java.util.TreeSet;
 import obligo.engine.explain.Recollection;
 import obligo.engine.owner.Waits;
 import obligo.logic.Residual;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Verdict;
 import obligo.planner.Lookup;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
@@ -35,6 +39,9 @@ final class DurableOwner {
 
   private static final int LEAST_COUNTED_OF_A_NODE = 16;
 
+  /** While answers are late, a rule is named as costly if they wake so many of its rows at once. */
+  private static final int COSTLY_ROWS = 1024;
+
   private final DurableContext context;
   private final PendingInstances pending;
   private final ShelvedSet shelved;
@@ -44,6 +51,13 @@ final class DurableOwner {
   private final Judge judge;
   private final Review review;
   private final StoredSteps steps;
+  private final FailureWindow failures;
+
+  /** By the name of a rule, how many instances the latest news has woken, and the news before. */
+  private Map<String, Integer> woken = new HashMap<>();
+
+  private Map<String, Integer> wokenBefore = Map.of();
+  private @Nullable AskedSource lastHeard;
 
   /**
    * What a cursor has moved over and the rows still lack. Each match names its slot's stored
@@ -60,7 +74,9 @@ final class DurableOwner {
       VerdictProducer producer,
       InstanceTable instances,
       AskedSources sources,
-      StepOrder order) {
+      StepOrder order,
+      FailureWindow failures) {
+    this.failures = failures;
     this.context = context;
     pending = producer.pending();
     shelved = producer.shelved();
@@ -112,8 +128,8 @@ final class DurableOwner {
       return work;
     }
     int left = budget;
-    for (InstanceId woken; left > 0 && (woken = steps.forerunners().takeWoken()) != null; left--) {
-      judge(instances.get(woken));
+    for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; left--) {
+      judge(instances.get(id));
     }
     for (AskedSource asked : sources.all()) {
       if (left > 0) {
@@ -147,6 +163,13 @@ final class DurableOwner {
             .forEach(id -> countWait(id, asked, epoch, waits));
         left -= due.size();
       }
+    }
+    if (lastHeard != null
+        && lastHeard.heard().cursor().through().most() < epoch
+        && epoch < Epochs.FOREVER) {
+      wokenBefore.entrySet().stream()
+          .filter(each -> each.getValue() >= COSTLY_ROWS)
+          .forEach(each -> waits.addCostly(each.getKey(), each.getValue()));
     }
   }
 
@@ -193,6 +216,11 @@ final class DurableOwner {
   }
 
   private void open(AskedSource asked, Lasting.News news) {
+    if (isConsistent() && !woken.isEmpty()) {
+      wokenBefore = woken;
+      woken = new HashMap<>();
+    }
+    lastHeard = asked;
     Matches matches = news.answers().matches();
     for (int row = 0; row < matches.size(); row++) {
       Lasting.Tag tag = news.tags().get(matches.obligation(row));
@@ -228,6 +256,7 @@ final class DurableOwner {
       }
       add(next.getValue(), instance);
       if (instance.step == null) {
+        woken.merge(instance.rule.source().name(), 1, Integer::sum);
         judge(instance);
       } else {
         if (instance.isChanged) {
@@ -267,6 +296,9 @@ final class DurableOwner {
 
   /** Another path, or an earlier monitor, may have been first. */
   private void decide(InstanceId id, Judge.Decision decision) {
+    if (decision.verdict() != Verdict.MET) {
+      failures.add();
+    }
     Evidence evidence = decision.evidence();
     EpochInstances open = pending.epochInstances(id.epoch());
     int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());

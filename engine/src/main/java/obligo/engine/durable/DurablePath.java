@@ -14,6 +14,7 @@ import obligo.planner.RulePlan;
 import obligo.protocol.Answerer;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.ShelvedSet;
@@ -56,6 +57,7 @@ public final class DurablePath implements Handover {
   private final Tables tables;
   private final VerdictProducer producer;
   private final PendingInstances pending;
+  private final FailureWindow failures;
   private final long ageMs;
 
   /** The rows that each of its tasks may read in one step. */
@@ -90,12 +92,14 @@ public final class DurablePath implements Handover {
   public DurablePath(
       DurableContext context,
       VerdictProducer producer,
+      FailureWindow failures,
       Settler ordinary,
       long nonce,
       int epochMs,
       int workAStep) {
     rowsAStep = Math.max(LEAST_ROWS_OF_A_STEP, workAStep / WORK_A_ROW);
     this.context = context;
+    this.failures = failures;
     this.producer = producer;
     tables = context.tables();
     pending = producer.pending();
@@ -108,7 +112,7 @@ public final class DurablePath implements Handover {
     instances = new InstanceTable(tables, context.plans());
     sources = new AskedSources(context, instances);
     order = new StepOrder(context, sources, nonce);
-    owner = new DurableOwner(context, producer, instances, sources, order);
+    owner = new DurableOwner(context, producer, instances, sources, order, failures);
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
     history = new EventHistory(context, ordinary);
@@ -211,7 +215,7 @@ public final class DurablePath implements Handover {
     boolean isLeft = false;
     intake.noteDeclared(pending.firstUndeclared(), nowMs);
     long oldEnough = endOfTheOld();
-    if (tables.hasRoom() && !producer.congested()) {
+    if (tables.hasRoom() && !producer.congested() && !failures.isFull()) {
       int work = owner.step(rowsAStep);
       work += recopier.step(rowsAStep);
       work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), rowsAStep);
@@ -220,7 +224,7 @@ public final class DurablePath implements Handover {
       work += sources.release(rowsAStep);
       isLeft |= work >= rowsAStep;
       workDone += work;
-    } else if (!owner.isConsistent()) {
+    } else if (!owner.isConsistent() && !failures.isFull()) {
       workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
       isLeft = true;
     }

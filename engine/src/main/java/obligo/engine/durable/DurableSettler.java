@@ -49,6 +49,13 @@ final class DurableSettler {
   /** An owner, and its number for the {@link Source}. */
   private record Caller(int owner, int source) {}
 
+  /** An epoch that is being joined. Its feeds neither answer nor include a batch meanwhile. */
+  private record Unfinished(
+      Batch epochs,
+      Map<Integer, Feed> feeds,
+      ObligationTable.Join join,
+      List<Query.States> states) {}
+
   private final DurableContext context;
 
   private final Function<State, StateChanges> states;
@@ -64,6 +71,7 @@ final class DurableSettler {
   private final SplittableRandom marks;
   private final Map<Caller, Feed> feeds = new LinkedHashMap<>();
   private final Deque<Request> requests = new ArrayDeque<>();
+  private @Nullable Unfinished unfinished;
   private long workDone;
 
   DurableSettler(DurableContext context, Function<State, StateChanges> states, long nonce) {
@@ -128,12 +136,17 @@ final class DurableSettler {
       table.noteEpoch();
     }
     long dueMs = Long.MAX_VALUE;
-    if (!feeds.isEmpty()) {
+    if (unfinished != null) {
+      follow(unfinished, budget);
+      dueMs = nowMs;
+    } else if (!feeds.isEmpty()) {
       followJournal(budget);
     }
     for (Feed feed : feeds.values()) {
-      feed.include(nowMs);
-      dueMs = Math.min(dueMs, feed.answer(nowMs));
+      if (unfinished == null || !unfinished.feeds.containsKey(feed.account())) {
+        feed.include(nowMs);
+        dueMs = Math.min(dueMs, feed.answer(nowMs));
+      }
     }
     return workDone - before >= budget ? nowMs : dueMs;
   }
@@ -296,25 +309,35 @@ final class DurableSettler {
               for (long next = first;
                   workDone < enough && !together.isEmpty() && journal.has(next) && next < end; ) {
                 Batch epochs = journal.read(next, end - 1);
-                follow(epochs, together);
-                together.values().removeIf(feed -> !feed.takesEpochs());
+                var join = table.join(epochs.events());
+                follow(
+                    new Unfinished(epochs, together, join, List.copyOf(questions.states())),
+                    budget);
+                together.values().removeIf(feed -> unfinished == null && !feed.takesEpochs());
                 next = epochs.through() + 1;
               }
             });
   }
 
-  private void follow(Batch epochs, Map<Integer, Feed> together) {
+  /** It leaves the epoch unfinished only if it has used the whole budget. */
+  private void follow(Unfinished rest, int budget) {
+    Batch epochs = rest.epochs;
+    Map<Integer, Feed> together = rest.feeds;
     long epoch = epochs.epoch();
-    int rows =
-        table.join(
-            epochs.events(),
+    workDone +=
+        rest.join.advance(
+            budget,
             (key, asked, positions) -> {
               Feed feed = together.get(asked.owner());
               if (feed != null && asked.from() <= epoch && epoch <= asked.to()) {
                 match(asked, questions.ifAny(asked, key), epochs, positions, feed);
               }
             });
-    for (Query.States state : questions.states()) {
+    unfinished = rest.join.isOver() ? null : rest;
+    if (unfinished != null) {
+      return;
+    }
+    for (Query.States state : rest.states) {
       follow(state, epochs, together);
     }
     List<Gap> gaps =
@@ -323,7 +346,7 @@ final class DurableSettler {
             : List.of(new Gap(context.node(), epoch, epochs.through()));
     together.values().forEach(feed -> feed.advance(context.node(), epochs.through(), gaps));
     table.noteEpoch();
-    workDone += 1L + rows + epochs.events().size() / EVENTS_A_UNIT;
+    workDone += 1L + epochs.events().size() / EVENTS_A_UNIT;
   }
 
   /**

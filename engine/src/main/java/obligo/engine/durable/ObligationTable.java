@@ -20,6 +20,7 @@ import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Obligations;
+import org.jspecify.annotations.Nullable;
 
 /** The lasting obligations of all owners at one node, and each owner's {@link Account}. */
 final class ObligationTable {
@@ -132,10 +133,8 @@ final class ObligationTable {
     return largeArguments.of(obligation);
   }
 
-  /**
-   * Visits the living rows that have the key of any of these events, and returns how many it read.
-   */
-  int join(List<Event> events, Visitor visitor) {
+  /** Begins a visit of the rows that have the key of any of these events. */
+  Join join(List<Event> events) {
     NavigableMap<byte[], IntList> candidates = new TreeMap<>(Keys.ORDER);
     for (int position = 0; position < events.size(); position++) {
       Event event = events.get(position);
@@ -150,21 +149,43 @@ final class ObligationTable {
         }
       }
     }
-    int read = 0;
-    for (var candidate : candidates.entrySet()) {
-      byte[] prefix = candidate.getKey();
-      List<Row> rows =
-          tables.scan(Table.OBLIGATIONS, prefix, Keys.endOf(prefix), Integer.MAX_VALUE);
-      for (Row row : rows) {
-        StoredObligation obligation = StoredObligation.of(row);
-        if (!isDead(obligation)) {
-          visitor.accept(row.key(), obligation, candidate.getValue());
-        }
-      }
-      read += Math.max(1, rows.size());
+    return new Join(candidates);
+  }
+
+  /** A visit of the rows that have some keys. A hot key's take several steps. */
+  final class Join {
+    private final NavigableMap<byte[], IntList> candidates;
+    private byte @Nullable [] restFrom;
+
+    private Join(NavigableMap<byte[], IntList> candidates) {
+      this.candidates = candidates;
     }
 
-    return read;
+    boolean isOver() {
+      return candidates.isEmpty();
+    }
+
+    /** Reads up to so many more rows, visits those that live, and returns how many it read. */
+    int advance(int budget, Visitor visitor) {
+      int read = 0;
+      while (read < budget && !isOver()) {
+        byte[] prefix = candidates.firstKey();
+        byte[] from = restFrom == null ? prefix : restFrom;
+        List<Row> rows = tables.scan(Table.OBLIGATIONS, from, Keys.endOf(prefix), budget);
+        for (Row row : rows) {
+          StoredObligation obligation = StoredObligation.of(row);
+          if (!isDead(obligation)) {
+            visitor.accept(row.key(), obligation, candidates.firstEntry().getValue());
+          }
+        }
+        restFrom = rows.size() < budget ? null : Keys.after(rows.getLast().key());
+        if (restFrom == null) {
+          candidates.pollFirstEntry();
+        }
+        read += Math.max(1, rows.size());
+      }
+      return read;
+    }
   }
 
   /** Visits the living rows about one key of a query's subject, and returns how many it read. */

@@ -121,7 +121,8 @@ final class Agenda {
 
   /** Has the round wait if the node can reply at once. Returns what is to run when it does. */
   Runnable expectReply(int node, long firstEpoch) {
-    return firstEpoch > present.newest() || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
+    boolean isEarly = present.newest() >= 0 && firstEpoch > present.newest();
+    return isEarly || rounds.isLate(node) ? () -> {} : rounds.awaitReply();
   }
 
   void wake(Group group) {

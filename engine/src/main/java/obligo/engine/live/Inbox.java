@@ -136,7 +136,7 @@ final class Inbox {
     Slab slab = batch.slab;
     for (int link = batch.newestReader(row); link != Slab.NONE; link = slab.earlierReader(link)) {
       if (slab.isOpen(slab.instanceOf(link))) {
-        slab.handOn(slab.instanceOf(link), InstanceState.CATCH_UP, catchUp::take);
+        slab.handOn(slab.instanceOf(link), InstanceState.CATCH_UP, catchUp::takeDeclined);
       }
     }
   }

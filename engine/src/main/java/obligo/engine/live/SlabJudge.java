@@ -2,6 +2,7 @@ package obligo.engine.live;
 
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import obligo.engine.owner.InstanceState;
+import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.shapes.Outlook;
 import obligo.engine.shapes.Outlooks;
@@ -114,14 +115,18 @@ final class SlabJudge {
               ? ""
               : slab.shapes.plan.reason(
                   rule, rule.formula(), slab.epochOf(instance), facts, verdict);
-      slab.handOn(
-          instance, InstanceState.DECIDED, each -> each.decide(context.pending(), verdict, reason));
+      slab.handOn(instance, InstanceState.DECIDED, each -> decide(each, verdict, reason));
     } else if (slab.countEvaluation(instance) >= mostEvaluations) {
       // Only catch-up folds, and without that each evaluation would cost more than the last.
       slab.handOn(instance, InstanceState.CATCH_UP, catchUp::take);
     } else {
       Glance.awaitAnySlot(slab, instance, forecast.due());
     }
+  }
+
+  private void decide(OpenInstance instance, Verdict verdict, String reason) {
+    instance.decide(context.pending(), verdict, reason);
+    factsRead += verdict == Verdict.MET ? 0 : FACTS_A_UNIT * context.lanes().countFailure();
   }
 
   /** What the evaluator makes of all of an instance's answers. They are left in the facts. */

@@ -7,11 +7,15 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.ObjLongConsumer;
+import obligo.verdicts.FailureWindow;
 
 /**
  * Makes a rule with too much work late alone. In each step a rule may spend a small allowance on
  * evaluations. Its further ones wait in a lane of its own, and the lanes take turns. An instance
  * waits there once, however much news it gets meanwhile.
+ *
+ * <p>Failures count as work while many are on their way to the log, and the lanes stand still while
+ * too many are. So a flood of them holds up no other rule's verdicts.
  */
 public final class SlowLanes {
   /** A slab or a job. */
@@ -41,7 +45,11 @@ public final class SlowLanes {
   /** A lane is overdue if it has not been empty in so many steps' work. */
   private static final int PATIENT_STEPS = 4;
 
+  /** What a failure costs on its way to the log. */
+  private static final int WORK_OF_A_FAILURE = 8;
+
   private final int workAStep;
+  private final FailureWindow failures;
   private final Long2IntMap spent = new Long2IntOpenHashMap();
 
   /** None is empty. The next to have a turn is first. */
@@ -49,7 +57,8 @@ public final class SlowLanes {
 
   private long workDone;
 
-  public SlowLanes(int workAStep) {
+  public SlowLanes(int workAStep, FailureWindow failures) {
+    this.failures = failures;
     this.workAStep = workAStep;
   }
 
@@ -84,6 +93,16 @@ public final class SlowLanes {
     spent.mergeInt(keyOf(version, rule), work, Integer::sum);
   }
 
+  /** Counts a verdict other than met, and returns the work that its rule is to be charged with. */
+  public long countFailure() {
+    return WORK_OF_A_FAILURE * failures.add();
+  }
+
+  /** Whether an instance waits that could be judged now. */
+  public boolean hasWork() {
+    return !lanes.isEmpty() && !failures.isFull();
+  }
+
   public boolean isEmpty() {
     return lanes.isEmpty();
   }
@@ -92,10 +111,10 @@ public final class SlowLanes {
     return lanes.containsKey(keyOf(rule.version, rule.number));
   }
 
-  /** Does up to about a step's work, and returns how much. */
+  /** Does up to about half a step's work, and returns how much. */
   public int judgeSome() {
     int work = 0;
-    while (work < workAStep && !lanes.isEmpty()) {
+    while (work < workAStep / 2 && hasWork()) {
       long key = lanes.firstLongKey();
       Lane lane = lanes.getAndMoveToLast(key);
       for (int enough = work + Math.max(1, workAStep / 8);

@@ -85,8 +85,9 @@ final class Session {
     return channel.unsentBytes() < CREDIT_BYTES;
   }
 
+  /** A batch that was handed back just before a restart comes here twice, and leaves once. */
   void ask(OutgoingBatch batch) {
-    if (batch.isCancelled) {
+    if (batch.isCancelled || batch.hasLeft) {
       return;
     } else if (unasked.isEmpty() && hasRoomToAsk()) {
       write(batch);

@@ -237,7 +237,8 @@ public final class Sessions implements Peers {
 
   @Override
   public int routeTo(int node) {
-    return node != self && flows.isThin(node) ? layout.hubOf(node) : node;
+    // A closed node sends hubs no packets that a thin flow could ride on.
+    return node != self && flows.isThin(node) && !turns.areOver() ? layout.hubOf(node) : node;
   }
 
   @Override

@@ -45,7 +45,8 @@ final class ThinFlows {
   }
 
   /**
-   * Counts a batch's rows about single nodes. Neighbours with one key cost about as much as one.
+   * Counts a batch's rows about single nodes. Neighbours with one key cost about as much as one,
+   * unless they repeat a question, which then has other arguments.
    */
   void count(Obligations batch, long nowMs) {
     if (nowMs >= periodEndMs) {
@@ -60,7 +61,9 @@ final class ThinFlows {
       int[] place = batch.nodesOf(row);
       int node = place.length == 1 ? place[0] : -1;
       if (node >= 0
-          && (node != previous || batch.keyHigh(row) != batch.keyHigh(row - 1))
+          && (node != previous
+              || batch.keyHigh(row) != batch.keyHigh(row - 1)
+              || batch.questionOf(row).equals(batch.questionOf(row - 1)))
           && ++keysAsked[node] >= HEAVY_KEYS) {
         heavy.set(node);
         if (!batch.isMixed()) {

@@ -18,6 +18,9 @@ final class Allowances {
 
   private static final int TESTS_A_UNIT = 32;
 
+  /** Without those of the epoch's events, an allowance is at most this part of a step. */
+  private static final int STEP_PART = 4;
+
   /** By half of the name of a query. */
   private final Long2LongOpenHashMap spent = new Long2LongOpenHashMap();
 
@@ -31,9 +34,11 @@ final class Allowances {
     allowance = least;
   }
 
-  /** Begins an epoch that has so many events. */
-  void renew(int events) {
-    allowance = least + Math.min(TESTS_AN_EVENT, least / TESTS_AN_EVENT) * events;
+  /** Begins an epoch that has so many events, at a settler whose steps have this budget. */
+  void renew(int events, int budget) {
+    allowance =
+        Math.min(least, (long) budget * TESTS_A_UNIT / STEP_PART)
+            + Math.min(TESTS_AN_EVENT, least / TESTS_AN_EVENT) * events;
     spent.clear();
     spentByAll = 0;
   }

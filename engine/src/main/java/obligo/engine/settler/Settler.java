@@ -94,6 +94,7 @@ public final class Settler implements Answerer {
   private boolean hasPlan;
   private boolean hasStates;
   private boolean isIdle;
+  private boolean hasGivenWay;
   private long keptEpochs = 1;
   private long workDone;
   private int busiest;
@@ -218,10 +219,12 @@ public final class Settler implements Answerer {
     dropCancelled();
     replayStates(budget);
     resumeStalled();
+    // Answers leave at the end of a step, so costly batches give way, but never twice running.
+    hasGivenWay = isBehind() && !hasGivenWay;
     lookUp(behind, budget);
     followJournal(budget);
     lookUp(farBehind, budget);
-    lookUp(patient, budget / 4);
+    lookUp(patient, hasGivenWay ? 0 : budget / 4);
     scan(budget);
     resumeStalled();
     boolean isLeft =
@@ -233,6 +236,11 @@ public final class Settler implements Answerer {
             || (trailing != null && trailing.next() < trailingTo());
     isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
     return isLeft || journal.has(live.through() + 1);
+  }
+
+  /** Whether work is left on the present, as against the distant past and costly obligations. */
+  public boolean isBehind() {
+    return !behind.isEmpty() || journal.has(live.through() + 1);
   }
 
   /** A step for when nobody can ask yet, which is taken only if there are states to keep up. */
@@ -465,7 +473,7 @@ public final class Settler implements Answerer {
       followLimits();
       Segment segment = filer.file(epochs, index);
       states.follow(epochs);
-      allowances.renew(epochs.events().size());
+      allowances.renew(epochs.events().size(), budget);
       busiest = Math.max(filer.busiest(), busiest - busiest / CROWD_EPOCHS);
       crowd = Crowd.of(busiest, states.mostKeys());
       workDone += 1L + epochs.events().size() + live.take(epochs, segment);

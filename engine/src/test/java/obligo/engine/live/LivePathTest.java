@@ -27,6 +27,7 @@ import obligo.protocol.Coverage;
 import obligo.protocol.Matches;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +55,7 @@ class LivePathTest {
       var book = Rulebook.of(Rules.compile(text.toString(), topology));
       var plans = new Plans(book, new PlanCache(0, UNSEEN_EPOCHS), (_, _) -> {});
       pending = new PendingInstances(LAYOUT, 0, book);
-      var lanes = new SlowLanes(1_000);
+      var lanes = new SlowLanes(1_000, new FailureWindow(500));
       var facts = new Facts(UNSEEN_EPOCHS);
       var context =
           new LiveContext(

@@ -220,6 +220,18 @@ class SessionsTest {
     assertThat(parties.get(NODE).resumedAfter).containsExactly(-1L, 7L);
   }
 
+  @Test
+  void aBatchThatAHubHandsBackJustBeforeItRestartsIsAskedOnce() {
+    IntStream.range(0, 10).forEach(_ -> ask(HUB, 100));
+    var _ = parties.get(HUB).replies.getFirst().handBack(() -> Answers.silence(Coverage.NOTHING));
+    run(50);
+    restart(HUB);
+    run(3_000);
+
+    assertThat(parties.get(HUB).sessions.transport().spoiled()).isEmpty();
+    assertThat(parties.get(HUB).replies).hasSize(10).noneMatch(Answerer.Reply::isCancelled);
+  }
+
   private static Matches matchAt(long epoch, long witness) {
     var matches = new Matches();
     matches.add(1, NODE, epoch, 1);

@@ -34,6 +34,7 @@ import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
+import obligo.verdicts.FailureWindow;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
@@ -534,7 +535,7 @@ public final class EventOwner {
       freshlyDecidedIn = policy.epoch();
     }
     if (verdict != Verdict.MET) {
-      evaluator.charge(failures.add());
+      evaluator.charge(InstanceEvaluator.WORK_OF_A_FAILURE * failures.add());
     }
     pending.decide(epochInstances, entry, slot, verdict, evidence);
   }

@@ -32,6 +32,9 @@ import obligo.monitor.time.FlushPolicy;
  * a group reads, and {@link GroupProgression} judges it.
  */
 public final class InstanceEvaluator {
+  /** What a failure costs on its way to the log, in the units of progression's work. */
+  static final int WORK_OF_A_FAILURE = 500;
+
   /** An instance that must read more matches than this is costly, whatever its rule has cost. */
   private static final int COSTLY_MATCHES = 400;
 
@@ -567,7 +570,7 @@ public final class InstanceEvaluator {
    */
   private void progress(InstanceGroup group, int slot) {
     if (group.isAbandoned(slot, plans)) {
-      progression.countWork(FailureWindow.WORK_OF_A_FAILURE);
+      progression.countWork(WORK_OF_A_FAILURE);
       group.retire(slot, Reasons.ABANDONED, progression);
       if (group.rules[slot] == null && group.open > 0) {
         wake(group); // Only a turn of all that are left shows which obligations nobody reads.

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
@@ -26,14 +25,12 @@ class HostileInputTest {
    */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap() {
     assertAttacksFail(Attack.HOT_KEY, Attack.SILENT_LEDGER);
   }
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap() {
     assertAttacksFail(Attack.ENDLESS_EPOCHS, Attack.EVER_MORE_KEYS, Attack.FLOOD_OF_FAILURES);
   }
@@ -69,7 +66,6 @@ class HostileInputTest {
   /** With this seed the owner learns from a settler's answer that the rule was given up. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aSubformulaThatWasGivenUpIsNotBlamedOnAGap() {
     assertThat(new HostileRun(Attack.DENSE_MATCHES.ordinal()).run().violations()).isEmpty();
   }
@@ -100,7 +96,6 @@ class HostileInputTest {
   @ParameterizedTest
   @CsvSource({"10006, 0", "10228, 0", "10254, 4", "10300, 0"})
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed, int mostSlowRuns) {
     Scenario scenario = Scenario.of(seed, Mode.STARVED);
     Trouble trouble = scenario.trouble();

@@ -1,4 +1,4 @@
-package obligo.monitor.owner;
+package obligo.verdicts;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,9 +11,6 @@ import java.util.function.LongPredicate;
  * filling therefore counts as costly, and costly instances wait while the window is full.
  */
 public final class FailureWindow {
-  /** What a failure costs on its way to the log, in the units of progression's work. */
-  static final int WORK_OF_A_FAILURE = 500;
-
   /** How many failures there had been when the producer's changes had this stamp. */
   private record Mark(long stamp, long failures) {}
 
@@ -26,10 +23,10 @@ public final class FailureWindow {
     this.size = size;
   }
 
-  /** Counts a failure, and returns the work that its rule is charged with. */
-  long add() {
+  /** Counts a failure, and returns how many halves of the window are full. */
+  public long add() {
     failures++;
-    return WORK_OF_A_FAILURE * halves();
+    return halves();
   }
 
   /** Whether the owner should send its records, and have them acknowledged, without delay. */
