@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.model.BadInput;
@@ -19,6 +20,10 @@ import obligo.node.deployment.ProcessSpec.Ports;
 public interface PortPlan {
   /** The width of each kind's range, and the start of the first. */
   int RANGE = 4000;
+
+  /** Browsers refuse these ports, so the console could not be opened at one. */
+  Set<Integer> BAD_FOR_BROWSERS =
+      Set.of(4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697);
 
   /** Shared, as a port that one plan has given out still looks free until its process starts. */
   AtomicInteger NEXT_FREE = new AtomicInteger(ThreadLocalRandom.current().nextInt(RANGE));
@@ -40,7 +45,8 @@ public interface PortPlan {
       for (int tried = 0; tried < RANGE; tried++) {
         int slot = Math.floorMod(NEXT_FREE.getAndIncrement(), RANGE);
         Ports ports = slot(slot);
-        if (PortClaims.claim(4 * RANGE + slot)
+        if (!BAD_FOR_BROWSERS.contains(ports.http())
+            && PortClaims.claim(4 * RANGE + slot)
             && isFree(ports.http())
             && isFree(ports.monitoring())
             && isFree(ports.copy())) {

@@ -8,6 +8,12 @@ import org.junit.jupiter.api.Test;
 
 class PortPlanTest {
   @Test
+  void noConsoleGetsAPortThatBrowsersRefuse() {
+    PortPlan.NEXT_FREE.set(45);
+    assertThat(PortPlan.free().next(Machine.LOCAL).http()).isNotEqualTo(4045);
+  }
+
+  @Test
   void aSecondProgramThatBeginsAtTheSamePortGetsOthersThoughNoProcessRuns() {
     int start = PortPlan.NEXT_FREE.get();
     List<Integer> first = portsOfANewCluster();
