@@ -11,6 +11,8 @@ So it only carries bytes, and the node feeds them to the `LiveSource` that HTTP 
 **No leases.** A part names the offset that it begins at, and the node ignores it unless that is the saved one. So two connectors, or a post that comes twice, do no harm.
 Each machine's connector reads only while a process of that machine leads the node, which gives failover for nothing. Sinks follow the leader of the log's first partition, and Kafka's transactional id fences an earlier one.
 
+That fails for two connectors on one machine, which fence each other in turn. `kill -9` of the command left its connector running, so the next command made a second, and the sink fell ever further behind. A connector now ends with the command that started it.
+
 **Partitions in step.** Over HTTP, ids expire by the time that the source has served. For a topic that is wrong: a repeat may wait in Kafka while the connector is down, or lie in a partition that is read hours later.
 
 | ids expire by | fault |

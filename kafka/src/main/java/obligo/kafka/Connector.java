@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import obligo.client.Endpoints;
 import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
@@ -37,6 +38,7 @@ public final class Connector {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
+    endWithItsStarter();
     try {
       var local = List.of(arguments).subList(1, arguments.length);
       new Connector(DeploymentFile.read(Path.of(arguments[0])), local).start();
@@ -44,6 +46,15 @@ public final class Connector {
       System.err.println(e.getMessage());
       System.exit(2);
     }
+  }
+
+  /** Else the next one would run beside it, and their sinks would fence each other for ever. */
+  private static void endWithItsStarter() {
+    var _ =
+        ProcessHandle.of(Long.getLong("obligo.starter", ProcessHandle.current().pid()))
+            .map(ProcessHandle::onExit)
+            .orElse(CompletableFuture.completedFuture(ProcessHandle.current()))
+            .thenRun(() -> Runtime.getRuntime().halt(1));
   }
 
   private void start() throws IOException {

@@ -123,7 +123,11 @@ public final class JavaCommand {
     }
     List<String> command =
         java(
-            List.of("-XX:+UseSerialGC", "-Xms64m", QUIET_KAFKA),
+            List.of(
+                "-XX:+UseSerialGC",
+                "-Xms64m",
+                QUIET_KAFKA,
+                "-Dobligo.starter=" + ProcessHandle.current().pid()),
             classPath,
             "obligo.kafka.Connector");
     command.add(deploymentFile.toAbsolutePath().normalize().toString());

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import obligo.backtest.VirtualCluster;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
@@ -22,6 +23,7 @@ import obligo.formats.Cursor;
 import obligo.formats.Json;
 import obligo.formats.LogPosition;
 import obligo.language.WorkloadFolder;
+import obligo.node.deployment.Machine;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
@@ -77,7 +79,10 @@ class KafkaTest {
     Files.writeString(
         folder.resolve("rules.obl"),
         "event ask(id: int) event reply(id: int) rule r on q: ask at all expect eventually[0,1s] reply(id == q.id) at here");
-    var settings = Settings.DEFAULT.withTimetable(new Timetable(bornMs / 100, 0, true));
+    var settings =
+        Settings.DEFAULT
+            .withCore(VirtualCluster.USUAL_CORE)
+            .withTimetable(new Timetable(bornMs / 100, 0, true));
     cluster =
         LocalCluster.start(WorkloadFolder.load(folder), folder.resolve("data"), settings, Set.of());
     operator = new Operator(cluster.connection().any());
@@ -272,6 +277,29 @@ class KafkaTest {
     cluster.close();
     startAgain("data");
     await(() -> operator.get("/v1/status").contains("has taken this one's topic over"));
+  }
+
+  @Test
+  @Order(11)
+  void aConnectorEndsWhenItsCommandIsKilled() throws Exception {
+    Process command =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Obligo.class.getName(),
+                "kafka",
+                cluster.folder().path().resolve("deployment.json").toString(),
+                Machine.LOCAL.name())
+            .start();
+    await(() -> command.children().anyMatch(it -> it.info().command().orElse("").endsWith("java")));
+    ProcessHandle connector = command.children().findAny().orElseThrow();
+    try {
+      command.destroyForcibly().waitFor();
+      await(() -> !connector.isAlive());
+    } finally {
+      connector.destroyForcibly();
+    }
   }
 
   private void startAgain(String name) throws Exception {
