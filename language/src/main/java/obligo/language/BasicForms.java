@@ -19,7 +19,7 @@ public final class BasicForms {
       if (form.isPresent()) {
         throw new BadInput(
             ("the rule '%s' uses %s, which the default core does not monitor. check, test,"
-                    + " backtest, replay and a new cluster's up take it with --core new; see docs/cores.md")
+                    + " backtest, replay, simulate and a new cluster's up take it with --core new; see docs/cores.md")
                 .formatted(rule.name(), form.get()));
       }
     }

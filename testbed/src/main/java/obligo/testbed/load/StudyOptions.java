@@ -99,7 +99,7 @@ public final class StudyOptions {
         folder == null
             ? study.run(sizing, strain, progress)
             : study.run(
-                WorkloadFolder.load(folder),
+                WorkloadFolder.loadAnyForms(folder),
                 sizing.seed(),
                 Optional.ofNullable(expected),
                 progress);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.VirtualCluster;
 import obligo.engine.Core;
+import obligo.language.BasicForms;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
@@ -52,6 +53,9 @@ public record TrafficStudy(
   }
 
   private StudyResults run(Load load, Consumer<String> progress) {
+    if (core == Core.OLD) {
+      BasicForms.require(load.rules());
+    }
     disturbance.ifPresent(it -> requireRoom(it, load.phases()));
     Measurements measured = measure(load, progress);
     progress.accept("checking the verdicts");
