@@ -151,8 +151,7 @@ public final class EventBuilder {
     if (value instanceof Long || value instanceof Integer) {
       return ((Number) value).longValue();
     }
-    long word =
-        word(field, value).orElseThrow(() -> bad(field, "must be a whole number of 64 bits"));
+    long word = word(field, value).orElseThrow(() -> notWhole(field, value));
     if ((word >= EXACT_DOUBLES || word <= -EXACT_DOUBLES)
         && value instanceof Digits digits
         && !digits.text().matches("-?[0-9]+")) {
@@ -160,6 +159,11 @@ public final class EventBuilder {
           field, "is too large for a float, so it may have been rounded; write only its digits");
     }
     return word;
+  }
+
+  private BadInput notWhole(Field field, @Nullable Object value) {
+    String but = value instanceof String text ? ", but is the text " + Json.quote(text) : "";
+    return bad(field, "must be a whole number of 64 bits" + but);
   }
 
   private long decimal(Field field, @Nullable Object value) {

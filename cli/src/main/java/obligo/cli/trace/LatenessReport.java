@@ -1,16 +1,24 @@
 package obligo.cli.trace;
 
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import obligo.cli.Words;
+import obligo.formats.Json;
 import obligo.sources.Durations;
 import obligo.sources.RecordCounts;
 import obligo.sources.Source;
+import obligo.sources.SourceRecord;
 
 /** Says what some files held, and what lateness their events would have needed. */
 final class LatenessReport {
+  private static final int MOST_TYPES = 10;
+
   private final Source source;
   private final List<RecordFile> files;
+  private final Set<String> undeclared = new LinkedHashSet<>();
   private RecordCounts counts = RecordCounts.NONE;
   private long leftOut;
   private long outOfOrder;
@@ -24,6 +32,13 @@ final class LatenessReport {
 
   void add(RecordCounts more) {
     counts = counts.plus(more);
+  }
+
+  /** A misspelt type would make its events count as absent, so the report names some. */
+  void read(SourceRecord record) {
+    if (record.event() == null && !record.restates() && undeclared.size() < MOST_TYPES) {
+      undeclared.add(record.type());
+    }
   }
 
   void leftOut() {
@@ -50,6 +65,13 @@ final class LatenessReport {
                 counts.repeated(),
                 counts.passedOver(),
                 leftOut == 0 ? "" : ", " + leftOut + " left out as before the first epoch");
+    if (!undeclared.isEmpty()) {
+      summary +=
+          "  passed over, since the rules declare no such events: %s%s%n"
+              .formatted(
+                  undeclared.stream().map(Json::quote).collect(Collectors.joining(", ")),
+                  undeclared.size() == MOST_TYPES ? ", and perhaps more" : "");
+    }
     if (outOfOrder == 0) {
       return files.isEmpty()
           ? source.at() + ": no events\n"

@@ -135,6 +135,7 @@ final class SourceTrace implements AutoCloseable {
             && times.epochAt(record.timeMs()) < firstEpoch) {
           report.leftOut();
         } else {
+          report.read(record);
           if (record.timeMs() < greatestMs) {
             delaysMs.put(record, greatestMs - record.timeMs());
           }

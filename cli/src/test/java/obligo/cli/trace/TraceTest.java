@@ -76,6 +76,7 @@ class TraceTest {
         .contains(
             "till: 19,000 events from 2030-01-31T12:00:00Z",
             "190 repeated, 1 passed over",
+            "no such events: \"noise\"",
             "190 out of order, by up to 7990ms");
   }
 
@@ -113,7 +114,7 @@ class TraceTest {
       textBlock =
           """
           till.csv   | kind,n,ts                         | line 1: sources.json points to the column "type"
-          till.csv   | type,n,ts/sale,x,1896091200000    | line 2: field "n" of sale must be a whole number
+          till.csv   | type,n,ts/sale,x,1896091200000    | line 2: field "n" of sale must be a whole number of 64 bits, but is the text "x"
           till.csv   | type,n,ts/sale,1,5,1896091200000  | line 2: it has 4 cells
           till.csv   | type,n,ts/sale,1,1896091200       | check the source's "unit"
           till.jsonl | /{'type': 'sale'                  | line 2: not JSON
