@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>
+      <artifactId>obligo-golden</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
       <artifactId>obligo-node</artifactId>
     </dependency>
     <dependency>

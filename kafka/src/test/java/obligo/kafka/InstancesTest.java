@@ -2,11 +2,14 @@ package obligo.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +65,16 @@ class InstancesTest {
     assertThat(old).allMatch(it -> written.hasThatOf(line(5, it)));
     assertThat(old).noneMatch(it -> written.add(Instances.Instance.of(line(5, it))));
     assertThat(written.hasThatOf(line(5, "0 broken z"))).isFalse();
+  }
+
+  @Test
+  @KnownBug("restore")
+  void aSinkGoesOnThoughTheVerdictsAfterTheBackupExceedItsHeap() {
+    assertThatCode(
+            () ->
+                LongStream.range(0, 20_000)
+                    .forEach(epoch -> written.add(Instances.Instance.of(line(epoch, "0 met")))))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.VerdictBlock;
 import obligo.formats.Vocabulary;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
@@ -94,6 +95,25 @@ class LogSearchTest implements Archive.Repairs {
     assertThat(verdictOfLate(190, 0, () -> false)).as("out of time").isEqualTo("unknown");
     archive.seal(10_000);
     assertThat(verdictOfLate(190, 0, () -> true)).as("with retention").isEqualTo("unknown");
+  }
+
+  @Test
+  @KnownBug("U6")
+  void anOpenInstanceIsKnownToBeOpenThoughTheLogHasDroppedOldVerdicts() throws IOException {
+    archive.seal(10_000);
+    assertThat(verdictOfLate(190, 0, () -> true)).isNull();
+  }
+
+  @Test
+  @KnownBug("U6")
+  void aMetVerdictIsFoundAfterFewReadsThoughManyChunksHaveItsEpoch() throws IOException {
+    for (int index = 2; index <= 100; index++) {
+      var block = new VerdictBlock.Builder();
+      block.accept(LATE, 0, 1, index, Verdict.MET, null);
+      archive.seal(Long.MAX_VALUE);
+      archive.append(block.build(), 1);
+    }
+    assertThat(verdictOfLate(1, 100, () -> reads < 20)).isEqualTo("met");
   }
 
   @Test
