@@ -137,6 +137,8 @@ paths:
         - {name: node, in: query, description: Nodes separated by commas., schema: {type: string}, example: "a,b"}
         - {name: from, in: query, description: The first epoch to search., schema: {type: integer, format: int64}}
         - {name: to, in: query, description: The last epoch to search., schema: {type: integer, format: int64}}
+        - {name: since, in: query, description: "Only events from this time on. The cluster's epochs must be times of day.", schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Only events before this time., schema: {type: string, format: date-time}}
         - {name: limit, in: query, description: How many events., schema: {type: integer, minimum: 1, maximum: 200, default: 20}}
       responses:
         "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Findings"}}}}
@@ -746,6 +748,7 @@ components:
         node: {type: [string, "null"]}
         epoch: {type: integer, format: int64}
         time: {type: [string, "null"], format: date-time}
+        epoch_ms: {type: [integer, "null"], format: int64, description: "The length of an epoch, if `time` is given. It turns the story's other epochs into times."}
         index: {type: [integer, "null"]}
         owner: {type: string, description: The node or partition that judges it.}
         "on": {type: string, description: The rule's trigger.}

@@ -78,6 +78,12 @@ class EventPostsTest {
         .map(line -> Instant.parse(Json.parse(line).get("time").text()))
         .containsExactly(start);
     assertThat(cluster.get("c", "/v1/verdicts?until=" + start).body()).isEmpty();
+    String find = "/v1/instances?key=1&node=a&";
+    assertThat(cluster.get("c", find + "since=" + time).body()).contains("\"answered\"");
+    for (String other :
+        List.of("until=" + start, "since=" + start.plusMillis(100), "until=1960-01-01T00:00Z")) {
+      assertThat(cluster.get("c", find + other).body()).contains("\"events\":[],\"notes\":[]");
+    }
     post("b", "b/events", first.replace("ask", "reply") + ask(3, time).replace("ask", "reply"));
     List<String> explain =
         verdicts()

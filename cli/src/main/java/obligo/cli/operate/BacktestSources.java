@@ -71,7 +71,8 @@ final class BacktestSources implements Sources {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
     try (var trace = new Trace(folder, vocabulary, offset)) {
-      var sources = new BacktestSources(core, rules, vocabulary, trace.offset(), trace, wanted);
+      Vocabulary timed = vocabulary.withTimetable(obligo.sources.Sources.of(folder).timetable());
+      var sources = new BacktestSources(core, rules, timed, trace.offset(), trace, wanted);
       var investigation = new Investigation(sources, wanted);
       sources.backtest.keepWholeJournals();
       sources.backtest.runUntil(() -> sources.verdict != null);

@@ -2,6 +2,7 @@ package obligo.cli.operate;
 
 import java.io.IOException;
 import obligo.cli.Subcommand;
+import obligo.cli.TypedTime;
 import obligo.node.inquiry.Findings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  ./obligo find 6f1c2a4e-8d1b-4c57-9a63-0b7e5d2f9c10 --data DIR",
-      "  ./obligo find 4200 --node r000 --from 100 --to 200 --data DIR"
+      "  ./obligo find 4200 --node r000 --from 14:00 --to 14:05 --data DIR"
     })
 public final class FindCommand implements Subcommand {
   @Parameters(paramLabel = "VALUE", description = "The value of any field, such as an id.")
@@ -26,11 +27,17 @@ public final class FindCommand implements Subcommand {
   @Option(names = "--node", paramLabel = "NODE,...", description = "Search only these nodes.")
   @Nullable String nodes;
 
-  @Option(names = "--from", paramLabel = "EPOCH", description = "Search no earlier epochs.")
-  @Nullable Long from;
+  @Option(
+      names = {"--from", "--since"},
+      paramLabel = "WHEN",
+      description = "Search from then on: 14:00 today, an ISO 8601 time, 15m ago, or an epoch.")
+  @Nullable String from;
 
-  @Option(names = "--to", paramLabel = "EPOCH", description = "Search no later epochs.")
-  @Nullable Long to;
+  @Option(
+      names = {"--to", "--until"},
+      paramLabel = "WHEN",
+      description = "Search before that time, or through that epoch.")
+  @Nullable String to;
 
   @Option(names = "--limit", paramLabel = "N", description = "The newest N events. Default: 20.")
   @Nullable Integer limit;
@@ -39,13 +46,21 @@ public final class FindCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    bound("from", "since", from);
+    bound("to", "until", to);
     inquiry
         .with("key", value)
         .with("node", nodes)
-        .with("from", from)
-        .with("to", to)
         .with("limit", limit)
         .print("/v1/instances", Findings.class, InquiryText::of);
     return 0;
+  }
+
+  private void bound(String asEpoch, String asTime, @Nullable String typed) {
+    if (typed == null || typed.matches("[0-9]+")) {
+      inquiry.with(asEpoch, typed);
+    } else {
+      inquiry.with(asTime, TypedTime.parse("--" + asEpoch, typed));
+    }
   }
 }

@@ -6,15 +6,18 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.InstanceHistory;
 import obligo.engine.explain.JournalAnswer;
 import obligo.engine.explain.Travel;
 import obligo.formats.Json;
+import obligo.model.EpochTimes;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 
@@ -26,11 +29,14 @@ final class InquiryText {
   private record Exchange(String question, List<String> answers) {}
 
   private final StringBuilder out = new StringBuilder();
+  private final LongFunction<String> names;
 
-  private InquiryText() {}
+  private InquiryText(LongFunction<String> names) {
+    this.names = names;
+  }
 
   static String of(Explanation told) {
-    InquiryText text = new InquiryText();
+    InquiryText text = new InquiryText(epoch -> nameOf(epoch, told));
     text.heading(told);
     text.subformulas(told);
     text.obligations(told.obligations());
@@ -39,7 +45,7 @@ final class InquiryText {
   }
 
   static String of(Findings findings) {
-    InquiryText text = new InquiryText();
+    InquiryText text = new InquiryText(String::valueOf);
     if (findings.events().isEmpty()) {
       text.line("No event that was searched has the value %s.", Json.quote(findings.key()));
     }
@@ -62,6 +68,18 @@ final class InquiryText {
     return text.withNotes(findings.notes());
   }
 
+  /** Its number, or else its time of day, with the date if that is not the instance's. */
+  private static String nameOf(long epoch, Explanation told) {
+    String own = told.time();
+    Long epochMs = told.epochMs();
+    if (own == null || epochMs == null) {
+      return String.valueOf(epoch);
+    }
+    String time =
+        new EpochTimes(Instant.parse(own).toEpochMilli(), epochMs).startText(epoch - told.epoch());
+    return time.replace(own.substring(0, own.indexOf('T') + 1), "");
+  }
+
   private void heading(Explanation told) {
     line(
         "%s%s, epoch %d%s: %s%s",
@@ -70,7 +88,9 @@ final class InquiryText {
         told.epoch(),
         told.index() == null ? "" : ", index " + told.index(),
         told.outcome(),
-        told.decidedAt() == null ? "" : " at epoch " + told.decidedAt());
+        told.decidedAt() == null
+            ? ""
+            : (told.epochMs() == null ? " at epoch " : " at ") + names.apply(told.decidedAt()));
     if (!told.description().isEmpty()) {
       line("  %s", told.description());
     }
@@ -116,18 +136,18 @@ final class InquiryText {
         obligations.stream()
             .collect(
                 groupingBy(
-                    InquiryText::exchange,
+                    this::exchange,
                     LinkedHashMap::new,
                     mapping(InstanceHistory.Obligation::node, toList())));
     out.append(nodes.isEmpty() ? "" : "\n");
     nodes.forEach(
-        (exchange, names) -> {
-          line("Asked %s about %s", InstanceExplainer.listed(names), exchange.question);
+        (exchange, asked) -> {
+          line("Asked %s about %s", InstanceExplainer.listed(asked), exchange.question);
           exchange.answers.forEach(answer -> line("  %s", answer));
         });
   }
 
-  private static Exchange exchange(InstanceHistory.Obligation asked) {
+  private Exchange exchange(InstanceHistory.Obligation asked) {
     List<InstanceHistory.Match> all = asked.matches();
     List<String> answers = new ArrayList<>();
     if (all.size() > MATCHES_SHOWN) {
@@ -145,9 +165,9 @@ final class InquiryText {
     } else if (through >= firstRead) {
       answers.add(
           (answers.isEmpty() ? "no match" : "nothing else")
-              + (unread == null ? "" : " from " + firstRead)
+              + (unread == null ? "" : " from " + names.apply(firstRead))
               + " through "
-              + through);
+              + names.apply(through));
     } else if (answers.isEmpty() && unread == null) {
       answers.add("nothing yet");
     }
@@ -156,18 +176,18 @@ final class InquiryText {
     }
     String window =
         asked.to() == null
-            ? "from " + asked.from() + " on"
+            ? "from " + names.apply(asked.from()) + " on"
             : "in " + epochs(asked.from(), asked.to());
     return new Exchange(asked.atom() + " " + window, answers);
   }
 
-  private static String match(InstanceHistory.Match seen) {
+  private String match(InstanceHistory.Match seen) {
     if (seen.count() == null) {
-      return "from " + seen.epoch() + ": " + seen.state();
+      return "from " + names.apply(seen.epoch()) + ": " + seen.state();
     }
-    return "%d: %s, index %d%s"
+    return "%s: %s, index %d%s"
         .formatted(
-            seen.epoch(),
+            names.apply(seen.epoch()),
             seen.event() == null ? "an event" : event(seen.event()),
             seen.index(),
             seen.count() > 1 ? ", and " + (seen.count() - 1) + " more" : "");
@@ -177,7 +197,14 @@ final class InquiryText {
     if (told.steps().isEmpty()) {
       return;
     }
-    line("\nLeft to prove after each epoch, with windows counted from %d:", told.epoch());
+    line(
+        "\nLeft to prove after each epoch, with windows counted from %s:",
+        names.apply(told.epoch()));
+    int width =
+        told.steps().stream()
+            .mapToInt(step -> epochs(step.from(), step.epoch()).length())
+            .reduce(12, Math::max);
+    String row = "  %-" + width + "s %s";
     long next = told.epoch();
     for (InstanceHistory.Step step : told.steps()) {
       if (step.from() > next) {
@@ -185,9 +212,9 @@ final class InquiryText {
       }
       String epochs = epochs(step.from(), step.epoch());
       if (!step.news().isEmpty()) {
-        line("  %-12s [%s]", epochs, String.join("; ", step.news()));
+        line(row, epochs, "[" + String.join("; ", step.news()) + "]");
       }
-      line("  %-12s %s", step.news().isEmpty() ? epochs : "", step.residual());
+      line(row, step.news().isEmpty() ? epochs : "", step.residual());
       next = step.epoch() + 1;
     }
   }
@@ -198,8 +225,8 @@ final class InquiryText {
     return out.toString();
   }
 
-  private static String epochs(long from, long to) {
-    return from == to ? String.valueOf(from) : from + ".." + to;
+  private String epochs(long from, long to) {
+    return names.apply(from) + (from == to ? "" : ".." + names.apply(to));
   }
 
   /** As a scenario writes one. */

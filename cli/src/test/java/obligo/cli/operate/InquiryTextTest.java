@@ -9,6 +9,34 @@ import org.junit.jupiter.api.Test;
 
 class InquiryTextTest {
   @Test
+  void epochsThatAreTimesAreToldAsSuchWithADateAfterMidnight() {
+    String json =
+        """
+        {"rule": "r", "description": "", "version": 1, "epoch": 70, "owner": "partition 0",
+         "time": "2030-01-31T23:59:59.800Z", "epoch_ms": 100,
+         "on": "epoch", "formula": "eventually[0,2] up at a", "outcome": "met", "decided_at": 72,
+         "obligations": [{"node": "a", "atom": "up", "from": 70, "to": 72, "answered_through": 72, "gaps": [],
+            "matches": [{"epoch": 72, "count": 1, "index": 0, "event": {"type": "up"}}]}],
+         "steps": [{"from": 70, "epoch": 71, "news": [], "residual": "eventually[2,2] up at a"},
+                   {"from": 72, "epoch": 72, "news": [], "residual": "true"}],
+         "steps_left_out": 0, "notes": []}
+        """;
+
+    assertThat(InquiryText.of(ReportJson.read(json, Explanation.class)))
+        .startsWith("r, epoch 70: met at 2030-02-01T00:00:00.000Z")
+        .endsWith(
+            """
+            Asked a about up in 23:59:59.800Z..2030-02-01T00:00:00.000Z
+              2030-02-01T00:00:00.000Z: up(), index 0
+              nothing else through 2030-02-01T00:00:00.000Z
+
+            Left to prove after each epoch, with windows counted from 23:59:59.800Z:
+              23:59:59.800Z..23:59:59.900Z eventually[2,2] up at a
+              2030-02-01T00:00:00.000Z     true
+            """);
+  }
+
+  @Test
   void nodesThatAnsweredAlikeAreToldOfOnce() {
     String json =
         """

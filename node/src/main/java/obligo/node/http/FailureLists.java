@@ -33,10 +33,7 @@ final class FailureLists {
 
   void list(Request request) throws IOException {
     var query = new Query(request, "since", "until", "by", "rule", "limit");
-    var times =
-        new TimeRange(
-            query.text("since").map(text -> TimeRange.parse("since", text)),
-            query.text("until").map(text -> TimeRange.parse("until", text)));
+    TimeRange times = query.times();
     Optional<EpochTimes> timetable = cluster.vocabulary().timetable();
     long from = times.firstEpoch(timetable);
     long to = times.lastEpoch(timetable);

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import obligo.engine.durable.StoredSearch;
 import obligo.engine.explain.InstanceExplainer;
 import obligo.engine.explain.Search;
+import obligo.formats.TimeRange;
 import obligo.model.Epochs;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.EvidenceSearch;
@@ -62,7 +63,9 @@ final class Finder {
 
   void find(Request request) throws IOException {
 
-    Errand errand = new Errand(new Query(request, "key", "node", "from", "to", "limit"), request);
+    Errand errand =
+        new Errand(
+            new Query(request, "key", "node", "from", "to", "since", "until", "limit"), request);
     finding.json(request, () -> ReportJson.write(errand.run()));
   }
 
@@ -92,9 +95,13 @@ final class Finder {
               .distinct()
               .boxed()
               .toList();
-      from =
-          Math.max(cluster.offset().firstEpoch(), query.number("from", 0, Epochs.MAX).orElse(0L));
-      to = query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX);
+      TimeRange times = query.times();
+      var timetable = cluster.vocabulary().timetable();
+      long first = Math.max(cluster.offset().firstEpoch(), times.firstEpoch(timetable));
+      from = Math.max(first, query.number("from", 0, Epochs.MAX).orElse(0L));
+      to =
+          Math.clamp(
+              times.lastEpoch(timetable), 0L, query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX));
       limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
     }
 
@@ -291,15 +298,20 @@ final class Finder {
       if (!cut.isEmpty()) {
         long left = cut.stream().mapToLong(node -> leftThrough(results, node)).max().orElseThrow();
         notes.add(
-            "The search stopped early at %s. To go on, search the epochs up to %d."
-                .formatted(names(cut), left));
+            "The search stopped early at %s. To go on, search the epochs up to %s."
+                .formatted(names(cut), withItsTime(left)));
       }
       if (!purged.isEmpty()) {
         long kept = results.values().stream().mapToLong(Search.Result::firstKept).max().orElse(0);
         notes.add(
-            "The journal's retention has passed for epochs before %d at %s."
-                .formatted(kept, names(purged)));
+            "The journal's retention has passed for epochs before %s at %s."
+                .formatted(withItsTime(kept), names(purged)));
       }
+    }
+
+    private String withItsTime(long epoch) {
+      String time = cluster.vocabulary().timeOf(epoch);
+      return epoch + (time == null ? "" : " (" + time + ")");
     }
 
     private int numberOf(String node) {

@@ -1,9 +1,11 @@
 package obligo.node.http;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import obligo.formats.Json;
+import obligo.formats.TimeRange;
 
 /** A request's parameters, checked as they are read. An empty one counts as left out. */
 final class Query {
@@ -33,6 +35,15 @@ final class Query {
               }
               return number;
             });
+  }
+
+  /** Those between the parameters {@code since} and {@code until}. */
+  TimeRange times() {
+    return new TimeRange(time("since"), time("until"));
+  }
+
+  private Optional<Instant> time(String name) {
+    return text(name).map(text -> TimeRange.parse(name, text));
   }
 
   static Problem missing(String name) {

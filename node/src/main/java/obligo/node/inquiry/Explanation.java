@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * says.
  *
  * @param time when its epoch began, if epochs are times of day
+ * @param epochMs the length of an epoch, if they are
  * @param owner the node or the partition that judges it
  * @param on the rule's trigger, as it is written
  * @param trigger the triggering event, if there is one and it can still be had
@@ -24,6 +25,7 @@ public record Explanation(
     @Nullable String node,
     long epoch,
     @Nullable String time,
+    @Nullable Long epochMs,
     @Nullable Integer index,
     String owner,
     String on,

@@ -26,6 +26,7 @@ import obligo.language.Rulebook;
 import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.BadInput;
+import obligo.model.EpochTimes;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -223,6 +224,7 @@ public final class Investigation {
         wanted.node == NONE ? null : sources.nameOf(wanted.node),
         epoch,
         sources.vocabulary().timeOf(epoch),
+        sources.vocabulary().timetable().map(EpochTimes::epochMs).orElse(null),
         wanted.node == NONE ? null : wanted.index,
         sources.nameOf(wanted.owner(sources.layout())),
         rule.triggerText(),

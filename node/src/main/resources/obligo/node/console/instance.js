@@ -17,25 +17,28 @@ function answering(path, signal, title, draw) {
 
 const badge = (word) => html(`span.verdict.${word}`, word);
 
-function step({ from, epoch, news, residual }, own) {
+function step({ from, epoch, news, residual }, story) {
+  const own = story.epoch;
+  const time = Date.parse(story.time) + (epoch - own) * story.epoch_ms;
   const first = from < epoch ? `${relative(from, own)} to ` : "";
   return html(
     "tr",
     html("td.epochs", first + relative(epoch, own)),
+    story.time && html("td.epochs", when({ time })),
     html("td", news.length > 0 ? news.join("; ") : html("span.note", "nothing")),
     html("td", html("code", residual)),
   );
 }
 
 function steps(story) {
-  const headings = ["epochs", "what came back", "what is left to prove"];
+  const headings = ["epochs", ...(story.time ? ["until"] : []), "what came back", "what is left to prove"];
   return card(
     "How the formula shrank",
     story.steps_left_out > 0 && html("span.note", `${counted(story.steps_left_out, "step")} left out`),
     html(
       "table.steps",
       html("thead", html("tr", headings.map((heading) => html("th", heading)))),
-      html("tbody", story.steps.map((each) => step(each, story.epoch))),
+      html("tbody", story.steps.map((each) => step(each, story))),
     ),
   );
 }
