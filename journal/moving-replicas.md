@@ -25,7 +25,23 @@ Then one site was killed, and `lose-site` accepted that. There was one run on ea
 | old | 2 | 21 s | 0.15 s | all 18,894, each right and once |
 | new | 2 | 22 s | 0.16 s | all 19,074 |
 
-`MoveTest` also moves a journal's leader under its ledger, and kills two of the log's processes in the middle of a step. Neither the simulator nor the fault check makes moves, and no log of any size has been moved.
+`MoveTest` also moves a journal's leader under its ledger, and kills two of the log's processes in the middle of a step. Neither the simulator nor the fault check makes moves, and no large log has been moved.
+
+## Joining with a token
+
+Only the operator's folder has the authority's key, so a new machine's keys must come from there.
+
+| option | why or why not |
+| --- | --- |
+| the machine fetches them from a process | the cluster would have to hold keys that are not its own, or the authority's |
+| the machine calls the operator's workstation | that is seldom reachable |
+| **`join` listens on its first process's HTTP port, and `invite` calls it** | chosen. That port must be open to the workstation anyway. The token is an AES key, since neither end has a certificate that the other trusts |
+
+`invite` then posts the deployment file to every other machine. It goes to the new machine first, so the old processes run until their successors have started.
+Whoever has both the token and a recording of the transfer has that machine's keys.
+
+On three machines with TLS and a folder each, one was drained to a fourth under load, and `invite` was killed after the transfer and run again. Then a second machine was killed. In one run on each core, all of about 15,000 verdicts were right and there once.
+The first trial found two faults. Clients already called the port, and `join` took their TLS for a length and waited 15 s for the rest. And the drained machine, which gets no new file, started its processes again for ever.
 
 ## Still open
 
@@ -33,3 +49,4 @@ Then one site was killed, and `lose-site` accepted that. There was one run on ea
 - A log process takes its copies of journals along. Where a site's nodes do not form threes, such a journal then waits for another site to acknowledge.
 - If two partitions share three processes, one is then led from another site than its nodes'.
 - A local journal has no other replica to catch up from, so its folder must be carried over by hand.
+- A move to a machine that is in the cluster already needs its key and the deployment file copied by hand.

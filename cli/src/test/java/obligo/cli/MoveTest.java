@@ -1,8 +1,13 @@
 package obligo.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.cli.cluster.Connection;
@@ -50,9 +56,10 @@ class MoveTest {
   private volatile boolean isOver;
 
   @AfterEach
-  void stop() {
+  void stop() throws InterruptedException {
     machines.values().parallelStream().forEach(Processes::close);
     threads.shutdownNow();
+    var _ = threads.awaitTermination(30, TimeUnit.SECONDS);
   }
 
   @Test
@@ -69,10 +76,9 @@ class MoveTest {
     runUntilAccepted("move", "b", "--to=m2");
     awaitCaughtUp("log-1");
     runUntilAccepted(SPREAD);
-    start("m3");
-    kill("local", "log-0");
-    var _ = report("log-2");
-    kill("m3", "log-2");
+    join("m3");
+    kill("log-0");
+    kill("log-2");
     awaitCaughtUp("b", "log-0", "log-2");
     isOver = true;
     long epochs = trading.get();
@@ -130,10 +136,29 @@ class MoveTest {
             });
   }
 
-  private void kill(String machine, String process) {
-    machine(machine).children().stream()
-        .filter(child -> child.spec().name().equals(process))
-        .forEach(child -> child.process().destroyForcibly().onExit().join());
+  /** Passes the token from one command to the other. The second runs until the test ends. */
+  private void join(String machine) throws IOException, InterruptedException {
+    PrintStream out = System.out;
+    InputStream in = System.in;
+    var token = new PipedInputStream(1 << 16);
+    System.setOut(new PrintStream(new PipedOutputStream(token), true, UTF_8));
+    System.setIn(token);
+    try {
+      var _ = threads.submit(() -> Obligo.commandLine().execute("join", folder + "/" + machine));
+      runUntilAccepted("invite", machine);
+    } finally {
+      System.setOut(out);
+      System.setIn(in);
+    }
+    assertThat(folder.resolve(machine + "/secrets/processes").toFile().list())
+        .containsExactly("log-2.pem");
+    assertThat(folder.resolve(machine + "/secrets/ca.key")).doesNotExist();
+  }
+
+  private void kill(String process) throws IOException {
+    ProcessHandle running = ProcessHandle.of(report(process).pid()).orElseThrow();
+    running.destroyForcibly();
+    running.onExit().join();
   }
 
   private void awaitCaughtUp(String... processes) throws IOException, InterruptedException {

@@ -476,6 +476,21 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/deployment:
+    post:
+      operationId: adoptDeployment
+      summary: Write the processes and added nodes of a later deployment into this machine's deployment file. Its settings and paths stay.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: The whole deployment file.}
+      responses:
+        "200": {description: Written., content: {application/json: {schema: {type: object, properties: {}}}}}
+        "503": {$ref: "#/components/responses/Refused"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/accepted-loss:
     post:
       operationId: acceptLoss

@@ -156,7 +156,15 @@ class OpenApiTest {
   @ParameterizedTest
   @MethodSource("operations")
   void itsExampleSucceedsAsDescribed(Operation operation) {
-    check(operation, send(operation, "a", operation.body(), cluster.token), successOf(operation));
+    check(
+        operation, send(operation, "a", exampleOf(operation), cluster.token), successOf(operation));
+  }
+
+  /** No deployment could be an example for every cluster. */
+  private String exampleOf(Operation operation) {
+    return operation.template.equals("/v1/deployment")
+        ? JSON.readTree(cluster.file).toString()
+        : operation.body();
   }
 
   /** This cluster has no site to lose. {@link LostSiteTest} has. */
@@ -176,7 +184,7 @@ class OpenApiTest {
               !refused.contains(holder)
                   ? successOf(operation)
                   : holder.equals("unknown") ? 401 : 403;
-          check(operation, send(operation, "a", operation.body(), token), status);
+          check(operation, send(operation, "a", exampleOf(operation), token), status);
         });
   }
 

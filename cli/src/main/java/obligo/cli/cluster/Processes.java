@@ -22,6 +22,7 @@ import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.host.Replacements;
 
 /** The processes that this one has started. They stop when it is closed, or when the JVM exits. */
 public final class Processes implements AutoCloseable {
@@ -179,7 +180,7 @@ public final class Processes implements AutoCloseable {
       if (child.process().isAlive()) {
         continue;
       }
-      if (restart) {
+      if (restart && !Replacements.hasStoppedForGood(child.spec())) {
         System.err.println(obituary(child) + "; starting it again");
         children.set(i, spawn(child.spec(), child.command(), child.log()));
         afterRestart.run();
@@ -292,7 +293,10 @@ public final class Processes implements AutoCloseable {
   }
 
   private static String obituary(Child child) {
-    return obituary(child.spec().name(), child.process(), child.log());
+    return Replacements.hasStoppedForGood(child.spec())
+        ? child.spec().name()
+            + " stops for good: it has been moved or replaced, or its site declared lost"
+        : obituary(child.spec().name(), child.process(), child.log());
   }
 
   private static String obituary(String name, Process process, Path log) {

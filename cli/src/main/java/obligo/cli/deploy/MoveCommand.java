@@ -148,8 +148,8 @@ public final class MoveCommand implements Subcommand {
       arrivals.getValue().forEach(it -> needed.add(Secrets.of(after).identity(it.name())));
       System.err.println(
           before.processesOn(machine).isEmpty()
-              ? "Run ./obligo pack %s %s DIR, copy DIR to %2$s, and run ./obligo machine there."
-                  .formatted(file, machine)
+              ? "Run ./obligo invite %s --data %s, which also does the next step."
+                  .formatted(machine, folder.path())
               : "Copy %s to %s."
                   .formatted(needed.stream().map(Path::toString).collect(joining(" ")), machine));
     }

@@ -1,22 +1,14 @@
 package obligo.cli.deploy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import obligo.cli.Subcommand;
-import obligo.cli.cluster.DataFolder;
-import obligo.cli.cluster.KafkaSetUp;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
-import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
-import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.FolderOrigin;
-import obligo.node.security.Secrets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -42,21 +34,12 @@ public final class PackCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     Path root = file.toAbsolutePath().normalize().resolveSibling("");
-    List<Path> needed = needed(DeploymentFile.read(file));
-    List<Path> outside = needed.stream().filter(each -> !each.startsWith(root)).toList();
-    if (!outside.isEmpty()) {
-      throw new BadInput(
-          "only files under " + root + " can be packed, and these are not: " + outside);
-    }
+    Parcel parcel = Parcel.of(file, machine);
     // A folder that has been used may hold another machine's keys.
     if (DurableFiles.exists(target)) {
       throw new BadInput(target + " is there already; name a new folder");
     }
-    for (Path source : needed) {
-      Path copy = target.resolve(root.relativize(source));
-      PrivateFiles.createFolders(copy.resolveSibling(""));
-      DurableFiles.replace(copy, Files.readAllBytes(source));
-    }
+    parcel.unpackInto(target);
     for (ProcessSpec process : DeploymentFile.read(file).processesOn(machine)) {
       moveIfRestored(Path.of(process.data()), root);
     }
@@ -70,24 +53,5 @@ public final class PackCommand implements Subcommand {
       Folders.move(data, target.resolve(root.relativize(data)));
       System.err.println("the restored data of " + data.getFileName() + " has moved to " + target);
     }
-  }
-
-  private List<Path> needed(Deployment deployment) throws IOException {
-    List<ProcessSpec> processes = deployment.processesOn(machine);
-    if (processes.isEmpty()) {
-      throw new BadInput(file + " puts no process on a machine called " + machine);
-    }
-    Secrets secrets = Secrets.of(deployment);
-    List<Path> files = new ArrayList<>();
-    files.add(file.toAbsolutePath().normalize());
-    files.addAll(DataFolder.filesOfWorkload(Path.of(deployment.rules())));
-    files.addAll(new KafkaSetUp(deployment).filesFor(processes));
-    files.add(secrets.authorityCertificate());
-    if (DurableFiles.exists(secrets.revoked())) {
-      files.add(secrets.revoked());
-    }
-    files.add(secrets.tokens().file());
-    processes.forEach(process -> files.add(secrets.identity(process.name())));
-    return files;
   }
 }

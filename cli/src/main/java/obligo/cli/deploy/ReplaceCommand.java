@@ -63,6 +63,7 @@ public final class ReplaceCommand implements Subcommand {
         """
         Copy %1$s to every machine: their processes see the change by themselves.
         Run ./obligo pack %1$s %2$s DIR, copy DIR to %2$s, and run ./obligo machine there.
+        Or have ./obligo invite %2$s do both.
         """,
         file, machine);
     if (survivors != null) {

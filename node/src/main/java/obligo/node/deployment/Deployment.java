@@ -229,6 +229,19 @@ public record Deployment(
         controlSeats);
   }
 
+  Deployment withPlacementOf(Deployment other) {
+    return new Deployment(
+        rules,
+        secrets,
+        digestSecret,
+        settings,
+        other.processes,
+        nodes,
+        partitions,
+        other.addedNodes,
+        other.controlSeats);
+  }
+
   Deployment withControlSeats(List<String> seats) {
     return new Deployment(
         rules, secrets, digestSecret, settings, processes, nodes, partitions, addedNodes, seats);

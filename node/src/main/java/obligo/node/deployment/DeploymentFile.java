@@ -73,7 +73,7 @@ public final class DeploymentFile {
         file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
   }
 
-  private static Deployment parse(String text) {
+  static Deployment parse(String text) {
     try {
       if (!(JSON.readTree(text) instanceof ObjectNode root)) {
         throw new BadInput("a deployment is one JSON object");

@@ -51,20 +51,9 @@ public final class Directory {
     Map<String, ProcessSpec> before = byName;
     Map<String, ProcessSpec> now = byName(read);
     int known = old.addedNodes().size();
-    if (!read.nodes().equals(old.nodes())
-        || !read.partitions().equals(old.partitions())
-        || !read.addedNodes().stream().limit(known).toList().equals(old.addedNodes())
-        || !now.keySet().containsAll(before.keySet())
-        || now.size() - before.size() != read.addedNodes().size() - known) {
-      throw new BadInput(
-          file.path()
-              + ": only the machines, hosts and ports of processes can change, and nodes be added");
-    }
+    requireLater(read, old, file.path().toString());
     List<ProcessSpec> kept =
         read.processes().stream().filter(it -> before.containsKey(it.name())).toList();
-    if (kept.stream().anyMatch(it -> it.generation() < process(it.name()).generation())) {
-      throw new BadInput(file.path() + " is from before a machine was replaced");
-    }
     Deployment grown = old.withControlSeats(read.controlSeats());
     for (Deployment.Node node : read.addedNodes().subList(known, read.addedNodes().size())) {
       grown = grown.with(node, read.process(node.name()));
@@ -75,6 +64,51 @@ public final class Directory {
         .filter(process -> moved(Objects.requireNonNull(before.get(process.name())), process))
         .map(ProcessSpec::name)
         .toList();
+  }
+
+  /**
+   * Writes the processes and the added nodes of a later deployment into the file. The settings, and
+   * the paths that are in use, stay as this machine has them.
+   */
+  public synchronized void adopt(String text) throws IOException {
+    Deployment offered = DeploymentFile.parse(text);
+    Deployment own = DeploymentFile.readAsWritten(file.path());
+    Checks.check(offered);
+    if (!offered.digestSecret().equals(own.digestSecret())
+        || !offered.settings().incarnation().equals(own.settings().incarnation())) {
+      throw new BadInput("that deployment is another cluster's");
+    }
+    requireLater(offered, own, "that deployment");
+    Map<String, ProcessSpec> before = byName(own);
+    DeploymentFile.write(
+        own.withPlacementOf(offered)
+            .withProcesses(
+                process -> {
+                  ProcessSpec old = before.getOrDefault(process.name(), process);
+                  return old.generation() == process.generation()
+                      ? process.withData(old.data())
+                      : process;
+                }),
+        file.path());
+  }
+
+  private static void requireLater(Deployment read, Deployment old, String name) {
+    Map<String, ProcessSpec> before = byName(old);
+    Map<String, ProcessSpec> now = byName(read);
+    int known = old.addedNodes().size();
+    if (!read.nodes().equals(old.nodes())
+        || !read.partitions().equals(old.partitions())
+        || !read.addedNodes().stream().limit(known).toList().equals(old.addedNodes())
+        || !now.keySet().containsAll(before.keySet())
+        || now.size() - before.size() != read.addedNodes().size() - known) {
+      throw new BadInput(
+          name
+              + ": only the machines, hosts and ports of processes can change, and nodes be added");
+    }
+    if (read.processes().stream()
+        .anyMatch(it -> it.generation() < before.getOrDefault(it.name(), it).generation())) {
+      throw new BadInput(name + " is from before a machine was replaced");
+    }
   }
 
   private Deployment readOrTryLater() {

@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -82,7 +83,7 @@ public final class LogSpread {
             process,
             machines.stream()
                 .filter(machine -> machine.site().equals(chosen.get(process)))
-                .min(comparing(it -> staying(it) + Collections.frequency(moves.values(), it)))
+                .min(comparingLong(it -> staying(it) + Collections.frequency(moves.values(), it)))
                 .orElseThrow());
       }
     }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Tells the links whose machines have been replaced, and stops this process for good if its own
  * has. Being refused by its peers is not enough: a local journal acknowledges without them.
  */
-final class Replacements implements Generations, IngestLease.Predecessors {
+public final class Replacements implements Generations, IngestLease.Predecessors {
   private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
 
   private final String name;
@@ -41,7 +41,16 @@ final class Replacements implements Generations, IngestLease.Predecessors {
     this.own = identity.generation();
     this.directory = directory;
     this.stop = stop;
-    this.marks = Path.of(directory.process(name).data(), "replaced");
+    this.marks = marksOf(directory.process(name));
+  }
+
+  /** Whether a process on this machine has learnt that it must never run again. */
+  public static boolean hasStoppedForGood(ProcessSpec process) {
+    return Files.exists(marksOf(process).resolve(process.name() + "." + process.generation()));
+  }
+
+  private static Path marksOf(ProcessSpec process) {
+    return Path.of(process.data(), "replaced");
   }
 
   @Override

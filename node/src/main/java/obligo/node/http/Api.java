@@ -85,6 +85,7 @@ public final class Api {
                 "/v1/sites/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.loseSite(request, path.group(1))),
+            post("/v1/deployment", OPERATOR, (request, _) -> status.adoptDeployment(request)),
             post("/v1/accepted-loss", OPERATOR, (request, _) -> status.acceptLoss(request)),
             post(BackupRequests.PATH, OPERATOR, backups::handle),
             post("/v1/alerter", READER, (request, _) -> status.alerterDelivers(request)),

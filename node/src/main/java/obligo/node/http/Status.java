@@ -1,5 +1,7 @@
 package obligo.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ import obligo.node.report.Turns;
 final class Status {
   private static final int PEERS_AT_ONCE = 64;
   private static final int TURN_MS = 200;
+  private static final int MOST_DEPLOYMENT_BYTES = 4 << 20;
 
   /** Stands for the thread that asks one process, and so bounds their number. */
   private static final long BYTES_TO_ASK = 32 << 10;
@@ -118,6 +121,16 @@ final class Status {
 
   void lost(Request request, String process) throws IOException {
     host.giveUpOn(directory.deployment().process(process).name());
+    request.json("{}");
+  }
+
+  void adoptDeployment(Request request) throws IOException {
+    byte[] body = request.body(MOST_DEPLOYMENT_BYTES, "a deployment has at most 4 MiB");
+    try {
+      directory.adopt(new String(body, UTF_8));
+    } catch (IOException e) {
+      throw Problem.unavailable("cannot write the deployment file: " + e);
+    }
     request.json("{}");
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,29 @@ class MovesTest {
     assertThat(directory.refresh()).containsExactly("log-1");
     assertThat(Seats.controlSeats(directory.deployment()))
         .containsExactly("log-0", "log-3", "log-6");
+  }
+
+  @Test
+  void aMachineAdoptsOnlyALaterPlacementOfItsOwnCluster(@TempDir Path folder) throws IOException {
+    Path own = folder.resolve("own.json");
+    Path operators = folder.resolve("operators.json");
+    Deployment first = ofTheFirstRelease(1, 1, 3);
+    DeploymentFile.write(first.withPaths(path -> "/mnt/" + path), own);
+    DeploymentFile.write(first, operators);
+    String earlier = Files.readString(operators);
+    DeploymentFile.write(Moves.nextStep(Map.of("log-1", NEW), first), operators);
+    String later = Files.readString(operators);
+    var directory = new Directory(own);
+
+    directory.adopt(later);
+
+    assertThatThrownBy(() -> directory.adopt(earlier)).hasMessageContaining("from before");
+    assertThatThrownBy(() -> directory.adopt(later.replace(first.digestSecret(), "1".repeat(16))))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> directory.adopt("{")).hasMessageContaining("not valid JSON");
+    assertThat(directory.refresh()).containsExactly("log-1");
+    assertThat(directory.process("log-0").data()).isEqualTo("/mnt/data/log-0");
+    assertThat(DeploymentFile.read(own).secrets()).isEqualTo("/mnt/secrets");
   }
 
   @Test
