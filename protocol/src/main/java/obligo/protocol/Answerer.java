@@ -44,6 +44,9 @@ public interface Answerer {
       return false;
     }
 
+    /** Notes that the answerer no longer holds the batch, whose heap should be freed. */
+    default void forgetRows() {}
+
     /** False while too many bytes wait to leave for the asker. Put off what can wait. */
     boolean hasCredit();
 

@@ -141,7 +141,7 @@ public final class Matches {
     }
   }
 
-  void setObligation(int row, int obligation) {
+  public void setObligation(int row, int obligation) {
     words[row * WIDTH] = (long) obligation << Integer.SIZE | Integer.toUnsignedLong(node(row));
   }
 

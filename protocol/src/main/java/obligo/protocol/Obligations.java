@@ -65,6 +65,32 @@ public final class Obligations {
     isMixed = false;
   }
 
+  /** Some rows of a batch that is not mixed, as a batch with the same traits. */
+  public Obligations only(int[] rows) {
+    var some = new Obligations(nodes());
+    some.isPaced = isPaced;
+    some.isUrgent = isUrgent;
+    some.isOverdue = isOverdue;
+    some.isPatient = isPatient;
+    some.isDeclinable = isDeclinable;
+    some.reserve(rows.length);
+    for (int row : rows) {
+      int added =
+          some.add(questions[row], keyHigh(row), keyLow(row), arguments(row), from(row), to(row));
+      some.setDueAtEnd(added, isDueAtEnd(row));
+      some.setPrefixBits(added, prefixBits(row));
+    }
+    return some;
+  }
+
+  /** A batch that is not mixed, in little heap. Of its rows, only the questions may be read. */
+  public Obligations questionsAlone() {
+    Obligations outline = only(new int[0]);
+    outline.questions = questions;
+    outline.size = size;
+    return outline;
+  }
+
   /** Makes room for so many rows in all. */
   public void reserve(int rows) {
     if (rows * WIDTH > words.length) {

@@ -219,6 +219,9 @@ final class Rendezvous implements Legs.Leg {
     }
 
     private void advance(long covered, long reached, int rows) {
+      if (through < from) {
+        agenda.rounds().noteLateReply();
+      }
       rowsFed += Math.max(1, rows);
       epochsFed += reached - reach;
       through = covered;

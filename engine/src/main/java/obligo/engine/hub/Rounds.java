@@ -123,6 +123,11 @@ final class Rounds {
     };
   }
 
+  /** Notes an answer that owners have waited for since an earlier round. */
+  void noteLateReply() {
+    hasLateReply = true;
+  }
+
   /** Notes that something is being served which has no time for rounds. */
   void hurry() {
     hurryUntilMs = nowMs + MEMORY_MS;

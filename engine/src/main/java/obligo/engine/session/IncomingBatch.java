@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** A batch that a peer has asked of this monitor. */
 final class IncomingBatch implements Answerer.Reply {
   final long id;
-  final Obligations obligations;
   final int waitMs;
+
+  /** At a settler, it may have come to hold {@linkplain Obligations#questionsAlone no keys}. */
+  Obligations obligations;
 
   /** The coverage of an answer with no news, which waits to be stated together with others. */
   @Nullable Coverage silence;
@@ -92,6 +94,11 @@ final class IncomingBatch implements Answerer.Reply {
       sessions.handBack(session, this, answers.get());
     }
     return true;
+  }
+
+  @Override
+  public void forgetRows() {
+    obligations = obligations.questionsAlone();
   }
 
   @Override

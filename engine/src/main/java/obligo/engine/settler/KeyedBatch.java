@@ -98,6 +98,11 @@ final class KeyedBatch extends OpenBatch {
   }
 
   @Override
+  boolean isOpenAfter(int row, long epoch) {
+    return traits[row] >= IS_OF_A_STATE && super.isOpenAfter(row, epoch);
+  }
+
+  @Override
   boolean hasStatesThrough(long epoch) {
     return stateRows == null || stateRows.areKnownThrough(epoch);
   }

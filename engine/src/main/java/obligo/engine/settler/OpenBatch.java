@@ -2,6 +2,7 @@ package obligo.engine.settler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.model.Epochs;
 import obligo.protocol.Answerer.Reply;
 import obligo.protocol.Answerer.Watermark;
@@ -26,6 +27,10 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   private static final int SOON_EPOCHS = 4;
 
   private static final int FEW_DUES = 8;
+
+  /** A batch is mostly over once under one row in so many is open. */
+  private static final int OPEN_PART = 3;
+
   private static final Matches NO_MATCHES = new Matches();
 
   final Obligations rows;
@@ -83,6 +88,11 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
   /** Whether all the states that it reads are known through this epoch. */
   boolean hasStatesThrough(long epoch) {
     return true;
+  }
+
+  /** Whether a row needs any epoch after this one. */
+  boolean isOpenAfter(int row, long epoch) {
+    return rows.to(row) > epoch;
   }
 
   /** Whether no later epoch matters to it. */
@@ -175,6 +185,29 @@ abstract sealed class OpenBatch permits KeyedBatch, EventFeed, StateFeed {
     boolean isBrief = majority > 0 && !isPatient();
     briefUntil = isBrief ? through + BRIEF_EPOCHS : Epochs.FOREVER;
     return isBrief;
+  }
+
+  /** Has its room chosen again soon, if it will be mostly over by then. */
+  final void reviewWhenMostlyOver() {
+    if (isMostlyOverAfter(through + SOON_EPOCHS)) {
+      briefUntil = Math.min(briefUntil, through + SOON_EPOCHS);
+    }
+  }
+
+  final boolean isMostlyOverAfter(long epoch) {
+    return OPEN_PART * rowsOpenAfter(epoch).count() < rows.size();
+  }
+
+  private IntStream rowsOpenAfter(long epoch) {
+    return IntStream.range(0, rows.size()).filter(row -> isOpenAfter(row, epoch));
+  }
+
+  /** Ends it, and returns what asks for its open rows. It is an error if anything is unsent. */
+  final Request narrow() {
+    int[] open = rowsOpenAfter(through).toArray();
+    ended = true;
+    moveTo(null);
+    return new Request(rows.only(open), through, new NarrowedReply(reply, open));
   }
 
   final boolean hasOverstayed() {

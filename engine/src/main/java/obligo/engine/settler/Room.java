@@ -41,6 +41,10 @@ final class Room {
     return bytes >= mostBytes;
   }
 
+  boolean isHalfFull() {
+    return bytes >= mostBytes / 2;
+  }
+
   long bytes() {
     return bytes;
   }

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * older than the index. It leaves from any place with its last answer, or when it is cancelled.
  *
  * <p>One that finds its {@link Room} full is answered as far as it has come, and handed back. So
- * its asker polls while there is a shortage.
+ * its asker polls while there is a shortage. Before that, one that is mostly over is cut down to
+ * its open rows.
  */
 public final class Settler implements Answerer {
 
@@ -458,11 +459,23 @@ public final class Settler implements Answerer {
     if (nextSegment(batch) != null) {
       queueOf(batch).add(batch);
     } else if (batch.through() >= live.through()) {
-      if (batch.waitIn(batch.reviewBrevity() ? brief : others)) {
-        live.add(batch);
-      }
+      goLive(batch);
     } else if (batch.waitIn(past) && (scan == null || !scan.admit(batch))) {
       unscanned.add(batch);
+    }
+  }
+
+  /** A few long windows would keep all the other rows of their batch in the room. */
+  private void goLive(OpenBatch batch) {
+    Room room = batch.reviewBrevity() ? brief : others;
+    boolean isShort = room.isHalfFull();
+    if (isShort && batch.isMostlyOverAfter(batch.through())) {
+      var _ = open(batch.narrow());
+    } else if (batch.waitIn(room)) {
+      if (isShort && room == brief) {
+        batch.reviewWhenMostlyOver();
+      }
+      live.add(batch);
     }
   }
 
