@@ -34,6 +34,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
   /** A row of a slot, in an array that is two thirds full. */
   private static final int FACT_BYTES = 60;
 
+  private static final int LATE_EPOCHS = 32;
   private static final String RETIRED = "the rule was changed or removed";
 
   final int version;
@@ -143,7 +144,12 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     int given =
         decide(mostVerdicts, isAbandoned ? Abandonments.REASON : isRetired ? RETIRED : null);
     hasNews = given == mostVerdicts;
-    judged = hasNews ? judged : settled;
+    judged =
+        hasNews
+            ? judged
+            : readers.stream()
+                .mapToLong(SlotReader::throughInStep)
+                .reduce(pending.next() - 1, Math::min);
     return 1L + given + facts.size();
   }
 
@@ -152,9 +158,14 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     return (long) FACT_BYTES * facts.size();
   }
 
-  /** Whether it has given every verdict that the answers through this epoch prove. */
+  /** Whether it has given every verdict that it can through this epoch, short of late nodes. */
   final boolean hasJudged(long epoch) {
     return judged >= epoch;
+  }
+
+  /** Whether it keeps facts for the sake of a node that is seconds late. */
+  final boolean isHeldUp() {
+    return settled < judged - LATE_EPOCHS;
   }
 
   /** Its next {@link #progress} asks again for all that it reads. */
@@ -166,6 +177,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     slotsAsked = 0;
     askedFrom = pending.next();
     settled = -1;
+    judged = -1;
   }
 
   private void ask(Asker asker) {

@@ -10,7 +10,8 @@ import java.util.SequencedMap;
 /**
  * Has rules of {@code on epoch} take turns while their facts do not fit together. One that waits
  * holds no facts, and asks for them again in its turn. A rule that keeps within an equal part of
- * the room never waits, and one of the others always runs, however large it is.
+ * the room never waits, and one of the others always runs, however large it is. Rules that a late
+ * node holds up give way first.
  */
 final class RuleQueue {
   private static final long TURN_MS = 5_000;
@@ -18,8 +19,14 @@ final class RuleQueue {
   /** A rule that has not caught up by then gives way all the same, since a node may be silent. */
   private static final long LONGEST_TURN_MS = 60_000;
 
-  /** Each with the heap that its facts last took. */
-  private final SequencedMap<GlobalRule, Long> waiting = new LinkedHashMap<>();
+  /** How a rule stood when it gave way. */
+  private record Standing(long bytes, boolean isHeldUp) {
+    Standing(GlobalRule rule) {
+      this(rule.bytes(), rule.isHeldUp());
+    }
+  }
+
+  private final SequencedMap<GlobalRule, Standing> waiting = new LinkedHashMap<>();
 
   /** Those whose turn it is, in the order in which they had waited. */
   private final List<GlobalRule> served = new ArrayList<>();
@@ -49,13 +56,20 @@ final class RuleQueue {
     List<GlobalRule> large =
         rules.stream()
             .filter(rule -> rule instanceof EpochRule && rule.bytes() > roomBytes / rules.size())
-            .sorted(Comparator.comparingInt(this::rank).thenComparingLong(GlobalRule::bytes))
+            .sorted(
+                Comparator.comparing(
+                        (GlobalRule rule) -> rule.isHeldUp() && served.indexOf(rule) != 0)
+                    .thenComparingInt(this::rank)
+                    .thenComparingLong(GlobalRule::bytes))
             .toList();
     if (isTurnOver) {
+      boolean areAllHeldUp = waiting.values().stream().allMatch(Standing::isHeldUp);
       for (GlobalRule rule : large) {
-        bytes -= rule.bytes();
-        waiting.putLast(rule, rule.bytes());
-        rule.forgetFacts();
+        if (rule.isHeldUp() || !areAllHeldUp) {
+          bytes -= rule.bytes();
+          waiting.putLast(rule, new Standing(rule));
+          rule.forgetFacts();
+        }
       }
       beginTurn(roomBytes - bytes, epoch, nowMs);
       return;
@@ -64,9 +78,9 @@ final class RuleQueue {
       GlobalRule rule = large.get(last);
       bytes -= rule.bytes();
       if (served.remove(rule)) {
-        waiting.putFirst(rule, rule.bytes());
+        waiting.putFirst(rule, new Standing(rule));
       } else {
-        waiting.putLast(rule, rule.bytes());
+        waiting.putLast(rule, new Standing(rule));
       }
       rule.forgetFacts();
     }
@@ -82,9 +96,10 @@ final class RuleQueue {
     epochOfTurn = epoch;
     served.clear();
     long left = freeBytes;
-    while (!waiting.isEmpty() && (served.isEmpty() || waiting.firstEntry().getValue() <= left)) {
+    while (!waiting.isEmpty()
+        && (served.isEmpty() || waiting.firstEntry().getValue().bytes() <= left)) {
       var next = waiting.pollFirstEntry();
-      left -= next.getValue();
+      left -= next.getValue().bytes();
       served.add(next.getKey());
       next.getKey().wake();
     }

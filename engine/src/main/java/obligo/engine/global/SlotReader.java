@@ -95,6 +95,11 @@ final class SlotReader {
     return isComplete() ? Epochs.FOREVER : Math.max(from - 1, batch.coverage().least());
   }
 
+  /** The same of the nodes that are not late. */
+  long throughInStep() {
+    return isComplete() ? Epochs.FOREVER : Math.max(from - 1, batch.coverage().through());
+  }
+
   KeptPast.Slot name() {
     return name;
   }

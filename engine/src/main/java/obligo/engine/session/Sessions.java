@@ -271,7 +271,8 @@ public final class Sessions implements Peers {
     if (asked.peer != self) {
       // Its instances may have been decidable sooner, by an answer to the last turn.
       boolean awaitsARound = layout.isHub(asked.peer) && asked.answeredThrough < turns.lastEpoch();
-oldestNews = Math.min(oldestNews, awaitsARound ? turns.lastEpoch() - 1 : (turns.present() - 1) & -2);
+      oldestNews =
+          Math.min(oldestNews, awaitsARound ? turns.lastEpoch() - 1 : (turns.present() - 1) & -2);
     }
     asked.stopFollowing();
     if (outgoing.remove(keyOf(asked.peer, asked.id())) == null) {
