@@ -82,6 +82,28 @@ class SettlerLimitsTest {
     assertThat(settler.batchBytes()).isZero();
   }
 
+  /** Whole, the first few batches would fill the room until their last windows end. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aFewLongWindowsDoNotKeepTheirBatchesFinishedRowsInTheRoom(int epochsAhead) {
+    Settler settler = settler(1 << 20);
+    List<Asker> askers = new ArrayList<>();
+    for (int epoch = 1; epoch < 30; epoch++) {
+      run(settler, epoch);
+      var asker = new Asker(0, 0);
+      for (int row = 0; row < 200; row++) {
+        long last = row % 100 == 50 ? EPOCHS - 1 : epoch + epochsAhead;
+        asker.batch.add(PLAN.queries().getFirst(), Need.COUNTS, 7, Values.NONE, epoch - 1, last);
+      }
+      settler.accept(asker.batch.obligations, -1, asker);
+      askers.add(asker);
+    }
+    run(settler, EPOCHS);
+
+    assertThat(askers).allMatch(asker -> asker.batch.hasEnded() && !asker.isHandedBack);
+    assertThat(settler.batchBytes()).isZero();
+  }
+
   private Settler settler(long indexBytes) {
     var limits =
         new SettlerLimits(
