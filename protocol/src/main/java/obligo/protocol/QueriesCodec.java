@@ -31,8 +31,11 @@ final class QueriesCodec {
   /** By whether the row has the key of the row before. */
   private final Odds odds = new Odds(2);
 
-  private Vocabulary vocabulary = Vocabulary.EMPTY;
-  private Vocabulary offered = Vocabulary.EMPTY;
+  /** These are ids, or each idle session would keep the queries of an old version in the heap. */
+  private long inUse = Vocabulary.EMPTY.id();
+
+  private long offered = Vocabulary.EMPTY.id();
+  private int listed;
 
   QueriesCodec(Vocabularies vocabularies) {
     this.vocabularies = vocabularies;
@@ -40,7 +43,7 @@ final class QueriesCodec {
 
   /** Has the writer use this vocabulary, which the reader has, if it has it too. */
   void offer(long id) {
-    offered = vocabularies.get(id);
+    offered = id;
   }
 
   long prefetch() {
@@ -48,24 +51,29 @@ final class QueriesCodec {
   }
 
   boolean mustBeginAfresh() {
-    return offered.id() != vocabulary.id() || spelt.size() > MOST_SPELT;
+    return wanted() != inUse || spelt.size() > MOST_SPELT;
   }
 
   void beginAfresh(MessageWriter out) {
-    out.bits(offered.id(), Long.SIZE);
-    use(offered);
+    out.bits(wanted(), Long.SIZE);
+    use(vocabularies.get(wanted()));
   }
 
   void beginAfresh(MessageReader in) {
     long id = in.bits(Long.SIZE);
     use(vocabularies.get(id));
-    if (vocabulary.id() != id) {
+    if (inUse != id) {
       throw in.bytes.bad("a batch has an unknown vocabulary");
     }
   }
 
+  private long wanted() {
+    return vocabularies.isAtHand(offered) ? offered : Vocabulary.EMPTY.id();
+  }
+
   private void use(Vocabulary next) {
-    vocabulary = next;
+    inUse = next.id();
+    listed = next.size();
     numbers.clear();
     spelt.clear();
     layouts.clear();
@@ -73,12 +81,12 @@ final class QueriesCodec {
 
   /** The number of a question's query, which is the next if it is not {@link #isKnown known}. */
   int numberOf(Question question) {
-    int listed = vocabulary.numberOf(question);
-    return listed != Vocabulary.ABSENT ? listed : numbers.getOrDefault(question.query(), size());
+    int number = vocabularies.get(inUse).numberOf(question);
+    return number != Vocabulary.ABSENT ? number : numbers.getOrDefault(question.query(), size());
   }
 
   boolean isKnown(int number) {
-    return number < vocabulary.size() || number < size();
+    return number < listed || number < size();
   }
 
   void write(MessageWriter out, int context, int number, Question question, long layout) {
@@ -104,15 +112,15 @@ final class QueriesCodec {
 
   /** The layout that a query's arguments mostly have. */
   long layoutOf(int number) {
-    int beyond = number - vocabulary.size();
-    return beyond < 0 ? vocabulary.layoutOf(number) : layouts.getLong(beyond);
+    int beyond = number - listed;
+    return beyond < 0 ? vocabularies.get(inUse).layoutOf(number) : layouts.getLong(beyond);
   }
 
   Question question(int number, int need, boolean isFeed) {
-    int beyond = number - vocabulary.size();
+    int beyond = number - listed;
     if (beyond < 0) {
-      Question listed = vocabulary.numbered(number, need);
-      return isFeed ? new Question(listed.query(), listed.need(), true) : listed;
+      Question known = vocabularies.get(inUse).numbered(number, need);
+      return isFeed ? new Question(known.query(), known.need(), true) : known;
     }
     Question last = spelt.get(beyond);
     if (last.need() != NEEDS[need] || last.isFeed() != isFeed) {
@@ -122,6 +130,6 @@ final class QueriesCodec {
   }
 
   private int size() {
-    return vocabulary.size() + spelt.size();
+    return listed + spelt.size();
   }
 }

@@ -8,10 +8,13 @@ import java.util.function.Supplier;
 public final class Vocabularies {
   private final Long2ObjectMap<Supplier<Vocabulary>> byId = new Long2ObjectOpenHashMap<>(1);
   private Vocabulary newest = Vocabulary.EMPTY;
+  private Vocabulary previous = Vocabulary.EMPTY;
 
-  /** Only the newest is kept. An earlier one is asked for again if a peer still uses it. */
+  /** Only the last two are kept. An earlier one is asked for again if a peer still uses it. */
   public void add(Supplier<Vocabulary> vocabulary) {
-    newest = vocabulary.get();
+    Vocabulary next = vocabulary.get();
+    previous = next.id() == newest.id() ? previous : newest;
+    newest = next;
     byId.put(newest.id(), vocabulary);
   }
 
@@ -19,8 +22,16 @@ public final class Vocabularies {
     return newest.id();
   }
 
+  /** Whether {@link #get} would give it without compiling anything. */
+  boolean isAtHand(long id) {
+    return id == newest.id() || id == previous.id();
+  }
+
   /** It is empty if this monitor lacks it. */
   Vocabulary get(long id) {
-    return id == newest.id() ? newest : byId.getOrDefault(id, () -> Vocabulary.EMPTY).get();
+    if (id == newest.id()) {
+      return newest;
+    }
+    return id == previous.id() ? previous : byId.getOrDefault(id, () -> Vocabulary.EMPTY).get();
   }
 }

@@ -4,9 +4,11 @@ import static java.util.Collections.synchronizedMap;
 
 import java.lang.ref.SoftReference;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import obligo.engine.shapes.Shapes;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -22,7 +24,8 @@ import obligo.verdicts.VerdictStateMachine;
 public final class PlanCache {
   private final Map<Long, Reclaimable<Plan>> byVersionId = new ConcurrentHashMap<>();
   private final Map<Long, Boolean> isPreparedById = new ConcurrentHashMap<>();
-  private final Map<Plan, Vocabulary> vocabularies = synchronizedMap(new WeakHashMap<>());
+  private final Map<Plan, SoftReference<Vocabulary>> vocabularies =
+      synchronizedMap(new WeakHashMap<>());
   private final Map<Plan, SoftReference<Shapes>> shapes = synchronizedMap(new WeakHashMap<>());
   private Consumer<Runnable> spare = Runnable::run;
   private final long digestSecret;
@@ -81,10 +84,7 @@ public final class PlanCache {
   }
 
   public Vocabulary vocabularyOf(Plan plan) {
-    Vocabulary known = vocabularies.get(plan);
-    return known != null
-        ? known
-        : vocabularies.merge(plan, Vocabulary.of(plan), (first, _) -> first);
+    return derived(vocabularies, plan, Vocabulary::of);
   }
 
   public Vocabulary vocabularyOf(Rulebook.Version version) {
@@ -92,11 +92,19 @@ public final class PlanCache {
   }
 
   public Shapes shapesOf(Plan plan) {
-    SoftReference<Shapes> kept = shapes.get(plan);
-    Shapes known = kept == null ? null : kept.get();
+    return derived(shapes, plan, _ -> new Shapes(plan, vocabularyOf(plan)));
+  }
+
+  /** A weak map keeps the values of collected plans until it is next used, so those are soft. */
+  private static <T> T derived(
+      Map<Plan, SoftReference<T>> all, Plan plan, Function<Plan, T> maker) {
+    SoftReference<T> kept = all.get(plan);
+    T known = kept == null ? null : kept.get();
     if (known == null) {
-      known = new Shapes(plan, vocabularyOf(plan));
-      shapes.put(plan, new SoftReference<>(known));
+      T made = maker.apply(plan);
+      var first =
+          all.merge(plan, new SoftReference<>(made), (was, now) -> was.get() == null ? now : was);
+      known = Objects.requireNonNullElse(first.get(), made);
     }
     return known;
   }

@@ -54,7 +54,6 @@ class OldVersionsTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void aChangeOfOneRuleKeepsNoPlanOfTheOthers() throws Exception {
     runAlone(Case.ONE_RULE_CHANGES);
   }
