@@ -41,6 +41,12 @@ public final class Facts {
     growTo(slotCount);
   }
 
+  /** Forgets everything, and frees the heap that the largest instance has made it take. */
+  public void releaseMemory() {
+    slots = new SlotFacts[0];
+    reset(0);
+  }
+
   /** Adds the slots of further steps, for which no node has answered yet. */
   public void extend(Glossary withSteps, int slotCount) {
     glossary = withSteps;

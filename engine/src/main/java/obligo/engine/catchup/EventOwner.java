@@ -86,6 +86,7 @@ public final class EventOwner {
   private @Nullable Owed recovering;
   private @Nullable Owed declared;
   private long workDone;
+  private long stepMs;
 
   /** Takes over the pending set of a producer that has its lease. */
   public EventOwner(
@@ -117,6 +118,7 @@ public final class EventOwner {
             new KeyDigest(cache.digestSecret()),
             new Facts(cache.pastEpochs()),
             new Evaluator(),
+            () -> stepMs,
             limits);
     paths = new Paths(context, durable);
     firstOwnEpoch = pending.next();
@@ -131,6 +133,7 @@ public final class EventOwner {
    * @param budget for each of those
    */
   public boolean step(long end, int budget, long nowMs) {
+    stepMs = nowMs;
     long oldBefore = journal.next() - limits.absentEpochs();
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
@@ -153,6 +156,7 @@ public final class EventOwner {
       isLeft |= repeat(budget / 2, () -> releaseHeld(budget / 2));
     }
     workDone += paths.judgeSome(2 * budget);
+    isLeft |= paths.hasOutgrownItsCount();
     return isLeft || paths.hasNews();
   }
 

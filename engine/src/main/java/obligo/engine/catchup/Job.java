@@ -27,6 +27,7 @@ import obligo.planner.Plan;
 import obligo.planner.RulePlan;
 import obligo.protocol.Question;
 import obligo.protocol.Vocabulary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some open instances of one version of the rules, which ask their questions together. An instance
@@ -52,6 +53,9 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   /** The instances that a settler has declined. They ask only in patient batches. */
   private final BitSet patient = new BitSet(0);
+
+  /** Present if it has one instance, whose matches would not fit in the heap. */
+  private @Nullable Horizon horizon;
 
   private final long startedMs;
   private long firstEpoch = Epochs.FOREVER;
@@ -117,6 +121,40 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     wake(rows.add(instance, remainder.orElse(rule)));
   }
 
+  /** Adds its only instance, which is to read its windows a span at a time. */
+  void addOversized(OpenInstance instance) {
+    add(instance);
+    patient.set(0);
+    horizon = new Horizon(lookups.firstRead(0), startedMs);
+  }
+
+  boolean hasHorizon() {
+    return horizon != null;
+  }
+
+  /** Asks about fewer epochs at a time, if it can. */
+  void narrow() {
+    if (horizon != null && horizon.narrow(owner.clock().getAsLong())) {
+      askAgain(0);
+    }
+  }
+
+  /** Looks further if an old span has taken since then, as other nodes may decide the instance. */
+  void widenIfStuck(long overdueBefore, long sinceMs) {
+    if (horizon != null
+        && open > 0
+        && horizon.lastEpoch() < overdueBefore
+        && horizon.movedAtMs() <= sinceMs) {
+      horizon.widen(owner.clock().getAsLong());
+      askAgain(0);
+    }
+  }
+
+  private void askAgain(int row) {
+    lookups.forgetAnswers(row);
+    wake(row);
+  }
+
   Question questionOf(Lookup lookup) {
     return vocabulary.question(lookup.query().id(), lookup.need());
   }
@@ -157,8 +195,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   void askPatiently(int row) {
     if (rows.isOpen(row) && !patient.get(row)) {
       patient.set(row);
-      lookups.forgetAnswers(row);
-      wake(row);
+      askAgain(row);
     }
   }
 
@@ -309,9 +346,10 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       return;
     }
     long lastChance = owner.plans().lastChance(version, number);
+    long lastAsked = horizon == null ? lastChance : Math.min(lastChance, horizon.lastEpoch());
     rows.judged[row]++;
     RulePlan rule =
-        lookups.gatherFacts(row, lastChance, patient.get(row) ? routes.patient(number) : routes);
+        lookups.gatherFacts(row, lastAsked, patient.get(row) ? routes.patient(number) : routes);
     long epoch = rows.epoch[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
@@ -322,8 +360,11 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
           verdict == Verdict.MET
               ? ""
               : plan.reason(rule, lookups.formulaOf(row), epoch, facts, verdict));
-    } else if (!setAlarms(row, forecast.due(), lastChance)) {
-      if (lastChance == Epochs.FOREVER) {
+    } else if (!setAlarms(row, forecast.due(), lastAsked)) {
+      if (horizon != null && lastAsked < lastChance) {
+        moveOn(row, horizon);
+        return;
+      } else if (lastChance == Epochs.FOREVER) {
         throw new IllegalStateException(
             "All is answered for an instance of "
                 + rule.source().name()
@@ -335,6 +376,17 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
         && lookups.fold(row)) {
       wake(row);
     }
+  }
+
+  private void moveOn(int row, Horizon reached) {
+    int before = facts.size();
+    double part = owner.room().partOfASpan(before);
+    if (lookups.fold(row) || part < 0.5) {
+      reached.advance(part, owner.clock().getAsLong());
+    } else {
+      reached.widen(owner.clock().getAsLong());
+    }
+    askAgain(row);
   }
 
   /** Has the instance woken by any silence that could decide it. False if it awaits no answer. */

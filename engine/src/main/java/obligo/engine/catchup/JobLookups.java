@@ -201,6 +201,12 @@ final class JobLookups {
     return batch == null || batch.asked.isComplete(readings.row(reading)) ? null : batch;
   }
 
+  long firstRead(int row) {
+    return rows.rule[row].lookups().stream()
+        .mapToLong(lookup -> firstRead(row, lookup))
+        .reduce(rows.epoch[row], Math::min);
+  }
+
   private long firstRead(int row, Lookup lookup) {
     Folded rest = folded.get(row);
     long keepFrom = rest == null ? 0 : Math.max(0, rest.keepFrom().getLong(lookup.slot()));

@@ -65,6 +65,7 @@ final class Jobs {
     long patienceMs = patienceMs();
     List<OpenInstance> leftOver = new ArrayList<>();
     for (Job job : all) {
+      job.widenIfStuck(owner.pending().next(), nowMs - owner.limits().graceMs());
       if (nowMs >= job.startedMs() + patienceMs) {
         job.park(overdueBefore, parked);
       }
@@ -124,6 +125,14 @@ final class Jobs {
       young.add(job);
     }
     return job;
+  }
+
+  /** For an instance whose matches do not fit in the heap. It gets a job to itself. */
+  void addOversized(OpenInstance instance) {
+    int version = owner.plans().rulebook().inForceAt(instance.epoch()).number();
+    var job = new Job(owner, version, nowMs, withNews::add);
+    all.add(job);
+    job.addOversized(instance);
   }
 
   /** Does up to about so much work, and returns how much. */

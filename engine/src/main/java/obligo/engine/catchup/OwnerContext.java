@@ -1,5 +1,6 @@
 package obligo.engine.catchup;
 
+import java.util.function.LongSupplier;
 import obligo.engine.owner.InstanceRoom;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.rules.Plans;
@@ -15,6 +16,7 @@ import obligo.verdicts.pending.PendingInstances;
  *
  * @param key scratch, for one key after another
  * @param facts scratch, for one instance after another
+ * @param clock the time of the present step
  */
 record OwnerContext(
     Layout layout,
@@ -27,4 +29,5 @@ record OwnerContext(
     KeyDigest key,
     Facts facts,
     Evaluator evaluator,
+    LongSupplier clock,
     CatchUpLimits limits) {}

@@ -10,6 +10,7 @@ import obligo.engine.live.CatchUp;
 import obligo.engine.live.Chosen;
 import obligo.engine.live.LiveContext;
 import obligo.engine.live.LivePath;
+import obligo.engine.owner.AskedBatch;
 import obligo.engine.owner.Awaited;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceHolder;
@@ -18,7 +19,9 @@ import obligo.engine.owner.OpenInstance;
 import obligo.engine.owner.SlowLanes;
 import obligo.engine.owner.Waits;
 import obligo.engine.rules.Plans;
+import obligo.logic.Facts;
 import obligo.model.Epochs;
+import obligo.planner.Plan;
 import obligo.protocol.Peers;
 import obligo.verdicts.pending.PendingInstances;
 
@@ -40,6 +43,7 @@ final class Paths {
   private final InstanceRoom room;
   private final Handover durable;
   private final Plans plans;
+  private final Facts facts;
   private final PendingInstances pending;
   private final CatchUpLimits limits;
   private int versionSeen;
@@ -58,6 +62,7 @@ final class Paths {
   Paths(OwnerContext owner, Handover durable) {
     this.durable = durable;
     plans = owner.plans();
+    facts = owner.facts();
     pending = owner.pending();
     limits = owner.limits();
     lanes = owner.lanes();
@@ -92,9 +97,7 @@ final class Paths {
     nowMs = timeMs;
     jobs.tick(nowMs);
     lanes.beginStep();
-    if (room.needsReview()) {
-      room.review(holders(), nowMs, limits.graceMs(), held::has, this::hold);
-    }
+    reviewTheRoom();
     held.review(nowMs);
     boolean beginsATurn = nextEpoch / 2 > turn;
     turn = nextEpoch / 2;
@@ -122,6 +125,38 @@ final class Paths {
       jobs.handOver(durable);
       live.handOver(durable);
       held.handOver(durable, plans);
+    }
+  }
+
+  /** Whether answers have taken so much more heap that the next step should not wait. */
+  boolean hasOutgrownItsCount() {
+    return room.needsReview() && room.hasGrownMuch();
+  }
+
+  private void reviewTheRoom() {
+    if (room.needsReview()) {
+      room.review(this::holders, nowMs, limits.graceMs(), held::has, this::hold, this::breakUp);
+    }
+  }
+
+  /** Has the instances with many matches read them a few at a time. Steps cannot be folded here. */
+  private void breakUp(InstanceHolder oversized) {
+    facts.releaseMemory();
+    if (oversized instanceof Job job && job.hasHorizon()) {
+      job.narrow();
+      return;
+    }
+    Plan plan = plans.version(oversized.version());
+    var dense = new BitSet();
+    oversized.forEachOpen(
+        (rule, matches) ->
+            dense.set(
+                rule, matches >= AskedBatch.MOST_COUNTED && plan.rule(rule).steps().isEmpty()));
+    if (!dense.isEmpty()) {
+      List<OpenInstance> all = new ArrayList<>();
+      oversized.evict(all::add);
+      all.stream().filter(each -> dense.get(each.rule())).forEach(jobs::addOversized);
+      all.stream().filter(each -> !dense.get(each.rule())).forEach(jobs::add);
     }
   }
 

@@ -61,6 +61,9 @@ final class Routes {
     if (job.firstEpoch() < owner.pending().next() - FRESH_EPOCHS) {
       batch.asked.obligations().setOverdue();
     }
+    if (job.hasHorizon()) {
+      batch.asked.obligations().setUrgent(); // It takes a round trip for each span.
+    }
     batch.send(owner.peers());
   }
 

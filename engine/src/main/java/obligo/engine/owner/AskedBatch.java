@@ -23,7 +23,7 @@ public class AskedBatch implements Peers.Listener {
   private static final int ROW_BYTES = 64;
 
   /** To count the matches of a row walks them. */
-  private static final int MOST_COUNTED = 32;
+  public static final int MOST_COUNTED = 32;
 
   private final Obligations obligations;
   private List<Gap> gaps = List.of();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import obligo.engine.owner.SlowLanes.Rule;
 
 /**
@@ -88,6 +89,15 @@ public final class InstanceRoom {
     bytes += more;
   }
 
+  public boolean hasGrownMuch() {
+    return bytes - countedBytes > limit / STALE_PART;
+  }
+
+  /** How so many matches compare with what an oversized instance should read at a time. */
+  public double partOfASpan(int matches) {
+    return partTakenBy((long) STALE_PART * KeptMatches.MATCH_BYTES * matches);
+  }
+
   /** Whether some rule may have to wait. */
   private boolean isShort() {
     return bytes > limit / 3 || !uses.isEmpty();
@@ -132,21 +142,26 @@ public final class InstanceRoom {
    *
    * @param ageMs holders are old after so long, and so is the last count
    * @param isHeld whether a rule has instances that wait to be opened
+   * @param oversized takes each holder that is far too large, but has no instances to spare
    */
   public void review(
-      List<InstanceHolder> holders,
+      Supplier<List<InstanceHolder>> open,
       long nowMs,
       long ageMs,
       Predicate<Rule> isHeld,
-      Consumer<OpenInstance> evicted) {
+      Consumer<OpenInstance> evicted,
+      Consumer<InstanceHolder> oversized) {
+    List<InstanceHolder> holders = open.get();
     long left = instances - holders.stream().mapToLong(InstanceHolder::open).sum();
     long oldByMs = nowMs - ageMs;
     hasJustEvicted = evictedAtMs > oldByMs;
     long fewLeft = countedAtMs <= oldByMs ? 0 : instances / STALE_PART;
-    if (limit == limitNow() && left <= fewLeft && bytes - countedBytes <= limit / STALE_PART) {
+    if (limit == limitNow() && left <= fewLeft && !hasGrownMuch()) {
       return;
     }
     limit = limitNow();
+    holders.stream().filter(each -> each.bytes() > 2 * bytesOf(each)).forEach(oversized);
+    holders = open.get();
     long taken = holders.stream().mapToLong(this::bytesOf).sum();
     if (taken > limit / RESERVED_PART || uses.keySet().stream().anyMatch(isHeld)) {
       count(holders, oldByMs);

@@ -5,7 +5,7 @@ import obligo.protocol.Matches;
 
 /** The matches that some batches keep. Those of one obligation are chained from the newest back. */
 public final class KeptMatches {
-  private static final int MATCH_BYTES = 48;
+  static final int MATCH_BYTES = 48;
 
   /** In place of its obligation, each has where the one before it is. */
   final Matches rows = new Matches();

@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.model.Batch;
@@ -33,7 +32,6 @@ class SlicedInstancesTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
   void anOwnerStaysWithinItsHeapWhileItCountsTheNodesOfALongPast() {
     SmallCluster cluster =
         afterADensePast(
