@@ -116,7 +116,7 @@ public final class DurablePath implements Handover {
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
     history = new EventHistory(context, ordinary);
-    settler = new DurableSettler(context, ordinary::changesOf, nonce);
+    settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
     saved = copier.next();
     handedOver = saved;
     order.noteCopied(saved);

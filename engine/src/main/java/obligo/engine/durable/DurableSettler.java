@@ -13,12 +13,11 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import obligo.engine.settler.JournalReader;
+import obligo.engine.settler.LastingStates;
 import obligo.engine.settler.StateChanges;
-import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -58,7 +57,7 @@ final class DurableSettler {
 
   private final DurableContext context;
 
-  private final Function<State, StateChanges> states;
+  private final LastingStates states;
   private final JournalReader journal;
   private final StoredQuestions questions;
   private final ObligationTable table;
@@ -72,9 +71,10 @@ final class DurableSettler {
   private final Map<Caller, Feed> feeds = new LinkedHashMap<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable Unfinished unfinished;
+  private boolean isReplaying;
   private long workDone;
 
-  DurableSettler(DurableContext context, Function<State, StateChanges> states, long nonce) {
+  DurableSettler(DurableContext context, LastingStates states, long nonce) {
     this.states = states;
     this.context = context;
 
@@ -129,6 +129,7 @@ final class DurableSettler {
       return Long.MAX_VALUE;
     }
     long before = workDone;
+    isReplaying = false;
     store(budget);
     int kept = keepers.step(budget);
     if (kept > 0) {
@@ -148,7 +149,7 @@ final class DurableSettler {
         dueMs = Math.min(dueMs, feed.answer(nowMs));
       }
     }
-    return workDone - before >= budget ? nowMs : dueMs;
+    return isReplaying || workDone - before >= budget ? nowMs : dueMs;
   }
 
   long workDone() {
@@ -297,18 +298,20 @@ final class DurableSettler {
             .put(feed.account(), feed);
       }
     }
-    long end =
-        questions.states().stream()
-            .mapToLong(query -> states.apply(query.state()).next())
-            .reduce(Epochs.FOREVER + 1, Math::min);
+    if (!byEpoch.isEmpty()) {
+      replayStates(byEpoch.firstKey(), byEpoch.firstKey(), budget);
+    }
     long enough = workDone + budget;
     byEpoch
         .descendingMap()
         .forEach(
             (first, together) -> {
               for (long next = first;
-                  workDone < enough && !together.isEmpty() && journal.has(next) && next < end; ) {
-                Batch epochs = journal.read(next, end - 1);
+                  workDone < enough
+                      && !together.isEmpty()
+                      && journal.has(next)
+                      && next < endOfStates(next); ) {
+                Batch epochs = journal.read(next, endOfStates(next) - 1);
                 var join = table.join(epochs.events());
                 follow(
                     new Unfinished(epochs, together, join, List.copyOf(questions.states())),
@@ -319,7 +322,28 @@ final class DurableSettler {
             });
   }
 
-  /** It leaves the epoch unfinished only if it has used the whole budget. */
+  /** Sets about making the states of some epochs readable, if they have been shed. */
+  private void replayStates(long epoch, long through, int budget) {
+    if (!questions.states().isEmpty() && states.isShed(epoch)) {
+      isReplaying = true;
+      workDone += states.replay(epoch, through, (long) EVENTS_A_UNIT * budget) / EVENTS_A_UNIT;
+    } else if (feeds.values().stream().noneMatch(this::needsShedStates)) {
+      states.endReplay();
+    }
+  }
+
+  private boolean needsShedStates(Feed feed) {
+    return !Keepers.isOfAShare(feed) && states.isShed(feed.through(context.node()) + 1);
+  }
+
+  private long endOfStates(long from) {
+    return questions.states().isEmpty() ? Epochs.FOREVER + 1 : states.endOfReadable(from);
+  }
+
+  /**
+   * It leaves the epoch unfinished if it has used the whole budget, or its states were shed
+   * meanwhile.
+   */
   private void follow(Unfinished rest, int budget) {
     Batch epochs = rest.epochs;
     Map<Integer, Feed> together = rest.feeds;
@@ -333,7 +357,11 @@ final class DurableSettler {
                 match(asked, questions.ifAny(asked, key), epochs, positions, feed);
               }
             });
-    unfinished = rest.join.isOver() ? null : rest;
+    boolean hasStates = rest.states.isEmpty() || endOfStates(epoch) > epochs.through();
+    if (!hasStates) {
+      replayStates(epoch, epochs.through(), budget);
+    }
+    unfinished = rest.join.isOver() && hasStates ? null : rest;
     if (unfinished != null) {
       return;
     }
@@ -354,7 +382,7 @@ final class DurableSettler {
    * or a restating sets all keys at once.
    */
   private void follow(Query.States state, Batch epochs, Map<Integer, Feed> together) {
-    StateChanges changes = states.apply(state.state());
+    StateChanges changes = states.changesOf(state.state(), epochs.epoch());
     ObligationTable.KeyVisitor tell =
         (_, asked, high, low) -> {
           Feed feed = together.get(asked.owner());

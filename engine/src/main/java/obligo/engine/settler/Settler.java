@@ -61,6 +61,7 @@ public final class Settler implements Answerer {
   private final JournalReader journal;
   private final Filer filer;
   private final NodeStates states;
+  private final LastingStates lastingStates;
   private final Supplier<SettlerLimits> newestLimits;
   private SettlerLimits limits;
 
@@ -88,9 +89,6 @@ public final class Settler implements Answerer {
   private @Nullable NodeStates trailing;
 
   private long trailingTo;
-
-  /** Whether the durable path reads its states, at any epoch since the last checkpoint. */
-  private boolean keepsAllThePast;
 
   private boolean hasPlan;
   private boolean hasStates;
@@ -131,6 +129,8 @@ public final class Settler implements Answerer {
       states.restore(checkpoint);
     }
     lastCheckpoint = checkpoint;
+    lastingStates =
+        new LastingStates(states, this.journal, () -> states.asOf(lastCheckpoint), newestLimits);
     searcher = new Searcher(node, filer, states, allowances);
     live = new Join(journal.next() - 1, limits.matches(), states);
     index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
@@ -152,6 +152,7 @@ public final class Settler implements Answerer {
     hasStates |= !plan.ruleSet().states().isEmpty();
     isIdle = false;
     endScan();
+    lastingStates.endReplay();
     plan.ruleSet().states().forEach(states::declare);
     if (trailing != null) {
       plan.ruleSet().states().forEach(trailing::declare);
@@ -234,7 +235,7 @@ public final class Settler implements Answerer {
             || !patient.isEmpty()
             || scan != null
             || states.next() <= live.through()
-            || (trailing != null && trailing.next() < trailingTo());
+            || (trailing != null && trailing.next() < trailingTo);
     isIdle = !isLeft && stalled.isEmpty() && unplanned.isEmpty() && !live.owesAnswers();
     return isLeft || journal.has(live.through() + 1);
   }
@@ -249,12 +250,8 @@ public final class Settler implements Answerer {
     return hasStates && knowsItsStates() && step(budget);
   }
 
-  /** For a state that a known version declares. */
-  public StateChanges changesOf(State state) {
-    trailing = keepsAllThePast ? trailing : null;
-    keepsAllThePast = true;
-    return new StateChanges(
-        (states.shedUntil() == 0 && trailing == null ? states : trailing()).historyOf(state));
+  public LastingStates lastingStates() {
+    return lastingStates;
   }
 
   /** A running count: about one unit for each event read, key looked up and obligation met. */
@@ -297,7 +294,7 @@ public final class Settler implements Answerer {
 
   /** Whether a checkpoint from this epoch on would be quick. If not, steps will make it so. */
   public boolean prepareCheckpoint(long keepFrom) {
-    if (states.shedUntil() <= keepFrom && !(keepsAllThePast && trailing != null)) {
+    if (states.shedUntil() <= keepFrom) {
       trailing = null;
       return true;
     }
@@ -311,10 +308,6 @@ public final class Settler implements Answerer {
       trailing = states.asOf(lastCheckpoint);
     }
     return trailing;
-  }
-
-  private long trailingTo() {
-    return keepsAllThePast ? live.through() + 1 : trailingTo;
   }
 
   /**
@@ -339,6 +332,7 @@ public final class Settler implements Answerer {
       checkpoint = trailing().checkpoint(first, ifSmallFrom);
     }
     lastCheckpoint = checkpoint;
+    lastingStates.noteCheckpoint(first);
     if (scan != null && scan.states != null && scan.states.next() < first) {
       // The journal is about to drop what they have yet to take.
       endScan();
@@ -399,11 +393,10 @@ public final class Settler implements Answerer {
   private void replayStates(int budget) {
     workDone += states.catchUp(journal, live.through() + 1, budget);
     if (trailing != null) {
-      workDone += trailing.catchUp(journal, trailingTo(), 2L * budget);
-      var _ = !keepsAllThePast && trailing.shed(limits.stateBytes() / 2, trailingTo);
+      workDone += trailing.catchUp(journal, trailingTo, 2L * budget);
+      var _ = trailing.shed(limits.stateBytes() / 2, trailingTo);
     }
-    boolean mayShed = !keepsAllThePast || trailing != null;
-    if (mayShed && states.shed(limits.stateBytes(), live.through() - UNSHED_EPOCHS)) {
+    if (states.shed(limits.stateBytes(), live.through() - UNSHED_EPOCHS)) {
       if (scan != null && scan.states == null) {
         endScan();
       }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
 import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -151,6 +152,30 @@ class PastOfStatesTest {
 
     assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - empty)
         .isLessThan(cluster.pressure(BUSY).stateBytes());
+  }
+
+  /** The asker's stored instances ask about one key of every hundredth epoch. */
+  @Test
+  @NewCoreOnly
+  void thePastThatStoredInstancesReadIsLeftToTheJournalWhileTheirOwnerIsAway() {
+    var cluster =
+        start("rule soon on r: req at asker expect eventually[0,864000] on(k == r.k) at busy");
+    cluster.seal(ASKER, events(REQ, 20, i -> KEYS_AN_EPOCH * (450 + 100 * i)));
+    cluster.idle(400, ASKER, BUSY);
+    cluster.virtual.leader(ASKER).orElseThrow().stop();
+    long before = Scales.bytesReachedFrom(cluster.monitor(BUSY));
+
+    for (int epoch = 400; epoch < 400 + 2 * EPOCHS; epoch++) {
+      cluster.seal(BUSY, epoch == 950 ? List.of() : changes(epoch, 1));
+      cluster.tick();
+    }
+    cluster.failOver(ASKER, Budget.forHeap(HEAP));
+    for (int epoch = 0; epoch < 10; epoch++) {
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - before).isLessThan(HEAP / 4);
+      cluster.idle(1, ASKER, BUSY);
+    }
+
+    assertThat(cluster.verdictsOf("soon")).hasSize(19).containsOnly(Verdict.MET);
   }
 
   private static SmallCluster start(String rules) {
