@@ -50,6 +50,8 @@ public final class EventOwner {
   /** An earlier monitor's epoch goes to the live path if so many of its entries are open. */
   private static final int LEAST_RECOVERED_LIVE = 128;
 
+  private static final long NO_STAMP = -1;
+
   /** The entries of an epoch that have yet to be opened. */
   private static final class Owed {
     final long epoch;
@@ -87,6 +89,7 @@ public final class EventOwner {
   private @Nullable Owed declared;
   private long workDone;
   private long stepMs;
+  private long stampOfTheClose = NO_STAMP;
 
   /** Takes over the pending set of a producer that has its lease. */
   public EventOwner(
@@ -138,6 +141,7 @@ public final class EventOwner {
     // A close says nothing of how far the others should be, and ends the growth of the heap too.
     paths.beginStep(present - limits.absentEpochs(), journal.next(), nowMs);
     durable.noteShortage(needsTheStore());
+    paths.lanes.setClosing(isClosing());
     // What has been asked is judged first, so a backlog waits in the journal and not in the heap.
     workDone += paths.judgeSome(budget);
     if (paths.hasNews()) {
@@ -157,6 +161,11 @@ public final class EventOwner {
     }
     workDone += paths.judgeSome(2 * budget);
     isLeft |= paths.hasOutgrownItsCount();
+    if (journal.closed() && stampOfTheClose == NO_STAMP) {
+      stampOfTheClose = producer.newsStamp();
+      producer.requestPromptAck();
+      isLeft = true;
+    }
     return isLeft || paths.hasNews();
   }
 
@@ -204,6 +213,11 @@ public final class EventOwner {
     long overdue = journal.closed() ? Epochs.FOREVER : journal.next() - 1 - OVERDUE_EPOCHS;
     paths.countWaits(overdue, waits);
     return waits;
+  }
+
+  /** From its close until the log has what was declared and decided with that. */
+  private boolean isClosing() {
+    return journal.closed() && (stampOfTheClose == NO_STAMP || !producer.logged(stampOfTheClose));
   }
 
   /** Repeats a task until it returns no work, or has used the budget. True if the latter. */

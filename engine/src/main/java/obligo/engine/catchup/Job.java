@@ -353,7 +353,11 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     long epoch = rows.epoch[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
-    if (forecast.isProved()) {
+    if (forecast.isProved()
+        && verdict == Verdict.UNDECIDED
+        && owner.lanes().defersUndecided(version, number, this, row)) {
+      deferred.set(row);
+    } else if (forecast.isProved()) {
       decide(
           row,
           verdict,

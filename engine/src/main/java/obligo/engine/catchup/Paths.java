@@ -36,9 +36,9 @@ final class Paths {
   final Jobs jobs;
   final ParkedInstances parked;
   final HeldRules held;
+  final SlowLanes lanes;
   private final LivePath live;
   private final List<Chosen> chosen = new ArrayList<>();
-  private final SlowLanes lanes;
   private final Peers peers;
   private final InstanceRoom room;
   private final Handover durable;

@@ -107,7 +107,14 @@ final class SlabJudge {
   private void evaluate(Slab slab, int instance) {
     slab.path[instance] = Outlooks.NO_PATH;
     Forecast forecast = forecast(slab, instance);
-    if (forecast.isProved()) {
+    if (forecast.isProved()
+        && forecast.verdict() == Verdict.UNDECIDED
+        && context
+            .lanes()
+            .defersUndecided(
+                slab.version(), slab.rule(instance), new Deferred(this, slab), instance)) {
+      slab.setDeferred(instance, true);
+    } else if (forecast.isProved()) {
       Verdict verdict = forecast.verdict();
       RulePlan rule = slab.shapes.plan.rule(slab.rule(instance));
       String reason =

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import obligo.verdicts.FailureWindow;
 
@@ -55,6 +57,8 @@ public final class SlowLanes {
   /** None is empty. The next to have a turn is first. */
   private final Long2ObjectLinkedOpenHashMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
 
+  private List<Runnable> undecided = new ArrayList<>();
+  private boolean isClosing;
   private long workDone;
 
   public SlowLanes(int workAStep, FailureWindow failures) {
@@ -74,10 +78,37 @@ public final class SlowLanes {
   /** Puts an instance in its rule's lane and returns true, unless it may be evaluated now. */
   public boolean defers(int version, int rule, Holder holder, int instance) {
     long key = keyOf(version, rule);
-    Lane lane = lanes.get(key);
-    if (lane == null && spent.get(key) <= workAStep / 4) {
+    if (!lanes.containsKey(key) && spent.get(key) <= workAStep / 4) {
       return false;
-    } else if (lane == null) {
+    }
+    add(version, rule, holder, instance);
+    return true;
+  }
+
+  /** The same for an instance that has just been found undecided, which waits while closing. */
+  public boolean defersUndecided(int version, int rule, Holder holder, int instance) {
+    if (isClosing) {
+      undecided.add(() -> add(version, rule, holder, instance));
+    }
+    return isClosing;
+  }
+
+  /**
+   * A close leaves all that is open undecided at once. Those verdicts wait while this is set, so
+   * that their evidence does not hold up what the last epochs prove.
+   */
+  public void setClosing(boolean closing) {
+    isClosing = closing;
+    if (!closing && !undecided.isEmpty()) {
+      undecided.forEach(Runnable::run);
+      undecided = new ArrayList<>();
+    }
+  }
+
+  private void add(int version, int rule, Holder holder, int instance) {
+    long key = keyOf(version, rule);
+    Lane lane = lanes.get(key);
+    if (lane == null) {
       lane = new Lane(new Rule(version, rule), workDone);
       lanes.put(key, lane);
     }
@@ -85,7 +116,6 @@ public final class SlowLanes {
       lane.runs.add(new Run(holder, new IntArrayFIFOQueue()));
     }
     lane.runs.getLast().instances.enqueue(instance);
-    return true;
   }
 
   /** Notes the work of an evaluation that was not deferred. */

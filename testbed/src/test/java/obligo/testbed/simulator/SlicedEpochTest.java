@@ -117,6 +117,20 @@ class SlicedEpochTest {
     assertThat(cluster.verdictsOf("open19")).containsOnly(Verdict.MET);
   }
 
+  /** Only a whole epoch can leave the heap, and this one's slices never all fit there. */
+  @Test
+  @OnBothCores
+  @KnownBug("large epoch")
+  void oneWithTooManyDistantDeadlinesHoldsUpNoLaterEpoch() {
+    SmallCluster cluster =
+        withALargeEpoch(
+            copies(20, "distant", "on r: req at a expect eventually[0,864000] ack at s"));
+
+    cluster.idle(700, 0, 1);
+
+    assertThat(cluster.verdictsOf("later")).containsExactly(Verdict.MET);
+  }
+
   /** Both epochs are postponed. The first is resumed in part, and none of that ever ends. */
   @Test
   @KnownBug("U11")
