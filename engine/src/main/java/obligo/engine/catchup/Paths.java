@@ -134,6 +134,9 @@ final class Paths {
   }
 
   private void reviewTheRoom() {
+    if (hasOutgrownItsCount()) {
+      facts.releaseMemory();
+    }
     if (room.needsReview()) {
       room.review(this::holders, nowMs, limits.graceMs(), held::has, this::hold, this::breakUp);
     }
@@ -141,7 +144,6 @@ final class Paths {
 
   /** Has the instances with many matches read them a few at a time. Steps cannot be folded here. */
   private void breakUp(InstanceHolder oversized) {
-    facts.releaseMemory();
     if (oversized instanceof Job job && job.hasHorizon()) {
       job.narrow();
       return;

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.golden.NewCoreOnly;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.model.Batch;
@@ -54,6 +55,29 @@ class SlicedInstancesTest {
       assertThat(named).containsExactly("all");
     }
     assertThat(cluster.monitor(ASKER).status().costly()).isEmpty();
+  }
+
+  @Test
+  @NewCoreOnly
+  void norDoesItKeepTheCountsOfALongPastWhileTheInstanceStaysOpen() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule all on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) == 50000
+              and eventually[0,2000] req(k == 7) at n1
+            """);
+    long before = Scales.bytesReachedFrom(cluster.monitor(ASKER));
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+
+    for (int epoch = 0; epoch < 50; epoch++) {
+      sealAll(cluster);
+      cluster.tick();
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
+    }
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(5);
+
+    assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
   }
 
   /** One of the 60,000 acks is in an epoch that is a gap, which may hide more. */
