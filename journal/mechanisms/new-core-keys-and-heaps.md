@@ -62,7 +62,7 @@ The shares are of the process's heap, and the monitors that run there divide the
 | states, with their past | 7.5%, and as much again for replays | the older half of the past is shed. A scan replays it from the last checkpoint, for each late batch or group of them |
 | matches that it has found and not sent | 4%, and at most 65,536 for a batch or an epoch | the rest are found once those have left |
 
-The sizes are estimates. The keys that a state has now have no bound. Nor has its past, once a rule on [the durable path](durable-path.md) reads a state of that node.
+The sizes are estimates. The keys that a state has now have no bound. The past that [the durable path](durable-path.md) needs for an owner that was away is replayed too, for the owner that is furthest behind first.
 
 ## When monitors write
 
@@ -104,10 +104,12 @@ A node's open instances, with their triggers and answers, have 27% of its proces
 
 | when | what happens |
 | --- | --- |
-| a rule holds as much as is still free. For one that holds over an eighth, or mostly instances older than 2 s, a quarter does not count as free | its new instances wait in the journal, at about 12 bytes each, and `status` names it. Other rules go on |
+| a rule holds as much as is still free. For one that holds over an eighth, or mostly instances older than 2 s, a quarter does not count as free | its new instances wait in the journal, at about 6 bytes each and 72 for each epoch, and `status` names it. Other rules go on |
 | answers make instances outgrow the room | the largest groups of them go back to waiting, and fewer are opened next time |
-| a rule has opened none of its waiting instances for 8 s | its open ones take turns with them. Turns grow to 128 s |
+| a rule has opened none of its waiting instances for 8 s | its open ones take turns with them. Turns grow to 128 s. A lasting rule takes none while epochs are being declared, since the store will take them all |
 | waiting instances take a quarter as much again, or the log is short of room; and most have no deadline | new epochs are declared without such rules, until there is room |
-| waiting instances take half as much again | no epoch is declared, for any rule, until some have been opened |
+| waiting instances take half as much again | no epoch is declared, for any rule, until some have been opened or stored |
+| waiting instances take a quarter as much again, or the log is full | epochs come of age for the store by the journal's newest epoch, and not by the last that is declared |
+| the instances that were opened together are each of another rule, and yet take a quarter | those with many matches read their windows a span at a time, and are folded after each |
 
-The sizes are estimates. Each rule may always open one instance, and nothing bounds the matches of that one.
+The sizes are estimates. Each rule may always open one instance, and nothing bounds its matches if it has several steps, if its formula cannot be folded, or while one of its nodes is silent.

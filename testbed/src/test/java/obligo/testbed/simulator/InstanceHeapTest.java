@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
+import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -217,6 +219,26 @@ class InstanceHeapTest {
     cluster.failOver(0, Budget.forHeap(HEAP));
     cluster.tick();
     assertThat(cluster.hasRoomForKeys(0, more)).isFalse();
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug("H81")
+  void soDoesItThoseOfAStateThatWasAdded() {
+    var cluster =
+        new SmallCluster(
+            NODES, "rule first on r: ack at s expect ack at s", Budget.forHeap(1 << 20));
+    long start =
+        cluster.change(
+            "state open(k) from req to ack rule known on r: req at s expect open(k == r.k) at a");
+    cluster.idle((int) start + 1, 0, 1);
+    cluster.virtual.leader(NODES.size()).orElseThrow().stop();
+    cluster.failOver(0, Budget.forHeap(1 << 20));
+
+    cluster.seal(0, events(REQ, 8_000, i -> i));
+    cluster.tick();
+
+    assertThat(cluster.hasRoomForKeys(0, Batch.sealed(0, events(REQ, 1, _ -> -1)))).isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.golden.NewCoreOnly;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
@@ -78,6 +79,21 @@ class SlicedInstancesTest {
     cluster.idle(5);
 
     assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug("H89")
+  void norDoesItIfTheyAreSummed() {
+    SmallCluster cluster =
+        afterADensePast(
+            "rule all on r: req at n0 expect sum[-5000,2000](n of ack(k == r.k) at others) < 9");
+    long before = Scales.bytesReachedFrom(cluster.monitor(ASKER));
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    sealAll(cluster);
+    cluster.idle(50);
+
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
   }
 
   /** One of the 60,000 acks is in an epoch that is a gap, which may hide more. */
