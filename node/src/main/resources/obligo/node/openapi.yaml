@@ -233,6 +233,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/open:
+    post:
+      operationId: inquireOpen
+      tags: [internal]
+      summary: A step of `find`, for the open instances in a node's state store. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, key, from, entry, to, limit]}
+            example: {node: a, key: "7", from: 0, entry: 0, to: 9, limit: 5}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [open, left_from, left_entry]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/matches:
     post:
       operationId: inquireMatches

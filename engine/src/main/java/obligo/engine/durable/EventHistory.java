@@ -74,9 +74,9 @@ final class EventHistory implements Answerer {
         int question = batch.question(row);
         long from = Math.max(first, batch.from(row));
         long to = Math.min(end - 1, batch.to(row));
-        if (to - from >= filer.longEpochs()
-            && !noted.get(question)
-            && queryOf(batch, question) instanceof Query.Events query) {
+        Query.Events query =
+            to - from < filer.longEpochs() || noted.get(question) ? null : queryOf(batch, question);
+        if (query != null) {
           noted.set(question);
           filer.noteScan(query, from, to + 1);
         }

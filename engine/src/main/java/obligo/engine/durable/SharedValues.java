@@ -66,8 +66,8 @@ final class SharedValues<T> {
 
   @Nullable T find(byte[] name, Function<ByteReader, T> reader) {
     T value = recent.get(ByteBuffer.wrap(name));
-    if (value == null
-        && tables.get(Table.PROGRESS, keyOf(name).toByteArray()) instanceof byte[] bytes) {
+    byte[] bytes = value == null ? tables.get(Table.PROGRESS, keyOf(name).toByteArray()) : null;
+    if (bytes != null) {
       value = reader.apply(new ByteReader(bytes));
       recent.put(ByteBuffer.wrap(name), value, bytes.length);
     }
