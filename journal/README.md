@@ -62,6 +62,8 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Rules of `on epoch` and `on start` in the new core](global-rules-in-the-new-core.md)
 - [Groups at hubs, in the new core](groups-at-hubs.md)
 - [A hub's tables, time and bytes](tables-and-time-at-hubs.md)
+- [Hostile inputs on the new core](hostile-inputs-on-the-new-core.md)
+- [An owner's backlog in the new core](an-owners-backlog.md)
 
 ## The new core's traffic
 
@@ -98,6 +100,8 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [One control log](one-control-log.md)
 - [Adding nodes, fields and states to a running cluster](live-change.md)
 - [What added nodes and states broke](what-added-nodes-broke.md)
+- [Moving replicas](moving-replicas.md)
+- [Changing certificates with no outage](changing-certificates.md)
 
 ## Processes and links
 
@@ -116,6 +120,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Explaining instances](explaining-instances.md)
 - [Explaining on the new core](explaining-on-the-new-core.md)
 - [Predicting traffic from a sample](predicting-traffic.md)
+- [A quick command line](a-quick-command-line.md)
 
 ## Testing and review
 
@@ -148,6 +153,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [The new core at full size, on separate machines](the-new-core-at-full-size.md)
 - [Earlier runs of the fault check](earlier-fault-runs.md)
 - [Runs of the fault check before the last check](fault-runs-before-the-last-check.md)
+- [The last check](the-last-check.md)
 
 ## How each mechanism works
 
