@@ -39,6 +39,8 @@ The first run of the random test wedged all the same, in its small heaps: they h
 | --- | --- |
 | `KafkaUnderFaultsTest`, 240 s, seed 1: three services of two instances, 3,000 events a second each, 2% late and 1% repeated, lateness 10 s. 17 faults: kills and pauses of nodes, the connector and the broker, and kills of the log | 2.16 million events saved once, none late. All 1.44 million verdicts right, and each once in the log and in Kafka |
 | the same load for 80 s with no faults, lateness 2 s | 113 false alarms, all of instances in the first 3 s, and each explained. Over HTTP, 603 in the first 8 s |
+| `KafkaUnderFaultsTest` on the new core, 150 s, seed 1, 11 faults of all nine kinds | every verdict right, and once in Kafka |
+| over HTTP on the new core, 80 s: with three faults, and with none but a lateness of 2 s | every verdict right; and 615 false alarms, all in the first 8 s, each explained |
 | `TopicSourceTest` with 100 seeds: uneven reading, stale posts and failovers | the batches of the sorted events |
 
 The guide was followed with `kcat`, and with all four kinds of compression. All ran against one broker. A change of leader among several brokers, and a partition that is truncated, have not been tried.

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import obligo.cli.cluster.DataFolder;
@@ -24,6 +25,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +51,7 @@ class RetiringTest {
           "");
 
   @TempDir Path folder;
-  private Operator operator;
+  private @Nullable Operator operator;
 
   @Test
   void retiredNodesThatAreSilentCloseAndAllThatTheyAcknowledgedIsJudged() throws Exception {
@@ -103,11 +105,11 @@ class RetiringTest {
     String lines =
         "{'type': 'ask', 'id': %d, 'ts': %d}\n{'type': 'reply', 'id': 1, 'ts': %<d}\n"
             .formatted(id, System.currentTimeMillis());
-    var _ = operator.post("/v1/nodes/till/events?writer=a", lines.replace('\'', '"'));
+    var _ = operator().post("/v1/nodes/till/events?writer=a", lines.replace('\'', '"'));
   }
 
   private List<String> verdicts() {
-    return operator
+    return operator()
         .get("/v1/verdicts")
         .lines()
         .flatMap(line -> Json.parse(line).find("verdict").stream())
@@ -122,8 +124,12 @@ class RetiringTest {
         .toList();
   }
 
+  private Operator operator() {
+    return Objects.requireNonNull(operator);
+  }
+
   private ClusterStatus status() {
-    return ReportJson.read(operator.get("/v1/status"), ClusterStatus.class);
+    return ReportJson.read(operator().get("/v1/status"), ClusterStatus.class);
   }
 
   private void write(String name, String text) throws IOException {
