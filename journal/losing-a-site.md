@@ -40,6 +40,8 @@ It costs what needs a lost node one commit and up to 200 ms. `LostSiteTest` chec
 The record must work when the control log is itself at the gate, so `lose-site` tells every process as well, and each keeps it on its disk. To the links a lost process is one that has been replaced, so it stops if it wakes.
 Calls to it fail at once, since a replica's chores would otherwise wait three seconds for each.
 
+A follower of the control log used to answer 503 until somebody told its leader. `LostSiteTest` tells one process after another, and so hung when the last had won the election. A follower now passes the request on.
+
 ## One commit
 
 A verdict was served once a second entry had committed its checksum, so that no other build could make another verdict of the same entry. Across sites that is a second round trip.

@@ -485,7 +485,7 @@ paths:
     post:
       operationId: loseSite
       x-needs-three-sites: true
-      summary: Tell this process that a site is gone for good. The leader of the control log records it, and its other seats answer 503 until then. It cannot be undone.
+      summary: Tell this process that a site is gone for good. A seat of the control log answers 200 only once that has recorded it. It cannot be undone.
       x-role: operator
       parameters:
         - {name: site, in: path, required: true, schema: {type: string}, example: west}

@@ -116,6 +116,19 @@ class LostSiteTest {
   }
 
   @Test
+  void aFollowerOfTheControlLogPassesALossOnToItsLeader() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+      List.of("log-0", "log-1", "log-2").forEach(cluster::start);
+      Await.until("the log works", () -> cluster.get("log-0", "/v1/rules").statusCode() == 200);
+      String leader = cluster.server("log-0").host().controlLeader().orElse("log-0");
+      String follower = leader.equals("log-1") ? "log-0" : "log-1";
+      String site = leader.equals("log-2") ? "west" : "north";
+
+      Await.until("it is recorded", () -> lose(cluster, follower, site).statusCode() == 200);
+    }
+  }
+
+  @Test
   void aSiteThatAnswersOrIsUnknownIsNotLostAndOneThatIsLostNeverRunsAgain() throws IOException {
     try (LocalServers cluster = inThreeSites(Core.OLD)) {
       List.of("a", "c").forEach(cluster::start);

@@ -404,6 +404,14 @@ public final class Host implements AutoCloseable {
     return control.replica();
   }
 
+  /** The process that leads the control log, if this one has a seat and knows. */
+  public Optional<String> controlLeader() {
+    return controlLog().stream()
+        .flatMapToInt(own -> own.leaderSeat().stream())
+        .mapToObj(cluster.seats().roster().controlSeats()::get)
+        .findAny();
+  }
+
   public Optional<PartitionReplica> partition(int number) {
     return replicas.get(cluster.layout().hub(number)) instanceof PartitionReplica partition
         ? Optional.of(partition)

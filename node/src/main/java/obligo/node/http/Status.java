@@ -136,10 +136,16 @@ final class Status {
 
   void loseSite(Request request, String site) throws IOException {
     Optional<String> refusal = host.loseSite(site);
-    if (refusal.isPresent()) {
-      throw Problem.unavailable(refusal.get());
+    if (refusal.isEmpty()) {
+      request.json("{}");
+      return;
     }
-    request.json("{}");
+    String leader =
+        host.controlLeader()
+            .filter(process -> !request.relayed() && !process.equals(host.name()))
+            .filter(process -> !directory.process(process).site().equals(site))
+            .orElseThrow(() -> Problem.unavailable(refusal.get()));
+    new Forwarding(peers).forward(request, directory.url(leader).resolve(request.target()));
   }
 
   ClusterStatus of(Deployment deployment, List<ProcessReport> reports) {
