@@ -71,6 +71,7 @@ public final class NodeMonitor implements Monitor {
   private long plannedBefore = Epochs.FOREVER;
   private Schema schema;
   private long nowMs;
+  private long oldestNews = RecordTimer.NEVER;
   private Consumer<Standing> watcher = _ -> {};
   private Runnable afterAStep = () -> {};
 
@@ -208,6 +209,8 @@ public final class NodeMonitor implements Monitor {
         transport.lacksCredit(nowMs) || lasting.holdsUpABacklog()
             ? started
             : context.throttle().allow(started, Math.min(journal.next(), plannedBefore));
+    timeTheRecord();
+    leased.setUnhurried(!records.mayRide(nowMs) && !lasting.takesOverFromBehind());
     // A node that falls behind should make only its own instances late.
     int budget = context.limits().workAStep();
     boolean isBehind = leased.step(end, isLeft ? Math.max(2, budget / OWNERS_PART) : budget, nowMs);
@@ -261,16 +264,23 @@ public final class NodeMonitor implements Monitor {
     return new Notice.Ended(wasLeftOpen ? last - 1 : last, isClosed);
   }
 
+  private void timeTheRecord() {
+    oldestNews =
+        Math.min(
+            oldestNews, Math.min(sessions.takeOldestNews(), records.follow(journal.next(), nowMs)));
+    if (producer.hasNews() || (owner != null && owner.hasNews())) {
+      records.noteNews(journal.closed() ? -1 : oldestNews, nowMs);
+    } else {
+      records.noteWritten();
+    }
+  }
+
   private void callTheLog() {
     var everyReplica = new Address(hub, Address.EVERY_REPLICA);
     Consumer<byte[]> toAnyHub = message -> transport.sendLogMessage(everyReplica, message, nowMs);
     producer.warnOfALeap(toAnyHub);
-    long oldest = Math.min(sessions.takeOldestNews(), records.follow(journal.next(), nowMs));
-    if (!producer.hasNews()) {
-      records.noteWritten();
-    } else {
-      records.noteNews(journal.closed() ? -1 : oldest, nowMs);
-    }
+    timeTheRecord();
+    oldestNews = RecordTimer.NEVER;
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
       producer.drain(nowMs, toAnyHub);
     } else if (Math.min(producer.retryAtMs(), records.dueMs()) <= nowMs) {
@@ -418,7 +428,10 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void enclose(int peer, Consumer<byte[]> logMessages) {
       if (peer == hub && (producer.retryAtMs() <= nowMs || records.mayRide(nowMs))) {
-        records.noteWritten();
+        // A record that is only sent again leaves news that has yet to be judged.
+        if (records.mayRide(nowMs)) {
+          records.noteWritten();
+        }
         producer.drain(nowMs, logMessages);
       }
     }

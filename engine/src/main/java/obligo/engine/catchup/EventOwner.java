@@ -180,6 +180,16 @@ public final class EventOwner {
     return paths.hasDeferred();
   }
 
+  /** Whether some instance has news that has not been judged. */
+  public boolean hasNews() {
+    return paths.hasAnyNews();
+  }
+
+  /** While no record is about to leave, the live path lets news gather, to visit each slab once. */
+  public void setUnhurried(boolean isUnhurried) {
+    paths.setUnhurried(isUnhurried);
+  }
+
   public long workDone() {
     return workDone;
   }

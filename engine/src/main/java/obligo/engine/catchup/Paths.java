@@ -53,6 +53,7 @@ final class Paths {
   private long declaredBefore;
   private long declaredAtMs;
   private long nowMs;
+  private boolean isUnhurried;
   private long endlessCountedMs = Long.MIN_VALUE;
   private long endless;
 
@@ -230,7 +231,7 @@ final class Paths {
 
   /** Gives the live path and the jobs up to about so much work each, and returns the work done. */
   long judgeSome(int budget) {
-    return (long) live.judgeSome(budget) + jobs.judgeSome(budget);
+    return (letsNewsGather() ? 0L : live.judgeSome(budget)) + jobs.judgeSome(budget);
   }
 
   /** The same for the rules that have too much work. It is an error not to have judged first. */
@@ -240,7 +241,22 @@ final class Paths {
 
   /** Whether an instance has news, other than one that waits in its rule's lane. */
   boolean hasNews() {
+    return (live.hasNews() && !letsNewsGather()) || jobs.hasNews();
+  }
+
+  boolean hasAnyNews() {
     return live.hasNews() || jobs.hasNews();
+  }
+
+  void setUnhurried(boolean unhurried) {
+    isUnhurried = unhurried;
+  }
+
+  private boolean letsNewsGather() {
+    return isUnhurried
+        && lanes.isEmpty()
+        && held.isEmpty()
+        && live.hasLittleNews(Math.min(limits.workAStep() / 2, room.capacity()));
   }
 
   int instancesASlice() {

@@ -49,6 +49,7 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_OPEN_IN_A_BACKLOG = 1 << 16;
 
+  private static final int LATE_EPOCHS = 4;
   private static final long NO_CUT = -1;
 
   private record Saved(long before, InstanceId end, long handOverAtMs) {}
@@ -206,6 +207,16 @@ public final class DurablePath implements Handover {
     return isCopyingLeft
         && pending.openInstances() > MOST_OPEN_IN_A_BACKLOG
         && pending.firstIncomplete() < context.journal().next() - age;
+  }
+
+  /**
+   * Whether it is about to take instances over, and has heard less than the other paths may have.
+   */
+  public boolean takesOverFromBehind() {
+    long present = context.journal().next() - LATE_EPOCHS;
+    return !overlapping.isEmpty()
+        && sources.all().stream()
+            .anyMatch(each -> each.heard().cursor().through().most() < present);
   }
 
   /** Does a bounded amount of work, and returns when to call again. */

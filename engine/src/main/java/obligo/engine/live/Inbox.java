@@ -54,6 +54,10 @@ final class Inbox {
     ringing.add(batch);
   }
 
+  int size() {
+    return matches.size();
+  }
+
   boolean isEmpty() {
     return batches.isEmpty() && ringing.isEmpty();
   }
@@ -166,8 +170,10 @@ final class Inbox {
     long path = slab.path[instance];
     long offset = matches.epoch(at) - slab.epochOf(instance);
     long value = matches.value(at);
-    offset = tabling == Tabling.STATE ? Math.max(offset, shapes.first(lookup)) : offset;
-    if (tabling == Tabling.NONE || (path == Outlooks.NO_PATH && tabling != Tabling.TOTAL)) {
+    offset = tabling.isOfAState() ? Math.max(offset, shapes.first(lookup)) : offset;
+    if (tabling == Tabling.NONE
+        || (path == Outlooks.NO_PATH && tabling != Tabling.TOTAL)
+        || (tabling.countsNodes() && !slab.hearsOnlyFrom(link, matches.node(at)))) {
       slab.wakeForTheEvaluator(instance);
       return;
     }

@@ -126,6 +126,11 @@ public final class LivePath {
     return slabs;
   }
 
+  /** Whether no more than so many matches wait to be read. */
+  public boolean hasLittleNews(long matches) {
+    return inbox.size() <= matches;
+  }
+
   public boolean hasNews() {
     return !withNews.isEmpty() || !inbox.isEmpty();
   }

@@ -53,7 +53,10 @@ final class Slab implements InstanceHolder {
   private static final int INSTANCE = 0;
   private static final int LOOKUP = 1;
 
-  /** The matches that its total still lacks, and below them whether that total proves it met. */
+  /**
+   * The matches that its total still lacks, and below them whether that total proves it met. Where
+   * nodes count, the complement of its last match's node.
+   */
   private static final int LACKING = 2;
 
   private static final int BATCH = 3;
@@ -263,6 +266,13 @@ final class Slab implements InstanceHolder {
     int lacking = links[link * LINK_WIDTH + LACKING] >>> 1;
     links[link * LINK_WIDTH + LACKING] -= (int) Math.min(matches, lacking) << 1;
     return lacking > 0 && matches >= lacking;
+  }
+
+  /** Notes the node of a match, and says whether the link has had none of another. */
+  boolean hearsOnlyFrom(int link, int node) {
+    int before = links[link * LINK_WIDTH + LACKING];
+    links[link * LINK_WIDTH + LACKING] = ~node;
+    return node >= 0 && (before >= 0 || before == ~node);
   }
 
   boolean isMetByItsTotal(int link) {

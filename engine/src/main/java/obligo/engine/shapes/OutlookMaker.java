@@ -86,7 +86,8 @@ final class OutlookMaker {
           facts.match(
               slot, Facts.ANY_NODE, EPOCH + slots.get(slot).first(), slots.get(slot).wanted());
       case EPOCHS, COUNTS -> facts.match(slot, Facts.ANY_NODE, epoch, value);
-      case STATE -> {
+      case NODES -> facts.match(slot, 0, epoch, value);
+      case STATE, STATE_AT_A_GROUP -> {
         AskedBatch.copyChange(facts, slot, 0, epoch, states[slot], value);
         states[slot] = value;
       }
@@ -98,7 +99,7 @@ final class OutlookMaker {
   private boolean areNecessary(int needs, long due) {
     for (int slot = 0; slot < slots.size(); slot++) {
       // The nodes of such a slot count one by one, so it may matter which of them are late.
-      if (slots.get(slot).tabling() == Tabling.NONE) {
+      if (slots.get(slot).tabling().countsNodes()) {
         return false;
       } else if ((needs & 1 << slot) != 0) {
         for (int each = 0; each < slots.size(); each++) {

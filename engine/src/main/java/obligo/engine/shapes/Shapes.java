@@ -226,11 +226,11 @@ public final class Shapes {
   private static Tabling tablingOf(Lookup lookup, int wanted) {
     boolean isAtAGroup = lookup.place() instanceof Place.Named named && named.members().size() > 1;
     return switch (lookup.query()) {
-      case Query.Events _ when lookup.need().compareTo(Need.COUNTS) > 0 -> Tabling.NONE;
+      case Query.Events _ when lookup.need() == Need.EVENTS -> Tabling.NONE;
+      case Query.Events _ when lookup.need() == Need.NODES -> Tabling.NODES;
       case Query.Events _ when lookup.isDueAtEnd() && wanted > 0 && wanted < FAR -> Tabling.TOTAL;
       case Query.Events _ -> lookup.need() == Need.COUNTS ? Tabling.COUNTS : Tabling.EPOCHS;
-      case Query.States _ when !isAtAGroup -> Tabling.STATE;
-      default -> Tabling.NONE;
+      case Query.States _ -> isAtAGroup ? Tabling.STATE_AT_A_GROUP : Tabling.STATE;
     };
   }
 

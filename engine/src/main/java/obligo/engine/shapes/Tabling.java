@@ -10,6 +10,18 @@ public enum Tabling {
   COUNTS,
   /** The value of a state at one node, from some epoch on. */
   STATE,
-  /** Its node or its fields, which seldom repeat. */
-  NONE
+  /** How many there are in which epoch at a group, for as long as all are at one member. */
+  NODES,
+  /** The value of a state at a group, for as long as only one member has had one. */
+  STATE_AT_A_GROUP,
+  /** Its fields, which seldom repeat. */
+  NONE;
+
+  public boolean isOfAState() {
+    return this == STATE || this == STATE_AT_A_GROUP;
+  }
+
+  public boolean countsNodes() {
+    return compareTo(NODES) >= 0;
+  }
 }

@@ -188,6 +188,33 @@ class LivePathTest {
   }
 
   @Test
+  void theMatchesOfTwoMembersAreNotTakenForThoseOfOne() {
+    for (int second : List.of(B, C)) {
+      var owner = new Owner("always[0,5] nodes(ack(k == r.k) at both) <= 1");
+      owner.open(100, 7);
+      var matches = new Matches();
+      matches.add(0, B, 101, 1);
+      matches.add(0, second, 101, 1);
+
+      owner.listenerOf(HUB).answered(new Answers(matches, List.of(), Coverage.of(105)));
+
+      assertThat(owner.openAfterJudging()).isZero();
+      assertThat(owner.failures()).isEqualTo(second == B ? 0 : 1);
+    }
+  }
+
+  @Test
+  void instancesThatReadTheirTriggersAreNotTwins() {
+    var owner = new Owner("count[0,5](ack at b) >= r.k");
+    owner.open(100, 1, 1, 1, 2);
+
+    owner.answer(B, 105, 101);
+
+    assertThat(owner.openAfterJudging()).isZero();
+    assertThat(owner.failures()).isOne();
+  }
+
+  @Test
   void onlyWhatAwaitsAnOverdueWindowIsParked() {
     var owner =
         new Owner("eventually[0,3] ack(k == r.k) at b", "eventually[0,90] ack(k == r.k) at b");
