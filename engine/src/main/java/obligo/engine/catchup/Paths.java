@@ -131,14 +131,19 @@ final class Paths {
 
   /** Whether answers have taken so much more heap that the next step should not wait. */
   boolean hasOutgrownItsCount() {
-    return room.needsReview() && room.hasGrownMuch();
+    return mayRunShort() && room.hasGrownMuch();
+  }
+
+  /** A count visits every open instance, and is of no use while no rule is near waiting. */
+  private boolean mayRunShort() {
+    return room.needsReview() && !(held.isEmpty() && room.hasSlack());
   }
 
   private void reviewTheRoom() {
     if (hasOutgrownItsCount()) {
       facts.releaseMemory();
     }
-    if (room.needsReview()) {
+    if (mayRunShort()) {
       room.review(this::holders, nowMs, limits.graceMs(), held::has, this::hold, this::breakUp);
     }
   }

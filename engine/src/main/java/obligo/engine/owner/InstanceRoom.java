@@ -28,6 +28,9 @@ public final class InstanceRoom {
   /** All is counted again once one part in so many has changed. */
   private static final int STALE_PART = 16;
 
+  /** To count so many takes about a millisecond. */
+  private static final int MANY_INSTANCES = 1 << 15;
+
   private static final class Use {
     long instances;
     long oldInstances;
@@ -96,6 +99,15 @@ public final class InstanceRoom {
   /** How so many matches compare with what an oversized instance should read at a time. */
   public double partOfASpan(int matches) {
     return partTakenBy((long) STALE_PART * KeptMatches.MATCH_BYTES * matches);
+  }
+
+  /** Whether a count would take long, and most of what was free at the last one still is. */
+  public boolean hasSlack() {
+    long free = limit - limit / RESERVED_PART - countedBytes;
+    return instances > MANY_INSTANCES
+        && limit == limitNow()
+        && !hasJustEvicted
+        && bytes - countedBytes < free / 2;
   }
 
   /** Whether some rule may have to wait. */
