@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static obligo.logic.Certainty.TRUE;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import obligo.language.Formula.StateAtom;
 import obligo.language.Literal;
 import obligo.language.NumberRange;
@@ -44,23 +44,34 @@ final class Aggregates {
     if (!(aggregate instanceof FieldSummary(var summary, _, Field field, _))) {
       return BigDecimal.valueOf(facts.rows().total(from, to));
     }
-    Stream<Event> events =
-        facts.events(from, to).stream()
-            .map(match -> requireNonNull(match.event()))
-            .filter(event -> !field.isAbsentIn(event));
+    List<Event> events = new ArrayList<>();
+    for (Occurrence match : facts.events(from, to)) {
+      Event event = requireNonNull(match.event());
+      if (!field.isAbsentIn(event)) {
+        events.add(event);
+      }
+    }
     long least = field.declared().nonNegative() ? 0 : Long.MIN_VALUE;
     return switch (summary) {
-      case SUM ->
-          words(events, field).mapToObj(field::number).reduce(field.number(0), BigDecimal::add);
+      case SUM -> sum(events, field);
       case MIN -> field.number(words(events, field).min().orElse(Long.MAX_VALUE));
       case MAX -> field.number(words(events, field).max().orElse(least));
       case DISTINCT ->
-          BigDecimal.valueOf(events.map(event -> Literal.of(event, field)).distinct().count());
+          BigDecimal.valueOf(
+              events.stream().map(event -> Literal.of(event, field)).distinct().count());
     };
   }
 
-  private static LongStream words(Stream<Event> events, Field field) {
-    return events.mapToLong(event -> event.words()[field.slot()]);
+  private static BigDecimal sum(List<Event> events, Field field) {
+    BigDecimal sum = field.number(0);
+    for (Event event : events) {
+      sum = sum.add(field.number(event.words()[field.slot()]));
+    }
+    return sum;
+  }
+
+  private static LongStream words(List<Event> events, Field field) {
+    return events.stream().mapToLong(event -> event.words()[field.slot()]);
   }
 
   private static NumberRange whileOpen(Value.Aggregate aggregate, BigDecimal value) {

@@ -26,11 +26,7 @@ final class ConditionJudge {
     this.assumed = assumed;
     spans = formula.spans();
     condition = scope.glossary().conditions().get(formula.condition());
-    aggregates = aggregatesOf(condition);
-  }
-
-  static List<Value.Aggregate> aggregatesOf(Condition condition) {
-    return new obligo.language.Formula.Holds(condition).aggregates().toList();
+    aggregates = scope.glossary().aggregates().get(formula.condition());
   }
 
   long at(long epoch) {

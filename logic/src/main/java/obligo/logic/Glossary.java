@@ -13,12 +13,35 @@ import obligo.language.Variable;
  * answers speak for themselves needs none.
  *
  * @param conditions in the order of the rule's text
+ * @param aggregates those of each condition
  * @param atoms by slot
  * @param nodes how many there are in all
  * @param steps for one instance, the slot of its facts that has the answers for each step
  */
 public record Glossary(
-    List<Condition> conditions, List<Entry> atoms, int nodes, Map<Step, Integer> steps) {
+    List<Condition> conditions,
+    List<List<Value.Aggregate>> aggregates,
+    List<Entry> atoms,
+    int nodes,
+    Map<Step, Integer> steps) {
+  /** That of a rule, before any instance has added a step. */
+  public Glossary(List<Condition> conditions, List<Entry> atoms, int nodes) {
+    this(
+        conditions,
+        conditions.stream().map(Glossary::aggregatesOf).toList(),
+        atoms,
+        nodes,
+        Map.of());
+  }
+
+  private static List<Value.Aggregate> aggregatesOf(Condition condition) {
+    return new obligo.language.Formula.Holds(condition).aggregates().toList();
+  }
+
+  public Glossary with(Map<Step, Integer> allSteps) {
+    return new Glossary(conditions, aggregates, atoms, nodes, allSteps);
+  }
+
   /**
    * One atom.
    *
@@ -27,13 +50,37 @@ public record Glossary(
    * @param named the inner bound events whose fields it names
    * @param follows the parts of its key and place that those give. If there are any, its own slot
    *     is never asked: each {@link Step} is
+   * @param leaders the inner bound events that give what it follows
+   * @param isOrdered whether a test says "before" or "after"
    */
   public record Entry(
       List<Condition> tests,
       List<Condition> ownersTests,
       Place place,
       List<Variable> named,
-      List<Value> follows) {}
+      List<Value> follows,
+      List<Variable> leaders,
+      boolean isOrdered) {
+    public Entry(
+        List<Condition> tests,
+        List<Condition> ownersTests,
+        Place place,
+        List<Variable> named,
+        List<Value> follows) {
+      this(
+          tests,
+          ownersTests,
+          place,
+          named,
+          follows,
+          Mentions.fields(follows.stream().flatMap(Value::leaves))
+              .map(Value.BoundField::event)
+              .filter(variable -> !variable.isTrigger())
+              .distinct()
+              .toList(),
+          tests.stream().flatMap(Mentions::positions).findAny().isPresent());
+    }
+  }
 
   /** The atom of a slot, with these values for what it follows. */
   public record Step(int slot, List<Reading> values) {}

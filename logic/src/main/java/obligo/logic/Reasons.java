@@ -90,8 +90,7 @@ public final class Reasons {
           "a condition on the trigger is "
               + (new ConditionJudge(holds, scope, Assumptions.NONE).at(epoch) > 0));
     }
-    var aggregates =
-        ConditionJudge.aggregatesOf(scope.glossary().conditions().get(holds.condition()));
+    var aggregates = scope.glossary().aggregates().get(holds.condition());
     for (int i = 0; i < aggregates.size(); i++) {
       if (aggregates.get(i) instanceof Value.NodeCount) {
         continue;

@@ -5,6 +5,7 @@ import static obligo.logic.Stretch.EVERY_NODE;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Place;
@@ -89,25 +90,20 @@ final class Scope {
     if (members.isEmpty() || atom.tests().isEmpty()) {
       return members.isEmpty() ? List.of() : SlotFacts.ALL_EPOCHS;
     }
+    if (!atom.isOrdered()) {
+      return mayMatch(atom, EVERY_NODE, 0) ? SlotFacts.ALL_EPOCHS : List.of();
+    }
     List<Occurrence> bound = bindings.all();
+    bound.sort(Comparator.comparingLong(Occurrence::epoch));
     List<Stretch> found = new ArrayList<>();
     long from = -FOREVER;
-    for (long epoch : bound.stream().mapToLong(Occurrence::epoch).sorted().distinct().toArray()) {
+    for (Occurrence event : bound) {
+      long epoch = event.epoch();
       if (from < epoch && mayMatch(atom, EVERY_NODE, from)) {
         extend(found, from, epoch - 1);
       }
-      boolean elsewhere = mayMatch(atom, EVERY_NODE, epoch);
-      List<Integer> exceptions =
-          bound.stream()
-              .map(Occurrence::node)
-              .filter(node -> mayMatch(atom, node, epoch) != elsewhere)
-              .toList();
-      List<Integer> nodes =
-          members.stream().filter(node -> exceptions.contains(node) != elsewhere).toList();
-      if (nodes.size() == members.size()) {
-        extend(found, epoch, epoch);
-      } else {
-        nodes.forEach(node -> found.add(new Stretch(node, epoch, epoch)));
+      if (from <= epoch) {
+        addEpoch(found, atom, members, bound, epoch);
       }
       from = epoch + 1;
     }
@@ -115,6 +111,27 @@ final class Scope {
       extend(found, from, FOREVER);
     }
     return found;
+  }
+
+  /** Only the nodes of bound events can differ from the rest. */
+  private void addEpoch(
+      List<Stretch> found, Entry atom, List<Integer> members, List<Occurrence> bound, long epoch) {
+    boolean elsewhere = mayMatch(atom, EVERY_NODE, epoch);
+    List<Stretch> nodes = new ArrayList<>(members.size());
+    for (int node : members) {
+      boolean isBound = false;
+      for (Occurrence event : bound) {
+        isBound |= event.node() == node;
+      }
+      if (isBound ? mayMatch(atom, node, epoch) : elsewhere) {
+        nodes.add(new Stretch(node, epoch, epoch));
+      }
+    }
+    if (nodes.size() == members.size()) {
+      extend(found, epoch, epoch);
+    } else {
+      found.addAll(nodes);
+    }
   }
 
   private boolean mayMatch(Entry atom, int node, long epoch) {

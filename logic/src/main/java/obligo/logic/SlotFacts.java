@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import obligo.language.Truth;
 import org.jspecify.annotations.Nullable;
 
@@ -170,9 +169,11 @@ final class SlotFacts {
     if (events.size() != rows.size()) {
       throw new IllegalStateException("a slot whose events are read was given only counts");
     }
-    return IntStream.range(rows.firstFrom(from), rows.firstFrom(to + 1))
-        .mapToObj(row -> events.get((int) rows.detail(row)))
-        .toList();
+    List<Occurrence> found = new ArrayList<>();
+    for (int row = rows.firstFrom(from), end = rows.firstFrom(to + 1); row < end; row++) {
+      found.add(events.get((int) rows.detail(row)));
+    }
+    return found;
   }
 
   void change(int node, long epoch, long deltaOn, long deltaUnknown) {

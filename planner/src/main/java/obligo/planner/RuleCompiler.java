@@ -93,7 +93,7 @@ final class RuleCompiler implements Lowering.Numbering {
         Formulas.withSlots(formula, order::indexOf),
         List.copyOf(lookups),
         Glossary.isNeeded(formula, entries)
-            ? new Glossary(conditions, entries, nodes.size(), Map.of())
+            ? new Glossary(conditions, entries, nodes.size())
             : null,
         templates.isEmpty() ? Steps.NONE : new Steps(templates, binders(order), nodes, List.of()));
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import obligo.language.Conditions;
 import obligo.language.Literal;
 import obligo.language.Place;
@@ -16,7 +15,6 @@ import obligo.language.Variable;
 import obligo.logic.Bindings;
 import obligo.logic.Facts;
 import obligo.logic.Glossary;
-import obligo.logic.Mentions;
 import obligo.logic.Occurrence;
 import obligo.model.Topology;
 
@@ -55,7 +53,7 @@ public record Steps(
     List<Occurrence> allCauses = new ArrayList<>(causes);
     for (Lookup template : templates) {
       for (Bindings bindings :
-          choices(template.slot(), old.atoms().get(template.slot()).follows(), facts)) {
+          choices(template.slot(), old.atoms().get(template.slot()).leaders(), facts)) {
         Glossary.Step step = old.step(template.slot(), bindings);
         if (!step.values().contains(Conditions.Missing.ABSENT) && !slots.containsKey(step)) {
           slots.put(step, lookups.size());
@@ -67,31 +65,26 @@ public record Steps(
     if (lookups.size() == rule.lookups().size()) {
       return rule;
     }
-    var glossary = new Glossary(old.conditions(), old.atoms(), old.nodes(), slots);
+    Glossary glossary = old.with(slots);
     facts.extend(glossary, lookups.size());
     var steps = new Steps(templates, binders, nodes, List.copyOf(allCauses));
     return new RulePlan(
         rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, steps);
   }
 
-  /** Every way to bind the inner variables of these values to events that have been reported. */
-  private List<Bindings> choices(int template, List<Value> values, Facts facts) {
-    List<Variable> variables =
-        Mentions.fields(values.stream().flatMap(Value::leaves))
-            .map(Value.BoundField::event)
-            .filter(variable -> !variable.isTrigger())
-            .distinct()
-            .toList();
-    Stream<Bindings> choices = Stream.of(facts.bindings());
+  /** Every way to bind these inner variables to events that have been reported. */
+  private List<Bindings> choices(int template, List<Variable> variables, Facts facts) {
+    List<Bindings> choices = List.of(facts.bindings());
     for (Variable variable : variables) {
-      List<Occurrence> events =
-          binders.getOrDefault(new Reference(template, variable.depth()), Set.of()).stream()
-              .flatMap(facts::events)
-              .toList();
-      choices =
-          choices.flatMap(outer -> events.stream().map(each -> outer.with(variable.depth(), each)));
+      List<Bindings> longer = new ArrayList<>();
+      for (Bindings outer : choices) {
+        for (int slot : binders.getOrDefault(new Reference(template, variable.depth()), Set.of())) {
+          facts.events(slot).forEach(each -> longer.add(outer.with(variable.depth(), each)));
+        }
+      }
+      choices = longer;
     }
-    return choices.toList();
+    return choices;
   }
 
   private Lookup filledIn(Lookup template, int slot, Bindings bindings) {
