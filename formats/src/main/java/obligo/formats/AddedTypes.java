@@ -64,8 +64,12 @@ public final class AddedTypes {
    */
   public Batch numbered(Batch batch) {
     follow(newest.get());
-    return hasAddedFields
-            || batch.events().stream().anyMatch(it -> it.type() >= EventForms.EXTENDED)
+    // This is the first to read each event, and a plain loop waits for many of them at once.
+    int greatestType = 0;
+    for (Event event : batch.events()) {
+      greatestType = Math.max(greatestType, event.type());
+    }
+    return hasAddedFields || greatestType >= EventForms.EXTENDED
         ? mapped(batch, this::read)
         : batch;
   }

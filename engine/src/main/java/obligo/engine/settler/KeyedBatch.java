@@ -11,7 +11,6 @@ import obligo.planner.Query;
 import obligo.planner.Values;
 import obligo.protocol.Gap;
 import obligo.protocol.Matches;
-import obligo.protocol.Question;
 import org.jspecify.annotations.Nullable;
 
 /** Answers obligations, each of which is about one key. A bundle's key is sought once. */
@@ -189,9 +188,8 @@ final class KeyedBatch extends OpenBatch {
 
   /** Rare events are in few segments, and no key need be sought in the others. */
   private boolean hasAnyIndexOf(Segment segment) {
-    for (Question question : rows.questions()) {
-      if (searcher.queryOf(question) instanceof Query.Events events
-          && segment.newestOf(searcher.filer.numberOf(events.index())) >= 0) {
+    for (int row = 0; row < traits.length; row++) {
+      if (indexOf(row) >= 0 && segment.newestOf(indexOf(row)) >= 0) {
         return true;
       }
     }

@@ -12,6 +12,7 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Layout;
+import obligo.model.Prefetch;
 
 /** Finds the rules that start instances at one owner, under one version. */
 public final class Triggers {
@@ -132,8 +133,31 @@ public final class Triggers {
    */
   public int[] classIdsOf(List<Event> events, int[] places) {
     int[] all = new int[Math.multiplyExact(places.length, classIds.length)];
+    for (int from = 0; from < places.length; from += Prefetch.BUNCH) {
+      int end = Math.min(places.length, from + Prefetch.BUNCH);
+      prefetchFields(events, places, from, end);
+      classify(events, places, from, end, all);
+    }
+    return all;
+  }
+
+  private void prefetchFields(List<Event> events, int[] places, int from, int end) {
+    long sum = 0;
+    for (int i = from; i < end; i++) {
+      Event event = events.get(places[i]);
+      sum += event.words().length + event.texts().length;
+    }
+    for (int i = from; i < end; i++) {
+      for (String text : events.get(places[i]).texts()) {
+        sum += text == null ? 0 : text.length();
+      }
+    }
+    Prefetch.keep(sum);
+  }
+
+  private void classify(List<Event> events, int[] places, int from, int end, int[] all) {
     for (int dimension = 0; dimension < classIds.length; dimension++) {
-      for (int i = 0; i < places.length; i++) {
+      for (int i = from; i < end; i++) {
         Event event = events.get(places[i]);
         if (dimension < dimensions[event.type()].length) {
           all[i * classIds.length + dimension] =
@@ -141,7 +165,6 @@ public final class Triggers {
         }
       }
     }
-    return all;
   }
 
   /**
