@@ -1,6 +1,5 @@
 package obligo.protocol;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,13 +7,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.protocol.Lasting.Tag;
 
-/**
- * Codes the frames of {@link Lasting}: a byte for the kind, and then the fields.
- *
- * <pre>
- * tag = step of epoch, entry, rule, slot
- * </pre>
- */
+/** Codes the frames of {@link Lasting}: a byte for the kind, and then the fields. */
 final class LastingCodec {
   private static final int RESUME = 0;
   private static final int RESUMED = 1;
@@ -62,7 +55,7 @@ final class LastingCodec {
       case Lasting.Resume(var cursor, var share) -> {
         out.writeByte(RESUME);
         out.writeVarint(cursor.mark());
-        write(out, cursor.end(), 0);
+        write(out, cursor.end());
         cursor.through().write(out);
         if (share != null) {
           share.write(out);
@@ -71,7 +64,7 @@ final class LastingCodec {
               .forEach(
                   (member, from) -> {
                     out.writeVarint(member);
-                    write(out, from, 0);
+                    write(out, from);
                   });
         }
       }
@@ -86,7 +79,7 @@ final class LastingCodec {
       case Lasting.Released _ -> out.writeByte(RELEASED);
       case Lasting.Saved(var end, var through) -> {
         out.writeByte(SAVED);
-        write(out, end, 0);
+        write(out, end);
         through.write(out);
       }
       case Lasting.News(long mark, var through, var news, var tags) -> {
@@ -96,7 +89,7 @@ final class LastingCodec {
         if (through.nodes() > 1) {
           through.write(out);
         }
-        write(out, tags);
+        TagsCodec.write(out, tags);
       }
     }
   }
@@ -121,7 +114,7 @@ final class LastingCodec {
       case RESUMED -> new Lasting.Resumed(in.readBool(), in.readVarint());
       case KEEP, KEEP_AGAIN, RELEASE -> {
         Obligations batch = obligations.read(message);
-        List<Tag> tags = readTags(in);
+        List<Tag> tags = TagsCodec.read(in);
         if (tags.isEmpty() || tags.size() != batch.size()) {
           throw in.bad("a batch of lasting obligations is empty, or lacks a tag for each");
         }
@@ -130,7 +123,7 @@ final class LastingCodec {
             : new Lasting.Keep(batch, tags, kind == KEEP_AGAIN);
       }
       case RELEASED -> new Lasting.Released();
-      case SAVED -> new Lasting.Saved(readId(in, 0), Frontier.read(in));
+      case SAVED -> new Lasting.Saved(readId(in), Frontier.read(in));
       case NEWS, NEWS_OF_SEVERAL -> readNews(message, kind);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
     };
@@ -138,10 +131,10 @@ final class LastingCodec {
 
   private static Lasting.Resume readResume(ByteReader in) {
     Map<Integer, InstanceId> leftOut = new TreeMap<>();
-    var cursor = new Lasting.Cursor(in.readVarint(), readId(in, 0), Frontier.read(in), leftOut);
+    var cursor = new Lasting.Cursor(in.readVarint(), readId(in), Frontier.read(in), leftOut);
     Lasting.Share share = cursor.through().nodes() == 1 ? null : Lasting.Share.read(in);
     for (int left = share == null ? 0 : in.readCount(); left > 0; left--) {
-      leftOut.put(in.readInt(), readId(in, 0));
+      leftOut.put(in.readInt(), readId(in));
     }
     return new Lasting.Resume(cursor, share);
   }
@@ -151,7 +144,7 @@ final class LastingCodec {
     long mark = in.readVarint();
     Answers found = answers.read(message);
     Frontier through = kind == NEWS ? Frontier.of(found.coverage().through()) : Frontier.read(in);
-    var news = new Lasting.News(mark, through, found, readTags(in));
+    var news = new Lasting.News(mark, through, found, TagsCodec.read(in));
     for (int row = 0; row < news.answers().matches().size(); row++) {
       if (news.answers().matches().obligation(row) >= news.tags().size()) {
         throw in.bad("a match has no tag");
@@ -163,36 +156,16 @@ final class LastingCodec {
   private void write(MessageWriter out, int kind, Obligations batch, List<Tag> tags) {
     out.bytes.writeByte(kind);
     obligations.write(out, batch, 0, RowOrder.AS_IS);
-    write(out.bytes, tags);
+    TagsCodec.write(out.bytes, tags);
   }
 
-  private static void write(ByteWriter out, List<Tag> tags) {
-    out.writeVarint(tags.size());
-    long epoch = 0;
-    for (Tag tag : tags) {
-      write(out, tag.instance(), epoch);
-      out.writeVarint(tag.slot());
-      epoch = tag.instance().epoch();
-    }
-  }
-
-  private static List<Tag> readTags(ByteReader in) {
-    List<Tag> tags = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      tags.add(
-          new Tag(
-              readId(in, tags.isEmpty() ? 0 : tags.getLast().instance().epoch()), in.readInt()));
-    }
-    return tags;
-  }
-
-  private static void write(ByteWriter out, InstanceId id, long nearEpoch) {
-    out.writeZigzag(id.epoch() - nearEpoch);
+  private static void write(ByteWriter out, InstanceId id) {
+    EpochCoding.write(out, id.epoch());
     out.writeVarint(id.entry());
     out.writeVarint(id.rule());
   }
 
-  private static InstanceId readId(ByteReader in, long nearEpoch) {
-    return new InstanceId(EpochCoding.readNear(in, nearEpoch), in.readInt(), in.readInt());
+  private static InstanceId readId(ByteReader in) {
+    return new InstanceId(EpochCoding.read(in), in.readInt(), in.readInt());
   }
 }
