@@ -54,6 +54,9 @@ public final class Backtest {
    */
   private static final int LEAST_ROUNDS = 256;
 
+  /** A round lasts as long as its epochs, up to so many, so that stores commit once in each. */
+  private static final long MOST_EPOCHS_OF_TIME = 10;
+
   private record Head(int node, Batch batch) {}
 
   private final List<? extends Iterator<Batch>> ledgers;
@@ -147,10 +150,12 @@ public final class Backtest {
     IntStream.range(0, ledgers.size()).forEach(this::takeNext);
     while (!heads.isEmpty() && !stop.getAsBoolean()) {
       long enough = fed + Math.min(eventsARound, fed / LEAST_ROUNDS);
+      int epochs = 0;
       do {
         feedAnEpoch();
+        epochs++;
       } while (fed < enough && !heads.isEmpty());
-      cluster.runFor(Tuning.DEFAULT.epochMs());
+      cluster.runFor(Math.min(epochs, MOST_EPOCHS_OF_TIME) * Tuning.DEFAULT.epochMs());
     }
   }
 

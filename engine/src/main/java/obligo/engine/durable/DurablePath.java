@@ -169,7 +169,7 @@ public final class DurablePath implements Handover {
 
   /** Does a bounded amount of what that has to do first. True if any may be left. */
   public boolean searchHistory() {
-    return history.step(rowsAStep);
+    return history.step(rowsAStep, nowMs);
   }
 
   public void receive(int node, Lasting frame) {

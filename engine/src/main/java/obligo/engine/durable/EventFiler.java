@@ -32,6 +32,9 @@ final class EventFiler {
   /** A trigger is often in its own look-back. Until it is filed, the filter spares that a read. */
   private static final long MOST_LAG_EPOCHS = 30;
 
+  /** For the same reason, epochs that come many at a time wait so long, or up to twice that. */
+  private static final long LAG_MS = 200;
+
   private static final int ROWS_A_SWEEP = 512;
   private static final int SWEPT_FOR_A_ROW = 2;
 
@@ -78,6 +81,9 @@ final class EventFiler {
   private final Map<Filing, Backlog> backlogs = new LinkedHashMap<>();
   private @Nullable BatchBytes codec;
   private long owedToTheSweep;
+  private long endAtLastLook;
+  private long endAtTheLookBefore;
+  private long lookAtMs;
 
   /** The table was found empty, with all that was filed before this epoch. */
   private long sweptBefore;
@@ -140,8 +146,14 @@ final class EventFiler {
   }
 
   /** Returns the work done. */
-  int step(int budget) {
-    long end = context.journal().next() - Math.min(MOST_LAG_EPOCHS, longEpochs() / 2);
+  int step(int budget, long nowMs) {
+    if (nowMs >= lookAtMs) {
+      lookAtMs = nowMs + LAG_MS;
+      endAtTheLookBefore = endAtLastLook;
+      endAtLastLook = context.journal().next();
+    }
+    long lag = Math.min(MOST_LAG_EPOCHS, longEpochs() / 2);
+    long end = Math.min(endAtTheLookBefore, context.journal().next() - lag);
     int work = 0;
     List<Wanted> indexes = inUse();
     if (context.journal().next() >= longEpochs()) {

@@ -86,12 +86,12 @@ final class EventHistory implements Answerer {
   }
 
   /** Does about so much work on filing, and as much on searching. True if any may be left. */
-  boolean step(int budget) {
+  boolean step(int budget, long nowMs) {
     followRules();
     if (filer.isIdle()) {
       return false;
     }
-    int filed = filer.step(budget);
+    int filed = filer.step(budget, nowMs);
     workDone += filed;
     for (long enough = workDone + budget; workDone < enough && !searches.isEmpty(); ) {
       Search search = searches.remove();

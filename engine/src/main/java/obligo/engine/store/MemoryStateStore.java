@@ -1,18 +1,15 @@
 package obligo.engine.store;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store in the heap, for the simulator and for {@code backtest}. */
 public final class MemoryStateStore {
-  private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
+  private final Map<Table, MemoryTable> tables = new EnumMap<>(Table.class);
   private final Long2IntOpenHashMap rowsByDigest = new Long2IntOpenHashMap();
   private int openings;
 
@@ -33,16 +30,19 @@ public final class MemoryStateStore {
   /** What a backup would hold now. */
   public MemoryStateStore copy() {
     var copy = new MemoryStateStore();
-    tables.forEach((table, rows) -> rows.forEach((key, value) -> copy.set(table, key, value)));
+    tables.forEach(
+        (table, rows) ->
+            rows.scan(Keys.first(), Keys.end(), Integer.MAX_VALUE)
+                .forEach(row -> copy.set(table, row.key(), row.value())));
     return copy;
   }
 
-  private NavigableMap<byte[], byte[]> of(Table table) {
-    return tables.computeIfAbsent(table, _ -> new TreeMap<>(Keys.ORDER));
+  private MemoryTable of(Table table) {
+    return tables.computeIfAbsent(table, MemoryTable::new);
   }
 
   private void set(Table table, byte[] key, byte @Nullable [] value) {
-    byte[] old = value == null ? of(table).remove(key) : of(table).put(key, value);
+    byte[] old = of(table).set(key, value);
     int more = Boolean.compare(value != null, old != null);
     if (table.isByDigest() && rowsByDigest.addTo(Keys.digestOf(key), more) + more == 0) {
       rowsByDigest.remove(Keys.digestOf(key));
@@ -67,13 +67,7 @@ public final class MemoryStateStore {
     @Override
     public List<Row> scan(Table table, byte[] from, byte[] end, int limit) {
       requireOpen();
-      List<Row> rows = new ArrayList<>();
-      var range = of(table).subMap(from, end).entrySet().iterator();
-      while (rows.size() < limit && range.hasNext()) {
-        var row = range.next();
-        rows.add(new Row(row.getKey(), row.getValue()));
-      }
-      return rows;
+      return of(table).scan(from, end, limit);
     }
 
     @Override
