@@ -19,7 +19,7 @@ final class AskedSource {
   /**
    * A batch is answered after the settler's next commit, so this bounds the rows for each commit.
    */
-  private static final int MOST_UNANSWERED_ROWS = 1 << 17;
+  static final int MOST_UNANSWERED_ROWS = 1 << 17;
 
   private static final int MOST_UNANSWERED_BATCHES = 64;
 

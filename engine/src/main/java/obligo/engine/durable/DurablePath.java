@@ -286,7 +286,8 @@ public final class DurablePath implements Handover {
     }
     boolean wantsCut =
         !tables.hasCut() && (tables.hasUnsaved() || !sources.areWritten() || saved < copier.next());
-    boolean isPressing = !tables.hasRoom() || sources.isAnyShortOfCredit();
+    boolean isPressing =
+        !tables.hasRoom() || sources.isAnyShortOfCredit() || settler.holdsUpAnOwner();
     if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
@@ -325,6 +326,7 @@ public final class DurablePath implements Handover {
           overlapping.add(new Saved(copied, end, nowMs + handOverWithinMs));
         });
     tables.cut();
+    settler.noteCut();
     stampOfTheCut = producer.newsStamp();
     cutAtMs = nowMs + commitEveryMs;
   }

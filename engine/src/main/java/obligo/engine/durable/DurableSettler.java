@@ -72,6 +72,7 @@ final class DurableSettler {
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable Unfinished unfinished;
   private boolean isReplaying;
+  private long rowsSinceTheCut;
   private long workDone;
 
   DurableSettler(DurableContext context, LastingStates states, long nonce) {
@@ -150,6 +151,15 @@ final class DurableSettler {
       }
     }
     return isReplaying || workDone - before >= budget ? nowMs : dueMs;
+  }
+
+  /** Whether an owner may soon have to pause until these rows are saved. */
+  boolean holdsUpAnOwner() {
+    return rowsSinceTheCut >= AskedSource.MOST_UNANSWERED_ROWS / 4;
+  }
+
+  void noteCut() {
+    rowsSinceTheCut = 0;
   }
 
   long workDone() {
@@ -269,6 +279,7 @@ final class DurableSettler {
         new Feed.Stored(
             keep, keys, aboutStates(keep.obligations()), table.account(feed.account()).mark());
     context.tables().whenSaved(() -> feed.addBatch(stored));
+    rowsSinceTheCut += keys.size();
   }
 
   private void drop(Caller caller, Feed feed, Lasting.Release release) {
