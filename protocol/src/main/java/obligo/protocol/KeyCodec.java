@@ -32,9 +32,7 @@ final class KeyCodec {
   /** A hub remembers about so many keys for all its sessions together. */
   private static final int RECENT_AT_A_HUB = 1 << 20;
 
-  private static final int LONGEST_STRIDE = 31;
-
-private final boolean isExchanged;
+  private final boolean isExchanged;
   private final SeriesCodec serials;
   private final Odds forms = new Odds(FORMS);
 
@@ -42,9 +40,6 @@ private final boolean isExchanged;
   private final byte[] lastForms;
 
   private final Odds distances = new Odds();
-
-/** By whether the last recent key followed the one before it. */
-private final Odds strides = new Odds(2);
   private final Odds prefixSteps = new Odds();
 
   /** The keys that were last sent whole, in a ring. Most sessions with nodes never need it. */
@@ -56,7 +51,7 @@ private final Odds strides = new Odds(2);
   /** By hash, a place in the ring. Only the writer has it. */
   private short[] placesInRing = {};
 
-  private int nextInRing; private int lastRecent; private int followed;
+  private int nextInRing;
 
   private long lastPrefix;
 
@@ -132,7 +127,7 @@ private final Odds strides = new Odds(2);
     switch (form) {
       case PREFIX -> writeStep(out, high >>> -prefixBits, prefixBits);
       case SERIAL -> serials.write(out, number, low);
-      case RECENT -> writeRecent(out, distance);
+      case RECENT -> out.number(distances, distance);
       case SPELT -> spell(out, isExchanged);
       case OPENING, OUTRIGHT -> spell(out, false);
       default -> {}
@@ -147,20 +142,7 @@ private final Odds strides = new Odds(2);
     return form;
   }
 
-  /** A batch's keys and a feed's are in one order, so one mostly lies just after the last. */
-private void writeRecent(MessageWriter out, int distance) {
-int stride = (placeAgo(distance) - lastRecent) & (ringSize - 1);
-stride = stride <= LONGEST_STRIDE ? stride : 0;
-out.number(strides, followed, stride);
-if (stride == 0) { out.number(distances, distance); }
-followed = Integer.signum(stride); lastRecent = placeAgo(distance); }
-
-private void readRecent(MessageReader in) {
-int stride = (int) in.within(in.number(strides, followed), 0, recentHighs.length - 1L);
-lastRecent = stride > 0 ? (lastRecent + stride) & (ringSize - 1) : placeAgo((int) in.within(in.number(distances), 0, ringSize - 1L));
-followed = Integer.signum(stride); set(recentHighs[lastRecent], recentLows[lastRecent]); }
-
-/** A step back goes round the ring of all prefixes. */
+  /** A step back goes round the ring of all prefixes. */
   private void writeStep(MessageWriter out, long prefix, int bits) {
     long step = (prefix - lastPrefix) & (-1L >>> -bits);
     lastPrefix = prefix;
@@ -203,7 +185,10 @@ followed = Integer.signum(stride); set(recentHighs[lastRecent], recentLows[lastR
         low = serials.read(in);
         high = KeyDigest.highOf(serials.current(), low);
       }
-      case RECENT -> readRecent(in);
+      case RECENT -> {
+        int at = placeAgo((int) in.within(in.number(distances), 0, recentHighs.length - 1L));
+        set(recentHighs[at], recentLows[at]);
+      }
       case SPELT, OPENING, OUTRIGHT -> readSpelling(in, isExchanged && form == SPELT);
       case NONE -> set(0, 0);
       default -> throw in.bytes.bad("a key has an unknown form");

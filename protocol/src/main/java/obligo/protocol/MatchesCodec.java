@@ -12,7 +12,7 @@ import obligo.planner.Values;
  *
  * <pre>
  * matches = count, [is feed, rows]
- * row     = step of the obligation, or a key; [0, traits]; moves; [rows back]; [node]; [step of epoch]; [value]; [report]
+ * row     = step of the obligation, or a key; [0, traits]; moves; [node]; [step of epoch]; [value]; [report]
  * </pre>
  */
 final class MatchesCodec {
@@ -28,12 +28,7 @@ final class MatchesCodec {
   /** In place of those: the traits change, and come first. */
   private static final int OTHER_TRAITS = 12;
 
-  // Or the node and epoch are an earlier row's, since the rows of one key meet the same events.
-private static final int AS_FAR_BACK_AS_LAST = 13;
-private static final int FURTHER_BACK = 14;
-private static final int KEPT_EVENTS = Odds.SYMBOLS;
-
-// The traits of a row.
+  // The traits of a row.
   private static final int OTHER_VALUE = 1;
   private static final int REPORT = 1 << 1;
   private static final int WITNESS = 1 << 2;
@@ -57,18 +52,14 @@ private static final int KEPT_EVENTS = Odds.SYMBOLS;
 
   private final Odds feeds = new Odds();
   private final Odds steps = new Odds(3 * SIZES);
-  private final Odds moves = new Odds(2 * 4 * 4);
-private final Odds distances = new Odds();
+  private final Odds moves = new Odds(4 * 4);
   private final Odds movesAfterTraits = new Odds();
   private final Odds traits = new Odds(OTHER_LAYOUT);
   private final Odds otherNodes = new Odds();
   private final Odds epochSteps = new Odds(2);
   private final Odds values = new Odds();
-  /** A ring of the nodes and epochs of the last rows that named a node. Only hubs name several. */
-private long[] events = {};
-
-private int eventCount; private int distance; private int repeated;
-private int node; private long epoch;
+  private int node;
+  private long epoch;
   private long layout = ValuesCodec.EMPTY;
   private int movedOn;
   private int lastTraits;
@@ -123,19 +114,21 @@ private int node; private long epoch;
     long step = matches.epoch(row) - epoch;
     int ofEpoch =
         step == 0 ? SAME_EPOCH : step == 1 ? NEXT_EPOCH : step == -1 ? EPOCH_BEFORE : OTHER_EPOCH;
-    int back = ofNode == OTHER_NODE ? rowsBack(matches.node(row), matches.epoch(row)) : -1;
-int moved = back < 0 ? ofNode + ofEpoch : back == distance ? AS_FAR_BACK_AS_LAST : FURTHER_BACK;
-int next = traitsOf(matches, row);
-    out.nibble(moves, context, next == lastTraits ? moved : OTHER_TRAITS);
+    int next = traitsOf(matches, row);
+    out.nibble(moves, context, next == lastTraits ? ofNode + ofEpoch : OTHER_TRAITS);
     if (next != lastTraits) {
       out.nibble(traits, lastTraits % OTHER_LAYOUT, next);
-      out.nibble(movesAfterTraits, 0, moved);
+      out.nibble(movesAfterTraits, 0, ofNode + ofEpoch);
       lastTraits = next;
     }
-    if (moved == FURTHER_BACK) { distance = back; out.nibble(distances, 0, back); }
-node = ofNode == OTHER_NODE ? matches.node(row) : node;
-if (back < 0 && ofNode == OTHER_NODE) { out.rank(otherNodes, 0, node); }
-if (back < 0 && ofEpoch == OTHER_EPOCH) { out.signed(epochSteps, movedOn, step); } move(step); keep(moved);
+    if (ofNode == OTHER_NODE) {
+      node = matches.node(row);
+      out.number(otherNodes, node);
+    }
+    if (ofEpoch == OTHER_EPOCH) {
+      out.signed(epochSteps, movedOn, step);
+    }
+    move(step);
     if (has(OTHER_VALUE)) {
       out.number(values, matches.value(row));
     }
@@ -152,23 +145,7 @@ if (back < 0 && ofEpoch == OTHER_EPOCH) { out.signed(epochSteps, movedOn, step);
     }
   }
 
-  /** How many kept rows lie between this one and another with its node and epoch, or -1. */
-private int rowsBack(int at, long in) {
-if (events.length > 0 && isEvent(distance, at, in)) { return distance; }
-for (int back = 0; back < events.length / 2; back++) { if (isEvent(back, at, in)) { return back; } }
-return -1; }
-
-private boolean isEvent(int back, int at, long in) { return events[placeOf(back)] == at && events[placeOf(back) + 1] == in; }
-
-private int placeOf(int back) { return 2 * ((eventCount - 1 - back) & (KEPT_EVENTS - 1)); }
-
-private void keep(int moved) {
-repeated = moved > OTHER_TRAITS ? 1 : 0;
-if (events.length == 0 && (moved & OTHER_NODE) != 0 && eventCount++ > 0) { events = new long[2 * KEPT_EVENTS]; }
-if (events.length > 0 && (moved < NO_NODE || moved > OTHER_TRAITS)) { eventCount++; events[placeOf(0)] = node; events[placeOf(0) + 1] = epoch; }
-}
-
-private int traitsOf(Matches matches, int row) {
+  private int traitsOf(Matches matches, int row) {
     int of = matches.value(row) != 1 ? OTHER_VALUE : 0;
     of |= matches.witness(row) != Matches.NO_WITNESS ? WITNESS : 0;
     Values report = matches.report(row);
@@ -211,11 +188,8 @@ private int traitsOf(Matches matches, int row) {
       lastTraits = in.nibble(traits, lastTraits % OTHER_LAYOUT);
       moved = in.nibble(movesAfterTraits, 0);
     }
-    if (moved > OTHER_TRAITS) {
-distance = moved == FURTHER_BACK ? in.nibble(distances, 0) : distance;
-int at = (int) in.within(placeOf(distance), 0, events.length - 1L);
-node = (int) events[at]; move(events[at + 1] - epoch); keep(moved); return node; }
-if ((moved & OTHER_NODE) != 0) { node = (int) in.within(in.rank(otherNodes, 0), 0, nodes - 1L);
+    if ((moved & OTHER_NODE) != 0) {
+      node = (int) in.within(in.number(otherNodes), 0, nodes - 1L);
     }
     int ofEpoch = moved & OTHER_EPOCH;
     move(
@@ -223,7 +197,7 @@ if ((moved & OTHER_NODE) != 0) { node = (int) in.within(in.rank(otherNodes, 0), 
             ? in.signed(epochSteps, movedOn)
             : ofEpoch == EPOCH_BEFORE ? -1 : ofEpoch);
     var _ = in.within(epoch, 0, FOREVER - 1);
-    keep(moved); return (moved & NO_NODE) != 0 ? Facts.ANY_NODE : node;
+    return (moved & NO_NODE) != 0 ? Facts.ANY_NODE : node;
   }
 
   private void move(long step) {
@@ -263,7 +237,7 @@ if ((moved & OTHER_NODE) != 0) { node = (int) in.within(in.rank(otherNodes, 0), 
   }
 
   private int contextOfMoves(boolean isFeed, long step) {
-    return 16 * repeated + 4 * (isFeed ? 3 : step == 0 || step == 1 ? (int) step : 2)
+    return 4 * (isFeed ? 3 : step == 0 || step == 1 ? (int) step : 2)
         + 2 * (lastTraits & OTHER_VALUE)
         + movedOn;
   }
