@@ -83,6 +83,10 @@ final class AnswersCodec {
     }
   }
 
+  long through() {
+    return through;
+  }
+
   private int formOf(Coverage next) {
     if (next.equals(coverage)) {
       return AS_LAST_TIME;

@@ -74,8 +74,14 @@ public final class Channel {
     writer.write(ask, 0, order);
   }
 
+  /** Whether the peer is a hub that has so many keys from this node that it guesses them. */
+  public boolean guessesKeys() {
+    return exchange != null && exchange.isGuessing();
+  }
+
   /** The same, but a node may be given only prefixes. */
   public void writeShort(Frame.Ask ask, RowOrder order) {
+    writer.setShortening(guessesKeys(), own.firstRecentEpoch());
     writer.write(ask, peerIsHub ? 0 : own.prefixBits(ask.obligations(), heard), order);
   }
 
@@ -142,6 +148,7 @@ public final class Channel {
     }
     List<Frame> frames = new ArrayList<>();
     reader.read(in, frames::add);
+    own.noteEpoch(reader.coveredEpoch());
     if (in.flag(newsHeard)) {
       vocabularyHeard = in.bits(Long.SIZE);
     }

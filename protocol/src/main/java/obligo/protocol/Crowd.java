@@ -1,5 +1,6 @@
 package obligo.protocol;
 
+import obligo.model.Epochs;
 import obligo.planner.Need;
 
 /**
@@ -15,6 +16,9 @@ public record Crowd(int events, int states) {
   /** A longer window is likely to outlast the crowd that was told, so its key goes whole. */
   static final int MOST_EPOCHS = 256;
 
+  /** A window with no end is taken to last so long. By then its instance has gone to the store. */
+  private static final int ENDLESS_EPOCHS = 320;
+
   /**
    * At most one batch in 2 to this power has a false match.
    * journal/mechanisms/new-core-keys-and-heaps.md rests on that.
@@ -29,7 +33,7 @@ public record Crowd(int events, int states) {
   }
 
   /** How many first bits of its keys a batch needs at this node, or 0 for whole keys. */
-  int prefixBitsFor(Obligations batch) {
+  int prefixBitsFor(Obligations batch, long recent) {
     if (batch.enoughBits() > 0) {
       return Math.max(LEAST_BITS, batch.enoughBits());
     }
@@ -37,8 +41,9 @@ public record Crowd(int events, int states) {
     double stateKeys = Math.scalb(1.0, states);
     double rivals = 1;
     for (int row = 0; row < batch.size(); row++) {
-      if (mayShorten(batch, row)) {
-        rivals += eventKeys * (double) (batch.to(row) - batch.from(row) + 1);
+      if (mayShorten(batch, row, recent)) {
+        rivals +=
+            eventKeys * (double) Math.min(ENDLESS_EPOCHS, batch.to(row) - batch.from(row) + 1);
         rivals += batch.need(row) == Need.NODES ? stateKeys : 0;
       }
     }
@@ -46,9 +51,12 @@ public record Crowd(int events, int states) {
     return bits < Long.SIZE ? bits : 0;
   }
 
-  /** A feed's window has no end, so its row is never shortened. */
-  static boolean mayShorten(Obligations batch, int row) {
-    return batch.to(row) - batch.from(row) < MOST_EPOCHS;
+  /** A window with no end must begin in a {@code recent} epoch, since stores need whole keys. */
+  static boolean mayShorten(Obligations batch, int row, long recent) {
+    return batch.to(row) - batch.from(row) < MOST_EPOCHS
+        || (batch.to(row) == Epochs.FOREVER
+            && batch.from(row) >= recent
+            && !batch.questionOf(row).isFeed());
   }
 
   private static int bitsFor(long count) {

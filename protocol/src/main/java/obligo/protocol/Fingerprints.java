@@ -13,9 +13,12 @@ public final class Fingerprints {
   /** To spell so many keys costs about as much as the two packets in which a hub asks for them. */
   static final int FEW_KEYS = 16;
 
+  private static final int RECENT_EPOCHS = 128;
+
   private final int setting;
   final KnownKeys known;
   private Crowd crowd = Crowd.UNKNOWN;
+  private long newestEpoch;
 
   public Fingerprints(int setting) {
     this(setting, () -> Long.MAX_VALUE);
@@ -38,12 +41,23 @@ public final class Fingerprints {
     return setting == ADAPTIVE ? FEW_KEYS : setting == WHOLE_KEYS ? Integer.MAX_VALUE : 0;
   }
 
+  /** Notes that some peer has answered through an epoch. */
+  void noteEpoch(long epoch) {
+    newestEpoch = Math.max(newestEpoch, epoch);
+  }
+
+  long firstRecentEpoch() {
+    return newestEpoch - RECENT_EPOCHS;
+  }
+
   Crowd crowd() {
     return crowd;
   }
 
   /** How many first bits of its keys a batch has for a node with this crowd; 0 for all. */
   int prefixBits(Obligations batch, Crowd ofPeer) {
-    return setting == ADAPTIVE ? ofPeer.prefixBitsFor(batch) : Math.min(setting, Long.SIZE - 1);
+    return setting == ADAPTIVE
+        ? ofPeer.prefixBitsFor(batch, firstRecentEpoch())
+        : Math.min(setting, Long.SIZE - 1);
   }
 }

@@ -95,6 +95,16 @@ public final class FrameCodec {
     write(frame, 0, RowOrder.AS_IS);
   }
 
+  /** See {@link ObligationsCodec#setShortening}. */
+  void setShortening(boolean guessesAll, long recentEpoch) {
+    obligations.setShortening(guessesAll, recentEpoch);
+  }
+
+  /** The epoch of the last coverage that named one. */
+  long coveredEpoch() {
+    return answers.through();
+  }
+
   RowOrder cheapestOrder(Obligations batch) {
     return obligations.cheapestOrder(batch);
   }

@@ -36,6 +36,11 @@ final class KeyExchange {
   /** A hub that has nothing else to say lets the sender forget its keys after so many messages. */
   private static final int MOST_UNTOLD = 32;
 
+  /** What is known of the wanted keys fades with each message, so guessing is tried again. */
+  private static final double FADING = 0.98;
+
+  private static final double LEAST_WANTED = 0.1;
+
   private record Want(HeldMessage message, BitSet keys) {}
 
   private final boolean sendsKeys;
@@ -49,12 +54,17 @@ final class KeyExchange {
   private final Queue<Want> wants = new ArrayDeque<>();
   private ByteWriter unsent = new ByteWriter();
   private int untold;
+
+  /** The part of this monitor's keys that the hub has lately had to ask for. */
+  private double wantedPart;
+
+  private boolean isGuessing;
   private final FingerprintsCodec written = new FingerprintsCodec();
   private final FingerprintsCodec read = new FingerprintsCodec();
 
   /**
    * @param sendsKeys whether the peer is a hub
-   * @param mostSpelt a message with no more keys than this has them whole
+   * @param mostSpelt a message has its keys whole if the hub would guess no more than so many
    * @param known null unless this monitor is one
    */
   KeyExchange(boolean sendsKeys, int mostSpelt, @Nullable KnownKeys known) {
@@ -68,6 +78,11 @@ final class KeyExchange {
     return unsent.size() > 0;
   }
 
+  /** Whether the hub is being left to guess keys. */
+  boolean isGuessing() {
+    return isGuessing;
+  }
+
   byte[] takeMessage() {
     byte[] message = unsent.toByteArray();
     unsent = new ByteWriter();
@@ -77,7 +92,11 @@ final class KeyExchange {
   /** Adds the last envelope of the next message. */
   void enclose(MessageWriter message) {
     int count = message.keys.size() / 2;
-    boolean isSpelt = count > 0 && count <= mostSpelt;
+    boolean isSpelt = count > 0 && count * (1 - wantedPart) <= mostSpelt;
+    if (count > 0) {
+      isGuessing = count > mostSpelt ? !isSpelt : isGuessing && wantedPart > LEAST_WANTED;
+      wantedPart *= FADING;
+    }
     ByteWriter out = begin(isSpelt ? SPELT : FRAMES);
     if (sendsKeys) {
       out.writeVarint(count);
@@ -136,6 +155,7 @@ final class KeyExchange {
     if (wanted.length() > keys.length / 2) {
       throw in.bad("a key is wanted that was never sent");
     }
+    wantedPart += ((double) wanted.cardinality() * 2 / keys.length - wantedPart) / 2;
     HeldMessage.spell(begin(SPELLING), keys, wanted);
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import obligo.logic.Facts;
 import obligo.model.BadInput;
+import obligo.planner.Need;
 import obligo.planner.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -107,11 +108,15 @@ public final class Matches {
     words[row * WIDTH + 2] += count;
   }
 
-  /** Names each node by where its row's place lists it, or not at all if it is the only one. */
+  /**
+   * Names each node by where its row's place lists it, or not at all if it is the only one, or if a
+   * match stands for all of its epoch.
+   */
   public void shortenNodes(Obligations asked) {
     for (int row = 0; row < size && asked.isMixed(); row++) {
       int[] place = asked.nodesOf(obligation(row));
-      if (place.length == 1) {
+      Need need = asked.need(obligation(row));
+      if (place.length == 1 || need == Need.EPOCHS || need == Need.COUNTS) {
         setNode(row, Facts.ANY_NODE);
       } else if (node(row) != Facts.ANY_NODE) {
         setNode(row, placeOf(node(row), place));

@@ -55,7 +55,7 @@ final class MatchesCodec {
   private final Odds moves = new Odds(4 * 4);
   private final Odds movesAfterTraits = new Odds();
   private final Odds traits = new Odds(OTHER_LAYOUT);
-  private final Odds otherNodes = new Odds();
+  private final Odds otherNodes = new Odds(2);
   private final Odds epochSteps = new Odds(2);
   private final Odds values = new Odds();
   private int node;
@@ -91,7 +91,7 @@ final class MatchesCodec {
         // A step back is rare, and goes round the ring of all numbers.
         out.number(steps, context, Integer.toUnsignedLong((int) step));
       }
-      writeFacts(out, matches, row, contextOfMoves(isFeed, step));
+      writeFacts(out, matches, row, contextOfMoves(isFeed, step), step == 0);
     }
   }
 
@@ -106,7 +106,8 @@ final class MatchesCodec {
     }
   }
 
-  private void writeFacts(MessageWriter out, Matches matches, int row, int context) {
+  private void writeFacts(
+      MessageWriter out, Matches matches, int row, int context, boolean continues) {
     int ofNode =
         matches.node(row) == Facts.ANY_NODE
             ? NO_NODE
@@ -122,8 +123,10 @@ final class MatchesCodec {
       lastTraits = next;
     }
     if (ofNode == OTHER_NODE) {
+      // One obligation's nodes ascend. A step back goes round the ring of all nodes.
+      int code = continues ? Math.floorMod(matches.node(row) - node, nodes) : matches.node(row);
       node = matches.node(row);
-      out.number(otherNodes, node);
+      out.rank(otherNodes, continues ? 1 : 0, code);
     }
     if (ofEpoch == OTHER_EPOCH) {
       out.signed(epochSteps, movedOn, step);
@@ -175,21 +178,22 @@ final class MatchesCodec {
         step = (int) in.number(steps, contextAfter(step));
         obligation += step;
       }
-      int at = readMoves(in, contextOfMoves(isFeed, step));
+      int at = readMoves(in, contextOfMoves(isFeed, step), step == 0);
       readFacts(in, matches, isFeed, at, (int) in.within(obligation, 0, Integer.MAX_VALUE));
     }
     return matches;
   }
 
   /** Returns the row's node. */
-  private int readMoves(MessageReader in, int context) {
+  private int readMoves(MessageReader in, int context, boolean continues) {
     int moved = in.nibble(moves, context);
     if (moved == OTHER_TRAITS) {
       lastTraits = in.nibble(traits, lastTraits % OTHER_LAYOUT);
       moved = in.nibble(movesAfterTraits, 0);
     }
     if ((moved & OTHER_NODE) != 0) {
-      node = (int) in.within(in.number(otherNodes), 0, nodes - 1L);
+      int code = (int) in.within(in.rank(otherNodes, continues ? 1 : 0), 0, nodes - 1L);
+      node = continues ? (node + code) % nodes : code;
     }
     int ofEpoch = moved & OTHER_EPOCH;
     move(

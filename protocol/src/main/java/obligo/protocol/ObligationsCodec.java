@@ -5,6 +5,7 @@ import static obligo.protocol.ShapeCodec.OTHER_PLACE;
 import static obligo.protocol.ShapeCodec.SAME_BUNDLE;
 
 import java.util.Arrays;
+import obligo.model.Epochs;
 import obligo.model.Prefetch;
 import obligo.planner.Need;
 import obligo.planner.Values;
@@ -48,12 +49,23 @@ final class ObligationsCodec {
 
   private int[] lastPlace = {};
   private int traits;
+  private boolean guessesAll;
+  private long recentEpoch = Epochs.FOREVER;
   private int prefixBits;
 
   ObligationsCodec(int nodes, KeyCodec keys, ShapeCodec shapes) {
     this.shapes = shapes;
     places = new PlacesCodec(nodes);
     this.keys = keys;
+  }
+
+  /**
+   * @param all whether a hub is left to guess even the keys of rows about single nodes
+   * @param recent see {@link Crowd#mayShorten}
+   */
+  void setShortening(boolean all, long recent) {
+    guessesAll = all;
+    recentEpoch = recent;
   }
 
   RowOrder cheapestOrder(Obligations batch) {
@@ -80,7 +92,7 @@ final class ObligationsCodec {
     shapes.beginBatch();
     for (int position = 0; position < batch.size(); position++) {
       int row = order.rowAt(position);
-      int bits = Crowd.mayShorten(batch, row) ? prefixBits : 0;
+      int bits = Crowd.mayShorten(batch, row, recentEpoch) ? prefixBits : 0;
       int[] place = batch.nodesOf(row);
       int link = NEW_KEY;
       if (position > 0 && hasLastKey(batch, row) && (bits > 0 || !hasPrefix)) {
@@ -92,7 +104,7 @@ final class ObligationsCodec {
       }
       if (link == NEW_KEY) {
         int low = (int) batch.keyLow(row);
-        int least = bits == 0 && place.length == 1 ? KeyCodec.LIKELY_NEW : bits;
+        int least = bits == 0 && place.length == 1 && !guessesAll ? KeyCodec.LIKELY_NEW : bits;
         hasPrefix =
             keys.write(out, batch.keyHigh(row), low, shapes.query(), least) == KeyCodec.PREFIX;
         arguments.beginKey();

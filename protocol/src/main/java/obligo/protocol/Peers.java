@@ -28,10 +28,10 @@ public interface Peers {
   Inquiry ask(int participant, Obligations batch, Listener listener);
 
   /**
-   * Whom to ask about one node: the node, or its hub if this monitor has so little to ask that it
+   * Whom to ask about one node: the node, or a hub if this monitor has so little to ask that it
    * should share the packets of others. Either gives the same answers.
    */
-  default int routeTo(int node) {
+  default int routeTo(int node, long keyHigh) {
     return node;
   }
 

@@ -42,13 +42,23 @@ final class Findings {
     reports[size - 1] = report;
   }
 
-  /** In the order of their rows, which takes fewer bits to send. */
+  /** In the order of their rows and nodes, which takes fewer bits to send. */
   Matches toMatches(Obligations rows) {
     long[] order = new long[size];
     for (int at = 0; at < size; at++) {
       order[at] = (words[at * WIDTH] & -1L << Integer.SIZE) | at;
     }
     LongArrays.unstableSort(order);
+    for (int first = 0, end; first < size; first = end) {
+      int row = (int) (order[first] >>> Integer.SIZE);
+      end = first + 1;
+      while (end < size && order[end] >>> Integer.SIZE == row) {
+        end++;
+      }
+      if (end > first + 1 && rows.need(row) == Need.NODES) {
+        sortByNode(order, first, end);
+      }
+    }
     var matches = new Matches();
     matches.reserve(size);
     for (long each : order) {
@@ -63,6 +73,19 @@ final class Findings {
       }
     }
     return matches;
+  }
+
+  /** One node's matches keep their order. */
+  private void sortByNode(long[] order, int first, int end) {
+    long row = order[first] & -1L << Integer.SIZE;
+    for (int i = first; i < end; i++) {
+      int at = (int) order[i];
+      order[i] = words[at * WIDTH] << Integer.SIZE | at;
+    }
+    LongArrays.unstableSort(order, first, end);
+    for (int i = first; i < end; i++) {
+      order[i] = row | (int) order[i];
+    }
   }
 
   /** Where nodes do not matter, one match stands for all of its row and epoch. */

@@ -150,7 +150,7 @@ final class SlabAsker {
     Layout layout = context.layout();
     int participant =
         place.length == 1
-            ? context.peers().routeTo(place[0])
+            ? context.peers().routeTo(place[0], key.high())
             : layout.hub(KeyDigest.partition(key.high(), layout.partitions()));
     SlabBatch batch = batches[participant];
     if (batch == null) {

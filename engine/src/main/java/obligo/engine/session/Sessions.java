@@ -19,6 +19,7 @@ import obligo.protocol.Channel;
 import obligo.protocol.Coverage;
 import obligo.protocol.Fingerprints;
 import obligo.protocol.Frame;
+import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
 import obligo.protocol.Notice;
@@ -235,10 +236,15 @@ public final class Sessions implements Peers {
     }
   }
 
+  /** A key's own hub has mostly had it from others, so there it takes a third of the bits. */
   @Override
-  public int routeTo(int node) {
+  public int routeTo(int node, long keyHigh) {
     // A closed node sends hubs no packets that a thin flow could ride on.
-    return node != self && flows.isThin(node) && !turns.areOver() ? layout.hubOf(node) : node;
+    if (node == self || !flows.isThin(node) || turns.areOver()) {
+      return node;
+    }
+    int ofKey = layout.hub(KeyDigest.partition(keyHigh, layout.partitions()));
+    return with(ofKey).channel.guessesKeys() ? ofKey : layout.hubOf(node);
   }
 
   @Override

@@ -268,11 +268,11 @@ class SessionsTest {
   void aThinFlowGoesThroughTheHubAndAHeavyOneDoesNot() {
     Sessions asker = parties.getFirst().sessions;
     ask(HUB, 10);
-    assertThat(asker.routeTo(NODE)).isEqualTo(HUB);
+    assertThat(asker.routeTo(NODE, 0)).isEqualTo(HUB);
     ask(HUB, 1_000);
-    assertThat(asker.routeTo(NODE)).isEqualTo(NODE);
+    assertThat(asker.routeTo(NODE, 0)).isEqualTo(NODE);
     IntStream.range(0, 6).forEach(_ -> ask(NODE, 1));
-    assertThat(asker.routeTo(NODE)).isEqualTo(HUB);
+    assertThat(asker.routeTo(NODE, 0)).isEqualTo(HUB);
   }
 
   @Test
