@@ -34,6 +34,7 @@ final class IncomingBatch implements Answerer.Reply {
   private @Nullable Coverage told;
   private boolean isCancelled;
   private boolean isFollowing;
+  private boolean hasSentAhead;
 
   IncomingBatch(Sessions sessions, Session session, Frame.Ask ask, int waitMs) {
     this.sessions = sessions;
@@ -51,6 +52,7 @@ final class IncomingBatch implements Answerer.Reply {
     answers.matches().shortenNodes(obligations);
     sessions.answer(session, this, answers, told);
     told = answers.coverage();
+    hasSentAhead = waitMs == 0 && answers.isAhead();
     if (answers.isLast()) {
       var _ = leaveFollowers();
       session.incoming.remove(id);
@@ -114,6 +116,11 @@ final class IncomingBatch implements Answerer.Reply {
   @Override
   public void onCancel(Runnable action) {
     whenCancelled = action;
+  }
+
+  /** Whether it is urgent, and its last answer had matches that the next must cover. */
+  boolean hasSentAhead() {
+    return hasSentAhead;
   }
 
   boolean isOverdue() {

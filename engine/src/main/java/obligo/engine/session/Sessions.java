@@ -78,6 +78,9 @@ public final class Sessions implements Peers {
   /** Between two nodes, a frame waits no longer than this for its {@linkplain Turns turn}. */
   private static final int ROUND_MS = 130;
 
+  /** Silence starts no further step, so even an urgent batch is told it only every third epoch. */
+  private static final int URGENT_SILENCE_MS = 220;
+
   /** More than this is a backlog, which gains nothing by waiting for company. */
   private static final int MOST_DEFERRED_ROWS = 50_000;
 
@@ -384,7 +387,15 @@ public final class Sessions implements Peers {
         layout.isHub(session.peer)
             ? told == null || (!batch.isFollowing() && told.through() < turns.lastEpoch())
             : told == null && batch.isOverdue();
-    int waitMs = isAwaited ? 0 : batch.waitMs;
+    boolean mayRest =
+        told != null
+            && batch.waitMs == 0
+            && !layout.isHub(self)
+            && !layout.isHub(session.peer)
+            && answers.matches().size() == 0
+            && answers.gaps().isEmpty()
+            && !batch.hasSentAhead();
+    int waitMs = isAwaited ? 0 : mayRest ? URGENT_SILENCE_MS : batch.waitMs;
     if (session.peer == self) {
       toSelf.add(new Frame.Answer(batch.id, answers));
     } else {
