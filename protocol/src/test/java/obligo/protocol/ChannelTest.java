@@ -220,7 +220,7 @@ class ChannelTest {
     link.far.write(new Notice.LowWatermark(0));
     link.settle();
     Obligations brief = batchOf(30, LongStream.of(scattered(2)));
-    brief.add(0, brief.keyHigh(0), brief.keyLow(0), Values.NONE, 0, Epochs.FOREVER);
+    brief.add(0, brief.keyHigh(0), brief.keyLow(0), Values.NONE, 0, 1_000);
     link.ask(brief);
     link.settle();
 
@@ -229,6 +229,44 @@ class ChannelTest {
     assertThat(List.of(read.prefixBits(0), read.prefixBits(1))).containsExactly(25, 0);
     assertThat(read.keyHigh(0)).isEqualTo(brief.keyHigh(0) & -1L << (Long.SIZE - 25));
     assertThat(read.keyHigh(1)).isEqualTo(brief.keyHigh(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void aWindowWithNoEndTakesAPrefixOnlyIfItBeginsInARecentEpoch(int first) {
+    var settler = new Fingerprints(Fingerprints.ADAPTIVE);
+    settler.setCrowd(Crowd.of(1_000, 0));
+    var link = new Link(0, 1, settler);
+    link.far.write(new Frame.Watermark(1_000));
+    link.settle();
+    Obligations endless = batchOf(0, LongStream.empty());
+    endless.add(0, scattered(1), 1, Values.NONE, first, Epochs.FOREVER);
+    link.ask(endless);
+    link.settle();
+
+    assertThat(((Frame.Ask) link.arrived.getLast()).obligations().prefixBits(0))
+        .isEqualTo(first == 0 ? 0 : 29);
+  }
+
+  @Test
+  void aNodeSpellsItsKeysAtOnceWhileTheHubWouldWantNearlyAll() {
+    var hub = new Fingerprints(Fingerprints.ADAPTIVE);
+    var first = new Link(0, HUB, hub);
+    var second = new Link(1, HUB, hub);
+    int roundTrips = 0;
+    for (long key = 0; key < 100 * 30; key += 30) {
+      for (Link link : List.of(first, second)) {
+        link.ask(batchOf(30, LongStream.range(key, key + 30).map(this::scattered)));
+        link.carry();
+        roundTrips += link.far.hasReply() ? 1 : 0;
+        link.settle();
+      }
+    }
+
+    assertThat(roundTrips).isLessThan(15);
+    assertThat(List.of(first, second)).allMatch(link -> link.arrived.size() == 100);
+    assertThat(second.near.guessesKeys()).isTrue();
+    assertThat(second.bytes).isLessThan(first.bytes / 2);
   }
 
   @Test
