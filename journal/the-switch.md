@@ -19,7 +19,7 @@ This has been tried and not landed, because [some old tests fail](old-tests-on-t
 | `ProcessHeap`, `HeapShare` | they lose the charges, and the shares that nobody reads |
 | `WorkloadFolder.load`, `Amendment.of` | they take every form |
 | `patience_percent`, `relay`, `rendezvous`, `subformulas`, `history_events`, `lag_epochs`, `router_threads` | every stored deployment file has them. So the file gets version 4, and they and `core` are dropped as one is read. Their options of `bench` and `simulate` go, with an upgrade step |
-| `Format.MONITOR_PACKETS` | deleted, with the golden folder of version 17. `FormatTest` needs that of version 15 |
+| `Format.MONITOR_PACKETS` | deleted, with the golden folders of versions 17 and 18. `FormatTest` needs that of version 15 |
 
 `Trouble` must go on throwing the dice for the settings that it no longer chooses, or every pinned seed gets other faults. The fault check's `roll` must change a setting that still has an effect.
 

@@ -66,7 +66,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 4),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 17),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 18),
 
   /** What the new core's monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 4),

@@ -29,6 +29,7 @@ class FormatTest {
           "token-file.1");
   private static final List<String> SENT_AT_LEVEL_1 =
       List.of("link.4", "replication.3", "monitor-packets.15");
+  private static final List<String> SENT_LATER = List.of("monitor-packets.17");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {
@@ -42,7 +43,12 @@ class FormatTest {
       assertThat(folders.map(folder -> folder.getFileName().toString()))
           .as("record a new version's files, and keep those of every release")
           .containsExactlyInAnyOrderElementsOf(
-              Stream.of(KEPT_AT_LEVEL_1, SENT_AT_LEVEL_1, readableIds(), List.of("clusters"))
+              Stream.of(
+                      KEPT_AT_LEVEL_1,
+                      SENT_AT_LEVEL_1,
+                      SENT_LATER,
+                      readableIds(),
+                      List.of("clusters"))
                   .flatMap(List::stream)
                   .distinct()
                   .toList());
