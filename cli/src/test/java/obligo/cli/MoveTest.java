@@ -32,7 +32,12 @@ import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Moves;
 import obligo.node.deployment.Placement;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
@@ -97,6 +102,32 @@ class MoveTest {
             LongStream.range(0, epochs)
                 .mapToObj(epoch -> epoch + (epoch % 2 == 0 ? " MET" : " BROKEN"))
                 .toList());
+  }
+
+  @Test
+  void aPredecessorAtTheSameAddressDoesNotPassForItsSuccessor() throws Exception {
+    create();
+    // Its machine has a file of its own, which the moves do not reach.
+    Path packed = folder.resolve("packed");
+    assertThat(
+            Obligo.commandLine()
+                .execute("pack", data().deploymentFile().toString(), "local", packed.toString()))
+        .isZero();
+    var own = new DataFolder(packed);
+    machines.put("local", Processes.start(own.deploymentFile(), own.deployment().processes()));
+    awaitCaughtUp("a", "b", "c", "log-0", "log-1", "log-2");
+    ProcessSpec before = data().deployment().process("c");
+
+    runUntilAccepted("move", "c", "--to=typo," + before.site() + ",127.0.0.2");
+    // That is how a second move undoes it, where no two copies share a machine.
+    Deployment away = DeploymentFile.readAsWritten(data().deploymentFile());
+    DeploymentFile.write(Moves.nextStep(Map.of("c", Machine.LOCAL), away), data().deploymentFile());
+    assertThat(Obligo.commandLine().execute("certs", data().deploymentFile().toString())).isZero();
+    assertThat(data().deployment().process("c").httpPort()).isEqualTo(before.httpPort());
+
+    assertThat(List.of(run("invite", "local"), run("move", "b", "--to=m2,east,127.0.0.1")))
+        .containsExactly(2, 2);
+    assertThat(data().deployment().process("b").generation()).isZero();
   }
 
   private void create() throws IOException {

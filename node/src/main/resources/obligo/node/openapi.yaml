@@ -1130,6 +1130,7 @@ components:
       required: [name, pid, events, batches, cpu_s, rss_mib, max_rss_mib, monitoring, copy, obligations, replicas]
       properties:
         name: {type: string}
+        generation: {type: [integer, "null"], description: How often it had been moved or replaced when it started.}
         pid: {type: integer, format: int64}
         events: {type: integer, format: int64}
         batches: {type: integer, format: int64}

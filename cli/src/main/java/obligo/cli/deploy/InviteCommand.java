@@ -19,6 +19,7 @@ import obligo.model.BadInput;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.host.FolderOrigin;
+import obligo.node.security.Secrets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -91,6 +92,25 @@ public final class InviteCommand implements Subcommand {
         }
       }
     } while (!runsAlready(first, cluster));
+    requireRunning(processes, cluster);
+  }
+
+  /** The new deployment file stops their predecessors, so nobody may get it before they run. */
+  private void requireRunning(List<ProcessSpec> processes, Connection cluster) {
+    var reports = new Reports(cluster, PATIENCE);
+    for (ProcessSpec process : processes) {
+      Optional<String> complaint = reports.complaintAbout(process, _ -> Optional.empty());
+      if (complaint.isPresent()) {
+        throw new BadInput(
+            ("%s runs already, so it takes no invitation, and %s. Unless that is only starting,"
+                    + " copy %s and %s there. Then run this again")
+                .formatted(
+                    machine,
+                    complaint.get(),
+                    Secrets.of(cluster.deployment()).identity(process.name()),
+                    new DataFolder(data).deploymentFile()));
+      }
+    }
   }
 
   private static boolean runsAlready(ProcessSpec process, Connection cluster) {

@@ -541,6 +541,7 @@ public final class Host implements AutoCloseable {
     List<ProcessReport.Replica> answers = seats.stream().map(CompletableFuture::join).toList();
     return new ProcessReport(
         name,
+        replacements.ownGeneration(),
         ProcessHandle.current().pid(),
         journals().mapToLong(JournalReplica::events).sum(),
         journals().mapToLong(JournalReplica::batches).sum(),

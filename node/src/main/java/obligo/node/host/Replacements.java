@@ -53,6 +53,10 @@ public final class Replacements implements Generations, IngestLease.Predecessors
     return Path.of(process.data(), "replaced");
   }
 
+  int ownGeneration() {
+    return own;
+  }
+
   @Override
   public int of(String process) {
     return directory.process(process).generation();

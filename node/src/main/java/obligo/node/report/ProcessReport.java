@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code GET /v1/process}. Counters start from zero when the process does.
  *
+ * @param generation how often it had been moved or replaced when it started. The first release does
+ *     not say
  * @param events those that it has acknowledged
  * @param monitoring what it has sent from its monitoring port
  * @param copy what it has sent from its copy port
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProcessReport(
     String name,
+    @Nullable Integer generation,
     long pid,
     long events,
     long batches,

@@ -57,6 +57,7 @@ class CensusTest {
     var report =
         new ProcessReport(
             "a",
+            0,
             1,
             0,
             0,

@@ -83,6 +83,7 @@ class StatusCollectorTest {
                   0,
                   0,
                   0,
+                  0,
                   none,
                   none,
                   ObligationCounts.ZERO,

@@ -74,6 +74,7 @@ class LookTest {
         new Activity(List.of(new Activity.Intake(name, events, 0, 0, 0, originMs)), List.of());
     return new ProcessReport(
         name,
+        0,
         pid,
         events,
         0,
@@ -95,6 +96,7 @@ class LookTest {
     var activity = new Activity(List.of(), List.of(output));
     return new ProcessReport(
         "log-" + partition,
+        0,
         9,
         0,
         0,
