@@ -1,4 +1,4 @@
-# The new core at full size, on separate machines
+# Full size, on separate machines
 
 ## The question
 
@@ -24,7 +24,7 @@ with packets of 1,500 bytes, TLS and replicated journals. The machines were virt
 
 At `9527d58` the old core kept up with the same workload in 85 cores, on another layout. It was not run here, so the new core may not be the cause.
 
-**The cause is not known.** What there is to go on:
+That run did not show the cause. What there was to go on:
 
 - Some verdicts were 11 s late in the first second, when the rate was still near nothing, and 66 cores were already busy.
 - The slowest delay jumps by several seconds, and then falls by one each second. That looks like stalls, and not like a full thread.
@@ -38,6 +38,36 @@ The processes' own logs, and each machine's load and free memory, were not kept.
 **What stalls, and does it on the old core too?** Forty nodes on one machine do not stall, and a hub's work grows with the number of nodes, so it takes the same 40 machines.
 One run of each core at `718aee42` answers it, with the processes' logs, each machine's load, and a profile of a node and of a hub.
 
+**Both cores stall alike.** With seed 8124 and 40 s, the old had a median of 0.38 s and at most 18.8, in 81 cores, and the new 0.36 and 40.5, in 81. All verdicts were right. There were four causes:
+
+- `bench plan` kept no room for the log, though `place` does. A hub and its share of the network take 1.6 cores, and each had a machine with up to twelve nodes, which then had under a fifth of its time to spare.
+- A site with no busy node got hubs with the quick compiler and a small heap, though a hub routes for every site. That site was 23 s behind.
+- A ledger that had waited 200 ms probed both other replicas five times a second, each time on a new connection if the last had not answered. The handshakes took the one thread that carries all its requests, so it waited longer. This is inferred: the drivers whose acknowledgements took a second are those whose subscribers then stopped.
+- A subscriber waited longer and longer for an answer to begin, but never more than 750 ms for its body. One got almost nothing for 50 s.
+
 ## The third question
 
 Both cores stalled alike, on hubs that had full machines and on clients that probed too much. **With those mended, does it keep up, and does a process stay under 450 MiB?** One run on the same machines answers it.
+
+**Not quite.** At `6a2a39f6`, on the old core with seed 8125, the median was 0.19 s, and 5.3% of the verdicts were late, by up to 7.6 s. The four changes were not run apart, and the drivers had another collector and a lower priority too.
+One machine was full: 5% of its time was idle, its host took 13%, and its acknowledgements took up to 6.3 s, against 0.8 s on all others. Every node waits for its settlement node.
+
+An ordinary process keeps about 60 MiB alive, so its heap now starts at 256 MiB and not 800. The median process held 446 MiB under load, and 519 at its peak, which is in its warm-up. It had held 975.
+On one machine, with 24 nodes and 120,000 events a second, three runs each in turn with `647c8a0b`, the peak went from 1,046 to 1,049 MiB down to 503 to 506 at `f0a35f07`. The cores were the same: 4.41 to 5.06, and 4.47 to 4.61.
+
+## Why fifty cores are out of reach
+
+With almost no events the cluster takes 66 of its 80 cores. A quiet node takes 0.13: 0.048 in storage, 0.042 in its monitor, 0.027 in links, and the rest in HTTP. That is the price of ten batches, twenty copies and a hundred packets a second,
+at 40,000 context switches a second on each machine, and its profile is flat. Fifty cores would need that halved. These were weighed from the prototypes' figures, and not built:
+
+| change | would give | why not |
+| --- | --- | --- |
+| plain copying for journals, with leaders chosen by the control log | about 15 cores | truncation and fencing would be a new protocol of our own |
+| sending the third replica only every third batch | about 5 cores | an acknowledged event would be on two disks for 300 ms |
+| 50 ms between the log's entries | under 2 cores here, where a hub's time goes on records and not on entries | it takes 9 ms from a margin that is already too small |
+| zstd on copies | a total share of 107% on Meridian, or 104% by column, against 120%; far more on other workloads | it adds about 0.8 cores, and a process would not start where zstd cannot load |
+
+## The fourth question
+
+The benchmark's drivers, which also judge every verdict, take up to a core of each machine. **With them on eight machines of their own, does each core keep five epochs on 200 cores?
+And is anything lost if a machine is cut off, then a site, and then every machine loses its power?** One machine cannot drop the unsynced writes of 424 processes at this load.
