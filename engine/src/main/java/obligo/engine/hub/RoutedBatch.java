@@ -70,7 +70,13 @@ final class RoutedBatch {
     return legs.prefetch()
         + told.through()
         + dueEpochs.after(Epochs.FOREVER)
-        + (reply.isCancelled() ? 1 : 0);
+        + (reply.hasCredit() ? 1 : 0)
+        + (findings == null ? 0 : findings.prefetch());
+  }
+
+  /** The same for adding a match to a row. */
+  long prefetch(int row) {
+    return satisfied[row / Long.SIZE];
   }
 
   boolean isUrgent() {
