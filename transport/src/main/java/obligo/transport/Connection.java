@@ -33,6 +33,10 @@ final class Connection {
 
   private final Transport transport;
   private final int peer;
+
+  /** Its place among its transport's connections. */
+  private final int place;
+
   private final List<byte[]> logMessages = new ArrayList<>();
   private ReliableStream stream = new ReliableStream();
   private long fencingToken;
@@ -64,7 +68,8 @@ final class Connection {
   /** How many segments had been written with the last such message, or 0. */
   private long receiptFor;
 
-  Connection(Transport transport, int peer) {
+  Connection(Transport transport, int peer, int place) {
+    this.place = place;
     this.transport = transport;
     this.peer = peer;
   }
@@ -97,7 +102,7 @@ final class Connection {
 
   void sendBy(long timeMs) {
     sendAtMs = Math.min(sendAtMs, timeMs);
-    transport.wakeBy(timeMs);
+    transport.wakeBy(place, timeMs);
   }
 
   void requestReceipt(long nowMs) {
@@ -129,7 +134,7 @@ final class Connection {
       // That is old news, unless a restore has undone the known lease. Then probes go unanswered
       // until they have told the new monitor which token it must get above.
       probeAtMs = Math.min(probeAtMs, nowMs + GREETING_MS);
-      transport.wakeBy(probeAtMs);
+      transport.wakeBy(place, probeAtMs);
     }
   }
 
@@ -137,7 +142,7 @@ final class Connection {
   void abandon(long nowMs) {
     restart(fencingToken == 0 ? 0 : generation + 1, true, nowMs);
     probeAtMs = nowMs;
-    transport.wakeBy(nowMs);
+    transport.wakeBy(place, nowMs);
   }
 
   /** A message could not be read. Later ones are coded against it, so the stream is of no use. */
@@ -146,7 +151,7 @@ final class Connection {
     spoiledForMs = recurs ? Math.min(2 * spoiledForMs, LONGEST_SPOILED_MS) : FIRST_SPOILED_MS;
     spoiledMs = nowMs;
     renewAtMs = nowMs + spoiledForMs;
-    transport.wakeBy(renewAtMs);
+    transport.wakeBy(place, renewAtMs);
   }
 
   /** Begins a spoiled stream again, if its pause is over. */
@@ -182,6 +187,7 @@ final class Connection {
     if (advanced || !stream.awaitsAcknowledgement()) {
       probeAfterMs = FIRST_PROBE_MS;
       probeAtMs = stream.awaitsAcknowledgement() ? nowMs + probeAfterMs : NEVER;
+      transport.noteChange(place);
     }
     if (segment != null) {
       stream.receive(segment);
@@ -238,6 +244,7 @@ final class Connection {
     request = Packet.Request.NOTHING;
     probeAtMs = NEVER;
     probeAfterMs = FIRST_PROBE_MS;
+    transport.noteChange(place);
     if (losesState) {
       transport.restarted(peer);
     }

@@ -1,5 +1,6 @@
 package obligo.transport;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -63,6 +64,10 @@ public final class Transport {
 
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
+
+  /** When each connection is due. Most are not, and have left the processor's cache. */
+  private long[] dueByPlace = {};
+
   private long fencingToken;
   private long addressedAs;
   private long dueMs = Long.MAX_VALUE;
@@ -213,9 +218,12 @@ public final class Transport {
     if (dueMs <= horizonMs) {
       dueMs = Long.MAX_VALUE;
       for (int i = 0; i < connections.size(); i++) {
-        Connection each = connections.get(i);
-        each.flush(nowMs, horizonMs);
-        wakeBy(each.dueMs());
+        if (dueByPlace[i] <= Math.max(nowMs, horizonMs)) {
+          Connection each = connections.get(i);
+          each.flush(nowMs, horizonMs);
+          dueByPlace[i] = each.dueMs();
+        }
+        wakeBy(dueByPlace[i]);
       }
     }
     return dueMs;
@@ -260,7 +268,17 @@ public final class Transport {
     return listener;
   }
 
-  void wakeBy(long timeMs) {
+  void wakeBy(int place, long timeMs) {
+    noteChange(place);
+    wakeBy(timeMs);
+  }
+
+  /** Has the next flush ask a connection when it is due. */
+  void noteChange(int place) {
+    dueByPlace[place] = Long.MIN_VALUE;
+  }
+
+  private void wakeBy(long timeMs) {
     dueMs = Math.min(dueMs, timeMs);
   }
 
@@ -303,7 +321,9 @@ public final class Transport {
   private Connection to(int peer) {
     Connection known = byPeer[peer];
     if (known == null) {
-      known = new Connection(this, peer);
+      known = new Connection(this, peer, connections.size());
+      dueByPlace = LongArrays.grow(dueByPlace, connections.size() + 1);
+      noteChange(connections.size());
       byPeer[peer] = known;
       connections.add(known);
     }
