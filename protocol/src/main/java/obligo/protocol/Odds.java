@@ -80,6 +80,10 @@ final class Odds {
     return finer;
   }
 
+  int contexts() {
+    return contexts;
+  }
+
   /** See {@link Prefetch}. */
   long prefetch() {
     return Prefetch.lines(words)
@@ -87,15 +91,15 @@ final class Odds {
         + (beyond == null ? 0 : Prefetch.lines(beyond.words));
   }
 
-  void write(RangeEncoder out, int context, int symbol) {
-    int at = placeOf(context);
+  void write(RangeEncoder out, int context, int symbol, OddsInUse inUse) {
+    int at = placeOf(context, inUse);
     int start = startOf(at, symbol);
     out.share(start, endOf(at, symbol) - start, TOTAL_BITS);
     learn(at, symbol);
   }
 
-  int read(RangeDecoder in, int context) {
-    int at = placeOf(context);
+  int read(RangeDecoder in, int context, OddsInUse inUse) {
+    int at = placeOf(context, inUse);
     long points = in.peekShare(TOTAL_BITS) * EACH_LANE | SIGNS;
     int symbol =
         Long.bitCount((points - (words[at] & ~LANE)) & SIGNS & ~LANE)
@@ -108,9 +112,10 @@ final class Odds {
     return symbol;
   }
 
-  private int placeOf(int context) {
+  private int placeOf(int context, OddsInUse inUse) {
     if (words.length == 0) {
       beginEven();
+      inUse.add(this, words);
     }
     return context * WORDS;
   }
