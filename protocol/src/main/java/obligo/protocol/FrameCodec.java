@@ -49,7 +49,6 @@ public final class FrameCodec {
   private final AnswersCodec answers;
   private final KeyCodec keys;
   private final LastingCodec lasting;
-  private final OddsInUse inUse = new OddsInUse();
 
   /** By the kind of the frame before. */
   private final Odds kinds = new Odds(Odds.SYMBOLS);
@@ -119,8 +118,6 @@ public final class FrameCodec {
     if (!hasFrames) {
       hasFrames = true;
       out = new MessageWriter();
-      out.inUse = inUse;
-      inUse.prefetch();
     }
     if (!hasBegun) {
       hasBegun = true;
@@ -244,8 +241,6 @@ public final class FrameCodec {
   }
 
   void read(MessageReader in, Consumer<Frame> frames) {
-    in.inUse = inUse;
-    inUse.prefetch();
     if (!hasBegun) {
       hasBegun = true;
       Format.MONITOR_FRAMES.readHeader(in.bytes);

@@ -21,9 +21,6 @@ final class MessageReader {
   /** See {@link MessageWriter#longTexts}. */
   final List<String> longTexts = new ArrayList<>();
 
-  /** Those of its session, if it has one. */
-  OddsInUse inUse = new OddsInUse();
-
   private final RangeDecoder coder;
 
   private final long[] keys;
@@ -114,7 +111,7 @@ final class MessageReader {
   }
 
   int nibble(Odds odds, int context) {
-    return odds.read(coder, context, inUse);
+    return odds.read(coder, context);
   }
 
   int octet(Odds odds, int context) {

@@ -40,9 +40,6 @@ final class MessageWriter {
   /** The long texts that it has, by their numbers. Many rows may have one, which is spelt once. */
   final Map<String, Integer> longTexts = new HashMap<>();
 
-  /** Those of its session, if it has one. */
-  OddsInUse inUse = new OddsInUse();
-
   private final RangeEncoder coder = new RangeEncoder();
 
   /** Returns the flag, for the writer to branch on as the reader will. */
@@ -129,7 +126,7 @@ final class MessageWriter {
 
   /** From 0 to 15. */
   void nibble(Odds odds, int context, int value) {
-    odds.write(coder, context, value, inUse);
+    odds.write(coder, context, value);
   }
 
   /** From 0 to 255. */

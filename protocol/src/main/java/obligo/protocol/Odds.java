@@ -80,10 +80,6 @@ final class Odds {
     return finer;
   }
 
-  int contexts() {
-    return contexts;
-  }
-
   /** See {@link Prefetch}. */
   long prefetch() {
     return Prefetch.lines(words)
@@ -91,15 +87,15 @@ final class Odds {
         + (beyond == null ? 0 : Prefetch.lines(beyond.words));
   }
 
-  void write(RangeEncoder out, int context, int symbol, OddsInUse inUse) {
-    int at = placeOf(context, inUse);
+  void write(RangeEncoder out, int context, int symbol) {
+    int at = placeOf(context);
     int start = startOf(at, symbol);
     out.share(start, endOf(at, symbol) - start, TOTAL_BITS);
     learn(at, symbol);
   }
 
-  int read(RangeDecoder in, int context, OddsInUse inUse) {
-    int at = placeOf(context, inUse);
+  int read(RangeDecoder in, int context) {
+    int at = placeOf(context);
     long points = in.peekShare(TOTAL_BITS) * EACH_LANE | SIGNS;
     int symbol =
         Long.bitCount((points - (words[at] & ~LANE)) & SIGNS & ~LANE)
@@ -112,10 +108,9 @@ final class Odds {
     return symbol;
   }
 
-  private int placeOf(int context, OddsInUse inUse) {
+  private int placeOf(int context) {
     if (words.length == 0) {
       beginEven();
-      inUse.add(this, words);
     }
     return context * WORDS;
   }

@@ -35,11 +35,6 @@ final class Findings {
     words[size++ * WIDTH + 2] = value;
   }
 
-  /** See {@link obligo.model.Prefetch}. */
-  long prefetch() {
-    return words[0] + words[Math.max(0, size * WIDTH - 1)];
-  }
-
   void reportOnLast(Values report) {
     if (reports == null || reports.length < size) {
       reports = Arrays.copyOf(reports == null ? new Values[0] : reports, words.length / WIDTH);

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
-import obligo.model.Prefetch;
 import obligo.protocol.Obligations;
 import obligo.protocol.Peers;
 import org.jspecify.annotations.Nullable;
@@ -139,15 +138,6 @@ final class Forwarding {
   private void merge(RoutedBatch batch, MergedBatch[] byNode) {
     Reader reader = requireNonNull(batch.readers[kind]);
     Obligations rows = batch.rows();
-    long sum = 0;
-    for (int at = reader.firstOrder; at != NONE; at = (int) orders[at + 3]) {
-      int row = (int) (orders[at] >>> Integer.SIZE);
-      sum +=
-          rows.keyHigh(row)
-              + rows.questionOf(row).need().ordinal()
-              + rows.arguments(row).words().length;
-    }
-    Prefetch.keep(sum);
     for (int at = reader.firstOrder; at != NONE; at = (int) orders[at + 3]) {
       int node = (int) orders[at];
       int row = (int) (orders[at] >>> Integer.SIZE);

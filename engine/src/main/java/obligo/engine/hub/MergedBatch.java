@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import obligo.model.Epochs;
-import obligo.model.Prefetch;
 import obligo.planner.Values;
 import obligo.protocol.Answers;
 import obligo.protocol.Coverage;
@@ -120,10 +119,8 @@ final class MergedBatch implements NodeListener {
 
   private void distribute(Matches matches) {
     agenda.charge(1L + matches.size());
+
     for (int match = 0; match < matches.size(); match++) {
-      if (match % Prefetch.BUNCH == 0) {
-        prefetchReaders(matches, match, Math.min(matches.size(), match + Prefetch.BUNCH));
-      }
       boolean isLast = matches.isDeclined(match) || merged.needsAny(matches.obligation(match));
       if (isLast) {
         satisfied.set(matches.obligation(match));
@@ -136,19 +133,6 @@ final class MergedBatch implements NodeListener {
         }
       }
     }
-  }
-
-  private void prefetchReaders(Matches matches, int from, int end) {
-    long sum = 0;
-    for (int match = from; match < end; match++) {
-      sum += uses[matches.obligation(match) * WIDTH] + merged.keyHigh(matches.obligation(match));
-    }
-    for (int match = from; match < end; match++) {
-      int use = matches.obligation(match) * WIDTH;
-      RoutedBatch reader = readers[uses[use]];
-      sum += reader == null ? 0 : reader.prefetch(uses[use + ROW]);
-    }
-    Prefetch.keep(sum);
   }
 
   private int find(Obligations rows, int row, long from, long to) {

@@ -70,13 +70,7 @@ final class RoutedBatch {
     return legs.prefetch()
         + told.through()
         + dueEpochs.after(Epochs.FOREVER)
-        + (reply.hasCredit() ? 1 : 0)
-        + (findings == null ? 0 : findings.prefetch());
-  }
-
-  /** The same for adding a match to a row. */
-  long prefetch(int row) {
-    return satisfied[row / Long.SIZE];
+        + (reply.isCancelled() ? 1 : 0);
   }
 
   boolean isUrgent() {
