@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import obligo.engine.Core;
+import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
@@ -38,6 +40,14 @@ class HostileInputTest {
   @Test
   void longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner() {
     assertAttacksFail(Attack.LONG_DEADLINE, Attack.LONG_DEADLINE_AT_HOME);
+  }
+
+  @Test
+  @KnownBug("hot keys")
+  void aHotKeyAtHomeOrAtAGroupDelaysNoCanaryOnTheNewCore() {
+    for (Attack attack : List.of(Attack.HOT_KEY_AT_HOME, Attack.HOT_KEY_AT_A_GROUP)) {
+      assertThat(new HostileRun(attack.ordinal()).on(Core.NEW).run().violations()).isEmpty();
+    }
   }
 
   @Test
