@@ -137,6 +137,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Running the tests side by side](testing-side-by-side.md)
 - [An independent review of the code](outside-review.md)
 - [The manual](the-manual.md)
+- [Checking sums, sources and growth from outside](checking-sums-sources-and-growth.md)
 
 ## Runs and results
 
