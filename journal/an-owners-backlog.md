@@ -28,7 +28,7 @@ We first hastened the store whenever the log was short. That stopped `Postponeme
 
 ## Turns and large epochs
 
-- Turns made `DrainingTest`'s oldest instances wait just as their answers came: 123 epochs behind. Each turn also cost over a million units of work. A lasting rule now takes none while epochs are declared. The price is that an instance that finds no room may wait 300 epochs for the store, where its first turn could come after 8 s.
+- Turns made `DrainingTest`'s oldest instances wait just as their answers came: 123 epochs behind. Each turn also cost over a million units of work. A lasting rule now takes none while epochs are declared, if the store is under a minute away. The price is that an instance that finds no room may wait 300 epochs for the store, where its first turn could come after 8 s.
 - A waiting instance takes 6 bytes and not 12 (`HeldRun`), and the 72 bytes for each rule and epoch are now counted.
 - An epoch of 6 million instances had 1,486 of one rule's 20,000 verdicts after 5 s, since each roomful waited for a round. Instances that have waited are now sent at once. So are those that waited for a version of the rules, which was all that `ChangeAsLedgersBeginTest` needed.
 
@@ -48,7 +48,7 @@ The simulator's instances are too small to get a horizon. So we once gave one to
 ## What is left
 
 - **Large epoch.** Only a whole epoch goes to the store, and the pending set needs 4 bytes for each instance until then. To shelve a part of one would change what the log stores. `SlicedEpochTest` shows it on both cores.
-- **H89.** An aggregate is not folded within its window, an instance with steps is not folded at all, and nothing is folded past a silent node. The horizon then widens until it has everything. `SlicedInstancesTest` shows the first.
+- **H89.** An aggregate is not folded within its window, an instance with steps is not folded at all, and nothing is folded past a silent node. The first two get no horizon, and that of the last widens until it has everything. `SlicedInstancesTest` shows the first.
 - **H81.** A process that has not heard of an added state cannot count its keys. `InstanceHeapTest` shows it.
 - Owners that come back with different cursors, and run out of credit in turn, each make the replay of states begin again. That costs time only, and has no test.
 - **H1.** Recovery is not paced by what hubs can take. `HubRecoveryTest.onBusyCores…` fails on both cores.

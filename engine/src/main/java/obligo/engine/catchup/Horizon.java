@@ -1,6 +1,8 @@
 package obligo.engine.catchup;
 
+import obligo.logic.Formula;
 import obligo.model.Epochs;
+import obligo.planner.RulePlan;
 
 /**
  * How far an instance asks whose matches do not fit in the heap. It reads its windows a span of
@@ -21,6 +23,17 @@ final class Horizon {
   Horizon(long firstEpoch, long nowMs) {
     from = firstEpoch;
     movedAtMs = nowMs;
+  }
+
+  /** Steps are not folded in the heap, and an aggregate is folded only with its whole window. */
+  static boolean suits(RulePlan rule) {
+    return rule.steps().isEmpty() && !hasALongAggregate(rule.formula());
+  }
+
+  private static boolean hasALongAggregate(Formula formula) {
+    return formula instanceof Formula.Holds(_, var spans)
+        ? spans.stream().anyMatch(each -> each.to() - each.from() >= FIRST_SPAN)
+        : formula.operands().stream().anyMatch(Horizon::hasALongAggregate);
   }
 
   long lastEpoch() {

@@ -148,7 +148,7 @@ final class Paths {
     }
   }
 
-  /** Has the instances with many matches read them a few at a time. Steps cannot be folded here. */
+  /** Has the instances with many matches read them a few at a time. */
   private void breakUp(InstanceHolder oversized) {
     if (oversized instanceof Job job && job.hasHorizon()) {
       job.narrow();
@@ -158,8 +158,7 @@ final class Paths {
     var dense = new BitSet();
     oversized.forEachOpen(
         (rule, matches) ->
-            dense.set(
-                rule, matches >= AskedBatch.MOST_COUNTED && plan.rule(rule).steps().isEmpty()));
+            dense.set(rule, matches >= AskedBatch.MOST_COUNTED && Horizon.suits(plan.rule(rule))));
     if (!dense.isEmpty()) {
       List<OpenInstance> all = new ArrayList<>();
       oversized.evict(all::add);
@@ -203,7 +202,7 @@ final class Paths {
           .filter(
               rule ->
                   declaredAtMs <= sinceMs
-                      || !durable.willTake(plans.version(holder.version()).rule(rule)))
+                      || !durable.takesSoon(plans.version(holder.version()).rule(rule)))
           .anyMatch(
               rule -> held.isStuckSince(new SlowLanes.Rule(holder.version(), rule), sinceMs))) {
         holder.evict(this::hold);

@@ -50,6 +50,8 @@ public final class DurablePath implements Handover {
   private static final int MOST_OPEN_IN_A_BACKLOG = 1 << 16;
 
   private static final int LATE_EPOCHS = 4;
+  private static final int SOON_MS = 60_000;
+
   private static final long NO_CUT = -1;
 
   private record Saved(long before, InstanceId end, long handOverAtMs) {}
@@ -143,8 +145,8 @@ public final class DurablePath implements Handover {
   }
 
   @Override
-  public boolean willTake(RulePlan rule) {
-    return LastingRules.isLasting(rule, context.durability().ageEpochs());
+  public boolean takesSoon(RulePlan rule) {
+    return ageMs <= SOON_MS && LastingRules.isLasting(rule, context.durability().ageEpochs());
   }
 
   @Override

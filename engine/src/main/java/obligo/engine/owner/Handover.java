@@ -15,8 +15,8 @@ public interface Handover {
   /** Adds some of its instances that wait for a node to answer through this epoch. */
   void countWaits(long epoch, Waits waits);
 
-  /** Whether it takes a rule's instances once they are old, as long as epochs are declared. */
-  boolean willTake(RulePlan rule);
+  /** Whether it takes a rule's instances within a minute, as long as epochs are declared. */
+  boolean takesSoon(RulePlan rule);
 
   /** Notes whether later epochs may have to wait, here or for the log, until it takes some. */
   void noteShortage(boolean isShort);

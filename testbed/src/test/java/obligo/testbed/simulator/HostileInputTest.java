@@ -51,6 +51,7 @@ class HostileInputTest {
   }
 
   @Test
+  @OldCoreOnly("lifting the limits of the old core's Budget")
   void withNoLimitOnAnEpochOrOnOpenInstancesItFillsTheHeap() {
     Budget usual = HostileRun.BUDGET;
     var roomy =
