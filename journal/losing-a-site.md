@@ -66,3 +66,13 @@ The contract counts from the seal. The check now does, and the same record holds
 
 `lose-site` could count as that acceptance. But the successor's only record that it has used it up is on its own disks, so a second loss of those would then pass as a gap with nobody's word.
 Nor can the stand-in go on until then, since the successor needs the lease to learn what it has lost. `LostSiteTest.whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted` is expected to fail.
+
+**With the logged gap, and leases that wait for the control log,** two scenarios ran twice each on the new core, on four cores of a busy machine.
+
+| scenario, seed | first run | second run, alone |
+| --- | --- | --- |
+| `site-lost`, 344764 | failed `recovers`, `on-time-again`, `undecided-in-time` and `subscribers-keep-up`. No verdict was wrong | held. The others were on time after 1.5 s |
+| `site-cut-spanning`, 554660 | never became healthy | held. The others were on time after 1.8 s, and all 7.4 s after the return |
+
+By mistake the two first runs overlapped on the same cores, from about the moment of the loss. That does not explain why `site-lost` had taken 120 s to start, against 22, with leaders that came and went every few seconds.
+Other work on those cores is likely, but was not seen. One node logged nothing in that time, and the wait for the control log may have added to that.
