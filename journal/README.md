@@ -151,7 +151,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Running for hours](running-for-hours.md)
 - [Against a Flink job](against-flink.md)
 - [What the fixes since 79f4c43 cost](what-the-fixes-cost.md)
-- [The new core at full size, on separate machines](the-new-core-at-full-size.md)
+- [Full size, on separate machines](the-new-core-at-full-size.md)
 - [Earlier runs of the fault check](earlier-fault-runs.md)
 - [Runs of the fault check before the last check](fault-runs-before-the-last-check.md)
 - [The last check](the-last-check.md)

@@ -1,5 +1,7 @@
 # H1: late obligations multiplied at a hub
 
+**Still open.** After a restart of everything, verdicts of new epochs wait while the open instances are asked about again. On cores that are full that takes long: 76 s for 27 processes on four cores with 1.7 million open instances. The new core [fails the fault check](../fault-runs-before-the-last-check.md) by such a backlog too. A way round: more cores.
+
 Found by the review of `79f4c43`.
 
 **How it showed.** After a restart of everything, each hub's leader ran out of heap, and then its successor. After the log had been away for 60 s, hubs

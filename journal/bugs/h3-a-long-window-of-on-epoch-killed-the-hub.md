@@ -1,5 +1,7 @@
 # H3: a rule of `on epoch` with a long window killed the log's leader
 
+**Still open.** A rule of `on epoch` gets no verdicts if the epochs that [wait for a far later one](../mechanisms/default-core.md#a-window-that-does-not-fit) do not fit in its hub's heap. At 3 GiB that takes a dense window of months, or of ten days with hundreds of such parts. `status` names it. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, or give the log a larger heap.
+
 Found by the review of `79f4c43`.
 
 **How it showed.** Under `on epoch expect eventually[0,36000] hold(amount > 1000)`, the hub's heap grew with the square of the time, and its successors died too.

@@ -1,5 +1,7 @@
 # H53: a small hub died of the counts that larger nodes sent it
 
+**Still open.** A hub has no share for the encoded messages of its nodes, which only their heaps bound. One whose heap is much smaller than theirs may run out of it when many send the counts of many open instances at once. No crash has been seen since it gives back the decoded counts. A way round: give the log a heap like the nodes'.
+
 Found by a tester of the fix for [H51](h51-counts-waited-for-their-round.md), on real processes.
 
 **How it showed.** Nodes had 1,200 MiB, and 30,000 instances of a long `count` were open. Three members sent 400 epochs in 2 s. With no fault, hubs of 96 MiB ran out of heap in 2 runs of 2, and hubs of 112 MiB in 2 of 5.

@@ -1,5 +1,7 @@
 # H56: scattered open instances of `on epoch` fill the log
 
+**Still open.** Open instances of `on epoch` take room in the log for each [run of epochs](../mechanisms/verdict-records.md#runs-of-a-hubs-epochs). A rule that leaves them open in scattered epochs fills that room in the end, at 3 GiB with half a million such epochs or more. Its hub then starts no instances of any rule of `on epoch` until some are decided. `status` names the rule. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, give it a deadline, or give the log a larger heap.
+
 Found while writing the fix for [H55](h55-one-rule-of-on-epoch-stopped-its-hub.md), and shown in virtual time.
 
 **Open.** `status` names the rule, and abandoning it frees the hub.

@@ -1,5 +1,7 @@
 # H6, and the second half of U11: backpressure refused the epochs that would free the room
 
+**Still open.** A full node still takes all that a hub has accepted for it, if more slowly, which can overfill a small heap after a pause. A burst at a peer that is half full can be seconds late, since it waits for credit. A way round: a larger heap.
+
 Found by the review of `79f4c43`.
 
 **How it showed.** A ledger that paused for 10 s got 429 for ever, though the hub was full of obligations that only its epochs could end. So did a settler that

@@ -1,5 +1,7 @@
 # H63: every version keeps its rules for ever
 
+**Still open.** Every process keeps the rules of every version, and the plan or the triggers of each version that has open instances. A change of the texts or uuids that rules name keeps a table of them all, at about 1 MiB for 20,000. No limit covers [that](../../docs/limits.md#rules), and no change is refused for it. Among 5,000 rules, a thousand changes of a large group take about 1 GiB. A way round: make several changes in one `apply`, and give the processes a larger heap.
+
 Found while writing the fix for [H62](h62-every-version-kept-its-plan.md), on real processes.
 
 **How it showed.** With Meridian's 5,000 rules, the live heap of each process still grows with every change, by [these amounts](../../docs/limits.md#rules). At that rate a heap of 400 MiB lasts for fewer than 400 changes of a large group. No run has gone that far.

@@ -1,5 +1,7 @@
 # H66: one day-long hold in each epoch filled the log
 
+**Still open.** The log keeps every open instance in its heap, except the [lasting ones](../mechanisms/durable-path.md#which-instances) of the new core. If all 50 nodes of a partition with 3 GiB leave one other open in every epoch, it is full after about 14 hours, and no rule of theirs gets new verdicts until some are decided. A way round: give the log more heap or more partitions.
+
 ## The problem
 
 Five nodes each opened one hold of a day in every epoch, with a tenth of a default partition's heap. After two hours the log had no room, and no rule got verdicts.

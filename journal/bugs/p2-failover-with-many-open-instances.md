@@ -1,5 +1,7 @@
 # P2: a failover with many open instances stalls other rules
 
+**Still open.** If a node's open instances do not fit in the process that takes over from its leader, they take turns in it, so their own verdicts can be minutes late, and ingest counts the node as full. Those that end within a minute hold up its other rules until then. A way round: bring the first process back, or give the others a larger heap.
+
 Found by the review of `79f4c43`.
 
 **How it showed.** Node `a` had a million open holds at node `s`. When either's process was killed, a quick rule between the same two got no verdicts for 6 to 15 s or more.

@@ -1,5 +1,7 @@
 # P6: one dead replica and the restart of a second halt their group
 
+**Still open.** With one replica of a group dead, restarting a second halts the group. `status` and the 503 say who is missing. A way round: [start, replace or give up on](../mechanisms/storage.md#the-gate) the dead one.
+
 Found by the review of `79f4c43`.
 
 **Open, by choice: safety comes before availability.**

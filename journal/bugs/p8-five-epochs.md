@@ -1,5 +1,7 @@
 # P8: verdicts miss five epochs on real processes
 
+**Still open.** Verdicts miss five epochs for want of processor time: in the first 15 seconds of a cold start with under a core for each process, while catching up on busy cores, for some seconds when a stand-in hands its lead back, when a monitor [compiles an old version again](../../docs/limits.md#rules), when a rule looks back over more events than `history_events` or [further than the past of states that fits](h27-a-node-had-no-room-for-its-states-past.md), and whenever a node's one monitor thread is full, at about 100,000 events a second on irregular workloads. They are also late, by a few epochs, at a node whose ledger leaps ahead just as the rules change. A way round: wait for `/healthz` before sending.
+
 Found by the review of `79f4c43`.
 
 **Partly fixed.** A process no longer says that it serves before its monitors are ready. A lead is no longer handed back in the first seconds of load, or while its monitor catches up. What is left is want of processor time.

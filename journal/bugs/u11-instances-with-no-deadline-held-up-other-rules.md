@@ -1,5 +1,9 @@
 # U11: instances with no deadline held up their node's other rules
 
+**Still open.** If the obligations of instances with no deadline fill a peer, all the rules of their node are late by some seconds, until those instances take turns. A way round: give the peer more heap, or the rule a deadline.
+
+**Still open.** A ledger can open so many instances with no deadline that even their few bytes each use up their room: at its node, if it goes on sending though it is refused, or in the log, which refuses no ledger. That node's later instances with no deadline, of any rule, then wait in the journal and get no verdict until earlier ones are decided. They are taken up in order, so one epoch with too many of them open holds up all later ones, even if there is room. If their events are lost with a local journal, they get none at all. Its rules with a deadline go on, and `status` says so. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule that keeps so many open.
+
 Found in the simulator.
 
 **How it showed.** A rule with no deadline filled a node's room for instances. Its ledger insisted and was let in, and those events were saved and never judged, by any rule.

@@ -1,5 +1,7 @@
 # U2: five full-size runs ended with verdicts owed
 
+**Still open.** Five full-size runs at `9527d58` ended with verdicts still owed. Their likely causes are fixed, and six overloaded runs of 12 nodes ended complete. So did one full-size run of the new core. No test shows it.
+
 Found by the review of `79f4c43`.
 
 **Settled as far as one machine can.** Those runs, at `9527d58`, were stopped while nodes were still catching up. The two after a pause fit H8, `orders` fits H19, and the run of `ads` that was two verdicts short fits W3.

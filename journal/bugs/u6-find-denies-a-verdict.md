@@ -1,5 +1,7 @@
 # U6: `find` said "no verdict" of an instance that had one
 
+**Still open.** `find` says `unknown` of an open instance once the log has dropped old verdicts. It says so of a met one too, if its epoch's verdicts are spread over gigabytes of the log, as deadlines of days can cause. A way round: `explain` the instance. See also [An index of the verdict log](../an-index-of-the-log.md#what-remains).
+
 Found by the review of `79f4c43`.
 
 **How it showed.** It was read in the code. The console called such an instance open.

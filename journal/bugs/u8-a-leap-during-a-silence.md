@@ -1,5 +1,7 @@
 # U8: a leap while all other ledgers are silent delays changes of rules
 
+**Still open.** If one ledger's clock leaps while all others are silent, and epochs do not count from 1970, a change of rules can wait for up to 28 hours. A way round: begin with `--first-epoch now`, or lower `max_lead_epochs`.
+
 Found by the review of `79f4c43`.
 
 **Fixed where epochs count from 1970, and open elsewhere.** There an epoch is a time, so a history is never ahead of the clock and a leap is. An owner that no second ledger agrees with now goes no further than the time of day

@@ -1,5 +1,7 @@
 # U9: the storage layer's buffers had no share of the heap (partly fixed)
 
+**Still open.** [Some buffers](../mechanisms/limits-and-heap.md#where-that-is-not-true-yet) of the storage layer do not shrink with the heap: 20 MiB for each journal, and 4 MiB of proposals, with their copies, for each partition. No crash has been seen. A way round: a heap of 1,200 MiB or more.
+
 Found by the review of `79f4c43`.
 
 **How it showed.** With tiny entries, each replica of a journal held 30 to 45 MiB whatever the heap. A leader also kept up to 4 MiB of commands for its monitor, counted as they are stored. Decoded, small events take over twenty times that.

@@ -1,5 +1,7 @@
 # W52: a lost site lost and reversed verdicts
 
+**Still open.** A cluster that the first release placed loses verdicts with a site until `./obligo move --spread-log` has spread its log. With four or more partitions in one site, that can need a fourth or fifth site. A way round: give it a machine in another site. See also [Moving replicas](../moving-replicas.md#still-open).
+
 ## The problem
 
 `place` kept a partition's three replicas in one site, so that no commit waited for another. Once that site's machines were replaced, three empty disks passed each other's gate, and the

@@ -1,5 +1,7 @@
 # A start for each rule (W53)
 
+**Still open.** If the earlier release has logged a version that starts far ahead, for a long look-back, no later change can start before it. `apply` says so, and refuses to abandon a rule meanwhile. A way round: wait, or start another cluster.
+
 **Problem.** A version had one start, late enough for its longest look-back, and no version could start before the last. A look-back of 90 days, even if it was removed at once, put off every
 later change by 90 days. A rule that was then mended with `--abandon` logged all its new instances as `undecided`.
 

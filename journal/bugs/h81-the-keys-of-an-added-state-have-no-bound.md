@@ -1,0 +1,5 @@
+# H81: the keys of an added state have no bound
+
+**Still open.** Under the new core, the keys that a ledger sets while its node has no lease from the log can fill the heap, if that process has yet to learn of an added state. A way round: bring the log back.
+
+[An owner's backlog in the new core](../an-owners-backlog.md#what-is-left) has the background.

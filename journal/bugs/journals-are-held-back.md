@@ -1,0 +1,5 @@
+# Journals are held back
+
+**Still open.** A long look-back keeps its whole length in the journals of all nodes, also of those that it does not read. Under the new core with `journal: local`, they all keep every epoch since the oldest open instance too. A disk that fills refuses events. A way round: size the disks for it; replicate the journals.
+
+[Making every rule durable](../every-rule-durable.md#not-built) has the background.
