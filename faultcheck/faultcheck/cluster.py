@@ -233,6 +233,16 @@ class Cluster:
             self._deployment.reload()
         self.start(*names)
 
+    def move(self, name):
+        """Starts it on a new and empty host. Its old one runs on, so that must be a machine of its own."""
+        self.wipe(name)
+        site = self._deployment.processes[name]["site"]
+        address = self._network.add_host(site)
+        machine = f"m{address.rpartition('.')[2]}-new,{site},{address}"
+        self.command("move", name, "--to", machine, "--data", self._deployment.file.parent).check_returncode()
+        self._deployment.reload()
+        self.start(name)
+
     def unmount(self):
         for data in map(self._deployment.data, self._deployment.processes):
             if data.is_mount():

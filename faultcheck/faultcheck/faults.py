@@ -525,6 +525,25 @@ class Nemesis:
             self._ask_positions(own, [victim, laggard], CUT_S)
         cluster.resume(victim, keeper)
 
+    def move(self, kind):
+        """A leader is moved. Its successor is killed as it catches up, and the old machine, which is told nothing, runs on."""
+        cluster, victim = self._cluster, self._group(kind)[0]
+        with self._fault(f"a {kind} leader is moved", self._everyone), cluster.on_own_machine(victim) as (own, _):
+            self._driver.await_health()
+            time.sleep(CALM_S)
+            cluster.move(victim)
+            self._ask_positions(own, [victim], self._random.uniform(3, 7))
+            self._strike([victim], "killed", 0)
+            self._ask_positions(own, [victim], CUT_S)
+
+    def change_certificates(self, kind, step):
+        """A step of a rotation, or with none, the revocation of a leader's. That leader is then killed, so that new links are made."""
+        victim = self._group(kind)[0]
+        self._cluster.command("certs", self._deployment.file, f"--rotate={step}" if step else f"--revoke={victim}").check_returncode()
+        self._deployment.trust_again()
+        self._leave_alone(self._spell_s)
+        self.kill(kind)
+
     def replace_running(self, kind, how):
         """A node's only machine is replaced while its ledger still reaches it.
 
@@ -691,6 +710,9 @@ SCENARIOS = {
     "relapse": [fault for how in ("empty", "old", "corrupted") for fault in each(N.relapse, KINDS[1:], how=how)],
     "replace": each(N.replace),
     "return": each(N.replaced_machine_returns, KINDS[1:]),
+    "move": each(N.move, KINDS[1:]),
+    "rotate": [partial(N.change_certificates, kind=kind, step=step) for kind, step in (
+        ("settlement", None), ("region", "begin"), ("log", "issue"), ("settlement", "finish"))],
     "replace-running": [partial(N.replace_running, kind=kind, how=how) for kind, how in (
         ("region", "cut off"), ("settlement", "paused"), ("region", "still heard"))],
     "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
@@ -700,5 +722,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "depose", "takeover"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "move", "depose", "takeover"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout", "replace-running"], "local")}

@@ -88,7 +88,7 @@ SITES = {
 }
 MONEY = "--core new --nodes 5 --rate 100 --money 40 --lean"
 POSTED = "--sources http --nodes 5 --rate 400 --lean"
-# The wider language, sources, and changes of nodes.
+# The wider language, sources, and changes of nodes, machines and certificates.
 FEATURES = {
     "crash-money": f"--scenario crash {MONEY} --change-rules",
     "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
@@ -96,6 +96,8 @@ FEATURES = {
     "storm-posts": f"--scenario storm {POSTED} --seconds 100",
     "disk-posts": f"--scenario disk {POSTED} --calm 7",
     "growth": "--scenario growth --core new --nodes 4 --rate 200 --lean",
+    "move": "--scenario move --nodes 5 --rate 400",
+    "rotate": "--scenario rotate --nodes 5 --rate 400 --lean --calm 7",
     "kafka": "--scenario kafka --nodes 4 --rate 300 --lean",
 }
 SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
