@@ -28,6 +28,12 @@ Kafka's producers and consumer are Kafka's own Java client, in one small process
 | the same | 359 late verdicts in the first 32 s | the check's. It called the cluster healthy before the connectors had started. With both changes, that seed held |
 | `crash --money`, seed 525651 | 3,591 triggers differed | the check's. An absent field is shown as `null`. The same record then held |
 | `growth`, seed 626474 | 38 verdicts had no trigger | a documented limit: the event named a node that the verdict's version lacks. **The check was narrowed** to excuse just that case, and its reviewer called that weaker. The same record then held |
+| the chore `describe`, at d829b3eb | six examples of `/openapi.yaml` were refused | the check's. Their routes are newer than the chore, and need a source, a sink, a site or a body that it lacks. **For those six it now checks only the refusal** |
+
+These held at their first run: `quick --sources http` (299397) at 0005363e; and at d829b3eb `storm-money` (615019), `disk-posts` (567514), `move` (554364), `rotate` (903937),
+and on the new core `storm-posts` (625200) and `crash-posts` (648723).
+
+To see that the checks of sources can fail, the nodes were given a lateness of 300 ms while the writers kept to 1 s. Eight checks caught that, among them `no-seal-is-a-guess`, `never-guessed` and `verdicts-are-right`.
 
 ## The five late runs
 

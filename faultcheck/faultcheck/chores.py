@@ -154,6 +154,11 @@ def certificates(folder):
     expect(status and "insecure" in shop.log("a").read_text().splitlines()[-1], "plain HTTP beyond loopback was not refused as such")
 
 
+# These name a source, a sink or a site that the shop lacks, or have no body. So only their refusals are checked.
+REFUSED_EXAMPLES = {"/v1/nodes/a/events": 404, "/v1/nodes/b/skip": 404, "/v1/nodes/b/topic": 404, "/v1/sinks/verdicts": 404,
+                    "/v1/sites/west/lost": 400, "/v1/deployment": 400}
+
+
 def describe(folder):
     """O13: every route's example gets an answer that fits the description, and promtool accepts the metrics."""
     import jsonschema
@@ -164,7 +169,9 @@ def describe(folder):
         for name in shop.processes:
             for path, body, operation in examples(api):
                 answer = shop.call(name, path, body)
-                described = operation["responses"].get(str(answer.status))
+                refusal = REFUSED_EXAMPLES.get(path.partition("?")[0])
+                expect(refusal in (None, answer.status), f"{path} at {name}: {answer}")
+                described = operation["responses"].get("4XX" if refusal else str(answer.status))
                 expect(described, f"{path} at {name}: {answer}")
                 described = api["components"]["responses"][described["$ref"].rpartition("/")[2]] if "$ref" in described else described
                 expect(answer.content_type in described["content"], f"{path} at {name}: {answer}")
