@@ -156,7 +156,7 @@ final class EventHistory implements Answerer {
     private final Map<Values, Values> largeReports = new HashMap<>();
 
     private int row;
-    private boolean endsAWindow;
+    private boolean isSilenceDue;
     private long work;
 
     Search(Obligations batch, long answeredThrough, long through, Reply reply) {
@@ -173,7 +173,7 @@ final class EventHistory implements Answerer {
         long to = Math.min(batch.to(row), through);
         if (from <= to) {
           Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
-          endsAWindow |= batch.to(row) <= through;
+          isSilenceDue |= !batch.isDueAtEnd(row) || batch.to(row) <= through;
           searchedFrom.merge(batch.question(row), from, Math::min);
           int cost =
               table.find(
@@ -197,7 +197,7 @@ final class EventHistory implements Answerer {
         return false;
       }
       List<Gap> gaps = gaps();
-      if (matches.size() > 0 || !gaps.isEmpty() || endsAWindow) {
+      if (matches.size() > 0 || !gaps.isEmpty() || isSilenceDue) {
         boolean isLast = through == batch.lastEpoch();
         reply.send(new Answers(matches, gaps, isLast ? Coverage.EVERYTHING : Coverage.of(through)));
       }

@@ -775,6 +775,30 @@ class DurablePathTest {
         .containsExactly(new MonitorStatus.Wait(1, 39, Map.of("r", 100L)));
   }
 
+  /** No window ends, and the settler ends no further epoch that would bring its silence along. */
+  @Test
+  void theSilenceOfFiledEpochsIsTold() {
+    VirtualCluster cluster =
+        start(
+            "rule r on h: hold at a expect always[0,9000] eventually[0,5] capture(id == h.id) at b",
+            0);
+    int holds = 15;
+    int end = 1_200;
+    for (int epoch = 0; epoch < end; epoch++) {
+      save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, LongStream.of(-1))));
+      save(cluster, 2, Batch.sealed(epoch, List.of()));
+    }
+    cluster.runFor(1_000);
+
+    for (int epoch = 0; epoch < holds; epoch++) {
+      save(cluster, 0, Batch.sealed(epoch, events(HOLD, LongStream.of(epoch))));
+      cluster.runFor(1_000);
+    }
+    cluster.runFor(60_000);
+
+    assertThat(log.values()).hasSize(holds).allMatch(it -> it.verdict() == Verdict.BROKEN);
+  }
+
   /** The refund comes before the capture that calls for it, at a node that was never asked. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
