@@ -163,6 +163,11 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     return judged >= epoch;
   }
 
+  /** The epoch through which every node has answered it. */
+  final long settled() {
+    return settled;
+  }
+
   /** Whether it keeps facts for the sake of a node that is seconds late. */
   final boolean isHeldUp() {
     return settled < judged - LATE_EPOCHS;

@@ -3,8 +3,10 @@ package obligo.engine.global;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -31,6 +33,10 @@ final class RuleQueue {
   /** Those whose turn it is, in the order in which they had waited. */
   private final List<GlobalRule> served = new ArrayList<>();
 
+  /** The epoch of the oldest instance that each of them had when the turn began. */
+  private final Map<GlobalRule, Long> oldestOfTurn = new HashMap<>();
+
+  private long epochsRead;
   private long turnBeganMs;
   private long epochOfTurn;
 
@@ -49,6 +55,7 @@ final class RuleQueue {
   /** Call this after the rules have been judged, with the last epoch that has instances. */
   void review(Collection<GlobalRule> rules, long roomBytes, long epoch, long nowMs) {
     long bytes = rules.stream().mapToLong(GlobalRule::bytes).sum();
+    extendTurnWhileReading(nowMs);
     boolean isTurnOver = isTurnOver(nowMs);
     if (bytes <= roomBytes && !isTurnOver) {
       return;
@@ -86,6 +93,22 @@ final class RuleQueue {
     }
   }
 
+  /**
+   * A turn does not count while a rule gets on with reading the past for its oldest instance. Cut
+   * short, it would begin again in each turn, and never give a verdict.
+   */
+  private void extendTurnWhileReading(long nowMs) {
+    long read = 0;
+    for (var each : oldestOfTurn.entrySet()) {
+      boolean isDecided = each.getKey().oldest().epoch() > each.getValue();
+      read += isDecided ? epochOfTurn : Math.min(each.getKey().settled(), epochOfTurn);
+    }
+    if (read > epochsRead) {
+      epochsRead = read;
+      turnBeganMs = nowMs;
+    }
+  }
+
   /** The lowest keeps its place longest. */
   private int rank(GlobalRule rule) {
     return served.contains(rule) ? served.indexOf(rule) : served.size();
@@ -95,12 +118,15 @@ final class RuleQueue {
     turnBeganMs = nowMs;
     epochOfTurn = epoch;
     served.clear();
+    oldestOfTurn.clear();
+    epochsRead = 0;
     long left = freeBytes;
     while (!waiting.isEmpty()
         && (served.isEmpty() || waiting.firstEntry().getValue().bytes() <= left)) {
       var next = waiting.pollFirstEntry();
       left -= next.getValue().bytes();
       served.add(next.getKey());
+      oldestOfTurn.put(next.getKey(), next.getKey().oldest().epoch());
       next.getKey().wake();
     }
   }

@@ -1,10 +1,13 @@
 package obligo.engine.global;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.formats.ByteWriter;
@@ -31,6 +34,7 @@ class GlobalOwnerTest {
   private static final class Hub implements Peers {
     final List<Obligations> asked = new ArrayList<>();
     final List<Listener> listeners = new ArrayList<>();
+    final IdentityHashMap<Listener, Obligations> batches = new IdentityHashMap<>();
     final PendingInstances pending;
     final GlobalOwner owner;
 
@@ -48,6 +52,7 @@ class GlobalOwnerTest {
     @Override
     public Inquiry ask(int participant, Obligations batch, Listener listener) {
       asked.add(batch);
+      batches.put(listener, batch);
       listeners.add(listener);
       return () -> listeners.remove(listener);
     }
@@ -99,5 +104,34 @@ class GlobalOwnerTest {
     assertThat(hub.owner.waits(99).all().getFirst().instances())
         .isEqualTo(Map.of("soon", 54L, "quiet", 50L));
     assertThat(hub.owner.save(new ByteWriter(), 300)).isEqualTo(46);
+  }
+
+  /** Whatever is asked anew is answered from its start, an epoch a second. */
+  @Test
+  void rulesThatTakeTurnsGetThroughAWindowThatTakesLongerToReadThanATurn() {
+    Hub hub =
+        new Hub(
+            """
+            event tock()
+            rule ticks on epoch expect count[0,80](tick at a) <= 1000
+            rule tocks on epoch expect count[0,80](tock at a) <= 1000
+            """);
+    IdentityHashMap<Peers.Listener, Long> next = new IdentityHashMap<>();
+
+    for (long nowMs = 0; nowMs < 600_000; nowMs += 1_000) {
+      hub.owner.progress(/* roomBytes= */ 500, nowMs);
+      for (Peers.Listener listener : List.copyOf(hub.listeners)) {
+        Obligations batch = requireNonNull(hub.batches.get(listener));
+        long epoch = next.getOrDefault(listener, batch.firstEpoch());
+        if (epoch < 100) {
+          next.put(listener, epoch + 1);
+          var matches = new Matches();
+          IntStream.range(0, batch.size()).forEach(row -> matches.add(row, 0, epoch, 1));
+          listener.answered(new Answers(matches, List.of(), Coverage.of(epoch)));
+        }
+      }
+    }
+
+    assertThat(hub.pending.openInstances()).isEqualTo(2 * 80);
   }
 }
