@@ -22,6 +22,11 @@ A batch that reads more than 65,536 rows goes back to the scan, which answers wi
 
 In one run on four cores, the long rule was on time again 51 s after the last of the 6 million events was acknowledged, and stayed so through both failovers. Each process had 292 MiB on its disk in place of 173.
 
+## Silence that was never told
+
+A search of filed epochs answered only if it found something or ended a window. The settler took the batch from there, and owed nothing until its next epoch. A look-back is filed with a lag, which hid this, but a backlog is filed up to the present.
+So an instance that silence within a window decides waited until that node ended another epoch. A model's review found it with seed 770240 of `language_harsh`. The search now answers whenever a settler would.
+
 ## What remains
 
 A batch is served only as far as all its rows are. So a backlog whose batches also ask about a state over a long window is still scanned for each batch.

@@ -43,6 +43,13 @@ Whoever has both the token and a recording of the transfer has that machine's ke
 On three machines with TLS and a folder each, one was drained to a fourth under load, and `invite` was killed after the transfer and run again. Then a second machine was killed. In one run on each core, all of about 15,000 verdicts were right and there once.
 The first trial found two faults. Clients already called the port, and `join` took their TLS for a length and waited 15 s for the rest. And the drained machine, which gets no new file, started its processes again for ever.
 
+## A move that was undone
+
+A model's review moved a machine's processes to a mistyped address, moved them back, and then drained a second machine. The check of the other copies went by name, so the old processes passed for their successors, which had the same ports.
+Two replicas of each group then began empty. Ledgers waited 14 s, until the keys were copied. All 131,471 verdicts were right, but whatever only those two had held would have been lost.
+`invite` made the same mistake with any machine that was running already: it reported success, and stopped processes whose successors had no files.
+A process's report now has its generation, and both commands compare it.
+
 ## Still open
 
 - The first release seated partitions on a ring of processes where machines were few. A ring whose length is no multiple of three needs four sites, and one of five needs five. That takes four partitions or more in a site, or 175 nodes by default. `move` says so, and `MovesTest` has the case.
