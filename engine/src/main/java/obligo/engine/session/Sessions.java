@@ -95,6 +95,7 @@ public final class Sessions implements Peers {
   /** A backlog comes in bursts, which are less than this apart. */
   private static final int BACKLOG_MS = 3_000;
 
+  private static final int FEW_HUBS = 4;
   private static final long NO_NEWS = Long.MAX_VALUE;
 
   private record HandedBack(OutgoingBatch batch, long dueMs) {}
@@ -247,7 +248,17 @@ public final class Sessions implements Peers {
       return node;
     }
     int ofKey = layout.hub(KeyDigest.partition(keyHigh, layout.partitions()));
-    return with(ofKey).channel.guessesKeys() ? ofKey : layout.hubOf(node);
+    return with(ofKey).channel.guessesKeys() ? ofKey : hubNear(node);
+  }
+
+  /**
+   * The node's hub or its neighbour, which is mostly of the same site. Each owner uses only one of
+   * such a pair, and so is answered by half of the hubs, while each node is asked by two.
+   */
+  private int hubNear(int node) {
+    int partition = (layout.partitionOf(node) & -2) | (layout.partitionOf(self) & 1);
+    boolean savesPackets = layout.partitions() > FEW_HUBS && partition < layout.partitions();
+    return savesPackets ? layout.hub(partition) : layout.hubOf(node);
   }
 
   @Override

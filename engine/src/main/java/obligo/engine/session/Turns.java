@@ -77,8 +77,9 @@ final class Turns {
       due.clear();
     }
     // Hubs have yet to open their feeds, which takes a further round, so epoch 0 does not wait.
-boolean isFirst = reached == 0 && epoch == 1;
-if (epoch > reached) { reached = epoch;
+    boolean isFirst = reached == 0 && epoch == 1;
+    if (epoch > reached) {
+      reached = epoch;
       turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;
     }
     if (epoch / 2 > turn || isFirst) {
