@@ -35,7 +35,7 @@ final class Flow {
   private static final int LATE_EPOCHS = 600;
 
   /** So many obligations in a short time are no thin flow, and do not wait for a sample. */
-  private static final int FLOOD_ROWS = 256;
+  private static final int FLOOD_ROWS = 64;
 
   private final Agenda agenda;
   private final Peers peers;
