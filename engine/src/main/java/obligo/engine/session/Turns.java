@@ -76,13 +76,11 @@ final class Turns {
       due.stream().forEach(nodes);
       due.clear();
     }
-    // Hubs have yet to open their feeds, which takes a further round, so epoch 0 does not wait.
-    boolean isFirst = reached == 0 && epoch == 1;
     if (epoch > reached) {
       reached = epoch;
       turnByMs = epoch % 2 == 0 ? NEVER : nowMs + LONGEST_WAIT_MS;
     }
-    if (epoch / 2 > turn || isFirst) {
+    if (epoch / 2 > turn) {
       turn = epoch / 2;
       Arrays.setAll(dueMs, each -> dueMs[each] == NEVER ? NEVER : nowMs);
     }
