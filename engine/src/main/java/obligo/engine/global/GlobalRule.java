@@ -120,6 +120,10 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
     whenWoken = action;
   }
 
+  final boolean isAbandoned() {
+    return isAbandoned;
+  }
+
   final boolean hasNews() {
     return hasNews;
   }

@@ -16,10 +16,15 @@ import java.util.SequencedMap;
  * node holds up give way first.
  */
 final class RuleQueue {
-  private static final long TURN_MS = 5_000;
+  private static final long TURN_MS = 500;
 
-  /** A rule that has not caught up by then gives way all the same, since a node may be silent. */
-  private static final long LONGEST_TURN_MS = 60_000;
+  /** A rule that gets no further for so long gives way, since a node may be silent. */
+  private static final long PATIENCE_MS = 2_000;
+
+  /**
+   * That doubles, up to so often, with each turn in which the rule's oldest instance stays open.
+   */
+  private static final int MOST_DOUBLINGS = 5;
 
   /** How a rule stood when it gave way. */
   private record Standing(long bytes, boolean isHeldUp) {
@@ -36,25 +41,29 @@ final class RuleQueue {
   /** The epoch of the oldest instance that each of them had when the turn began. */
   private final Map<GlobalRule, Long> oldestOfTurn = new HashMap<>();
 
+  private final Map<GlobalRule, Integer> fruitlessTurns = new HashMap<>();
+  private long patienceMs;
   private long epochsRead;
   private long turnBeganMs;
   private long epochOfTurn;
 
+  /** An abandoned rule needs no facts, and so does not wait. */
   boolean has(GlobalRule rule) {
-    return waiting.containsKey(rule);
+    return waiting.containsKey(rule) && !rule.isAbandoned();
   }
 
   boolean isTurnOver(long nowMs) {
     long lastedMs = nowMs - turnBeganMs;
     return !waiting.isEmpty()
         && lastedMs >= TURN_MS
-        && (lastedMs >= LONGEST_TURN_MS
+        && (lastedMs >= patienceMs
             || served.stream().allMatch(rule -> rule.isOver() || rule.hasJudged(epochOfTurn)));
   }
 
   /** Call this after the rules have been judged, with the last epoch that has instances. */
   void review(Collection<GlobalRule> rules, long roomBytes, long epoch, long nowMs) {
     long bytes = rules.stream().mapToLong(GlobalRule::bytes).sum();
+    waiting.keySet().removeIf(GlobalRule::isAbandoned);
     extendTurnWhileReading(nowMs);
     boolean isTurnOver = isTurnOver(nowMs);
     if (bytes <= roomBytes && !isTurnOver) {
@@ -95,7 +104,8 @@ final class RuleQueue {
 
   /**
    * A turn does not count while a rule gets on with reading the past for its oldest instance. Cut
-   * short, it would begin again in each turn, and never give a verdict.
+   * short, it would begin again in each turn, and never give a verdict. It may then go on for as
+   * long again.
    */
   private void extendTurnWhileReading(long nowMs) {
     long read = 0;
@@ -105,6 +115,7 @@ final class RuleQueue {
     }
     if (read > epochsRead) {
       epochsRead = read;
+      patienceMs += nowMs - turnBeganMs;
       turnBeganMs = nowMs;
     }
   }
@@ -118,7 +129,14 @@ final class RuleQueue {
     turnBeganMs = nowMs;
     epochOfTurn = epoch;
     served.clear();
+    oldestOfTurn.forEach(
+        (rule, oldest) -> {
+          int turns = Math.min(fruitlessTurns.getOrDefault(rule, 0) + 1, MOST_DOUBLINGS);
+          fruitlessTurns.put(rule, rule.oldest().epoch() > oldest ? 0 : turns);
+        });
+    fruitlessTurns.keySet().removeIf(GlobalRule::isOver);
     oldestOfTurn.clear();
+    patienceMs = PATIENCE_MS;
     epochsRead = 0;
     long left = freeBytes;
     while (!waiting.isEmpty()
@@ -127,6 +145,8 @@ final class RuleQueue {
       left -= next.getValue().bytes();
       served.add(next.getKey());
       oldestOfTurn.put(next.getKey(), next.getKey().oldest().epoch());
+      patienceMs =
+          Math.max(patienceMs, PATIENCE_MS << fruitlessTurns.getOrDefault(next.getKey(), 0));
       next.getKey().wake();
     }
   }
