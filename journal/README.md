@@ -2,7 +2,7 @@
 
 Each entry records one decision, run or bug: what the problem was, what was tried, and why one way was chosen. An entry describes the program as it was then. The [manual](../README.md#the-manual) describes the present.
 
-Entries about bugs are in [bugs/](bugs), named by their ids. The README's [known issues](../README.md#known-issues) link to those that are still open.
+Entries about bugs are in [bugs/](bugs). The README's [known issues](../README.md#known-issues) link to those that are still open.
 
 In these entries, the *old core* is the [default core](../docs/cores.md). The *contract* is what Obligo [promises](../docs/promises.md) its clients. A *prototype* is a small program that was written to try a design, and was not kept.
 
@@ -155,6 +155,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Earlier runs of the fault check](earlier-fault-runs.md)
 - [Runs of the fault check before the last check](fault-runs-before-the-last-check.md)
 - [The last check](the-last-check.md)
+- [Where the new core's time goes at full size](the-new-cores-time-at-full-size.md)
 
 ## How each mechanism works
 
