@@ -1,6 +1,6 @@
 # P56: a few verdicts of the new core were late among healthy nodes
 
-**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy, by up to 1.5 epochs: at a settler whose room for batches is full, in the first epoch of a large cluster, and with journals and the log spread over sites on few cores.
+**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy, by up to 1.5 epochs: at a settler whose room for batches is full, in the first epoch of a large cluster, and with journals and the log spread over sites on few cores. No test shows it.
 
 No verdict was wrong in any of these runs.
 
