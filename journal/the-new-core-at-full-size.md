@@ -71,3 +71,29 @@ at 40,000 context switches a second on each machine, and its profile is flat. Fi
 
 The benchmark's drivers, which also judge every verdict, take up to a core of each machine. **With them on eight machines of their own, does each core keep five epochs on 200 cores?
 And is anything lost if a machine is cut off, then a site, and then every machine loses its power?** One machine cannot drop the unsynced writes of 424 processes at this load.
+
+**Nearly, on both cores, and nothing is lost.** There was one run of each kind, at `46ca2631`. The reports are in [results/46ca2631](results/46ca2631). A driver on a machine of its own measures no outages and no clocks, so the delays may be off by some tens of milliseconds.
+
+| 60 s after a warm-up of 24, seed 8126 | old core | new core | aim |
+| --- | --- | --- | --- |
+| verdicts, all right | 384,824,471 | the same | |
+| delay: median, 99th and 99.9th percentile, most, ms | 205, 483, 710, 1,664 | 218, 485, 964, 2,609 | at most 500 |
+| late | 0.82% | 0.86% | none |
+| cores | 78.4 | 78.7 | 50 |
+| bytes an event | 4.99 | 4.92 | 3.6 |
+| messages | 4.05% | 4.53% | under 4% |
+| total share | 121% | 121% | under 100% |
+| median process under load, and at its peak, MiB | 445, 517 | 447, 521 | under 450 |
+
+The hosts took up to 1.5 of a machine's five cores. The bytes are a fifth more than in the simulator, and than at `9527d58` on machines of eight cores. We did not find why; on one machine they equal those of `647c8a0b`.
+
+The run with faults was on the old core, for 174 s with seed 8127. Its ledgers kept nothing that was acknowledged, so they could not hide a loss. **All 853,070,235 verdicts came once, and were right.**
+
+| second | fault | what followed |
+| --- | --- | --- |
+| 0 | none | the slowest verdicts took up to 4.6 s, which is worse than above |
+| 52 | the busiest node's machine is cut off | the median stayed at 0.2 s. Some verdicts took up to 49 s |
+| 72 to 87 | its site is cut off instead | the median was about 0.3 s. Some verdicts were still owed 37 s after its return, and came up to 147 s late |
+| 124 | every machine loses its power, and starts again | acknowledgements took up to 58 s. The median was 39 s, and fell to 6 by the end. Some verdicts took 110 s |
+
+`orders`, `ads` and a random workload were not run. At `9527d58` each took over 130 cores, and neither core has since shown on real processes that it needs so much less as to fit these machines.

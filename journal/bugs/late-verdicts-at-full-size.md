@@ -1,5 +1,6 @@
-# Late verdicts at full size
+# Some verdicts are late at full size
 
-**Still open.** In the only run of 400 real nodes since `9527d58`, which was on the new core, every verdict was right, but over half were late, by up to 26 s. The cause is not known, and may lie outside the core. No test shows it.
+**Still open.** With 400 nodes on 200 virtual cores, about one verdict in 120 misses five epochs, on either core, by up to 2 s. After a site returns, a few take far more than 30 s to catch up.
+Give the machines more cores, and keep other work off them. No test shows it, since one machine cannot hold such a cluster.
 
-[Full size, on separate machines](../the-new-core-at-full-size.md) has the background.
+[The runs](../the-new-core-at-full-size.md) have the figures, and the causes of the much longer stalls that were mended.

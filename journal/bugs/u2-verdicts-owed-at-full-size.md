@@ -1,11 +1,11 @@
 # U2: five full-size runs ended with verdicts owed
 
-**Still open.** Five full-size runs at `9527d58` ended with verdicts still owed. Their likely causes are fixed, and six overloaded runs of 12 nodes ended complete. So did one full-size run of the new core. No test shows it.
+**Still open.** Five full-size runs at `9527d58` ended with verdicts still owed. Their likely causes are fixed, and six overloaded runs of 12 nodes ended complete. So did [seven full-size runs of Meridian](../the-new-core-at-full-size.md), one of them through a power cut, but the workloads that showed it have not been run again. No test shows it.
 
 Found by the review of `79f4c43`.
 
 **Settled as far as one machine can.** Those runs, at `9527d58`, were stopped while nodes were still catching up. The two after a pause fit H8, `orders` fits H19, and the run of `ads` that was two verdicts short fits W3.
-All three are fixed, but nothing proves that they were the causes, and no run has been made at full size since. No test shows it, because it has never been reproduced on one machine.
+All three are fixed, but nothing proves that they were the causes. No test shows it, because it has never been reproduced on one machine.
 
 **What was run.** Each irregular workload ran once at `5383b3e`, with a fresh seed: 12 nodes, 300 rules, and 30,000 events a second for 450 epochs. That was 15 real processes with replicated journals and heaps of 512 MiB,
 on four cores, which is more than they can carry. The busiest node's leader was paused for 10 s, and then a hub's. After about 38 s every process was killed and started again, and the ledgers sent the rest.
