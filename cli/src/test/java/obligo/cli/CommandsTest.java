@@ -105,6 +105,27 @@ class CommandsTest {
   }
 
   @Test
+  void aBacktestSaysThatItHasNoTrace() throws IOException {
+    write("event a() rule r on e: a at n expect next a at n");
+
+    assertThat(run("backtest", folder))
+        .isEqualTo(
+            new Outcome(0, "", "there are no events; put each node's in trace/NODE.jsonl\n"));
+  }
+
+  @Test
+  void aBacktestOfLogLinesAsksForTheirSource() throws IOException {
+    write("event a() rule r on e: a at n expect next a at n");
+    Path file = Files.createDirectories(folder.resolve("trace")).resolve("n.jsonl");
+
+    Files.writeString(file, "{\"ts\": \"2030-01-31T14:00:00Z\", \"type\": \"a\"}");
+    assertThat(run("backtest", folder).err()).contains("no field \"ts\"", "sources.json");
+
+    Files.writeString(file, "{\"node\": \"n\", \"epoch\": \"soon\"}");
+    assertThat(run("backtest", folder).err()).contains("epoch").doesNotContain("sources.json");
+  }
+
+  @Test
   void fmtChangesAFileOnlyWithoutCheck() throws IOException {
     write("event  a ( )");
     assertThat(run("fmt", "--check", folder).status()).isEqualTo(1);

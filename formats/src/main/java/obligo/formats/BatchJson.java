@@ -24,6 +24,9 @@ import tools.jackson.core.exc.JacksonIOException;
 
 /** Batches as JSON, one to a line. An instance may be shared by threads. */
 public final class BatchJson {
+  /** How the complaint about an object that may be no batch at all begins. */
+  public static final String UNKNOWN_FIELD = "a batch has no field ";
+
   private final Vocabulary vocabulary;
   private final EventJson events;
 
@@ -194,7 +197,7 @@ public final class BatchJson {
           case "restate" -> draft.restate = readBool();
           case "close" -> draft.close = readBool();
           // Were it ignored, a misspelt "end" would seal an epoch for good.
-          default -> throw new BadInput("a batch has no field " + Json.quote(name));
+          default -> throw new BadInput(UNKNOWN_FIELD + Json.quote(name));
         }
       }
       return draft.finish();

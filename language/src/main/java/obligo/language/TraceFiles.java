@@ -66,7 +66,11 @@ public final class TraceFiles implements AutoCloseable {
       }
       return next.map(NodeBatch::batch);
     } catch (BadInput e) {
-      throw new BadInput(file + ": " + e.getMessage(), e);
+      String complaint = file + ": " + e.getMessage();
+      if (complaint.contains(BatchJson.UNKNOWN_FIELD)) {
+        complaint += ". To backtest plain log lines, describe them in sources.json";
+      }
+      throw new BadInput(complaint, e);
     }
   }
 

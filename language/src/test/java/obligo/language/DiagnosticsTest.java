@@ -65,6 +65,7 @@ class DiagnosticsTest {
           always[0,^150ms] a at r0                  | not a whole number of epochs of 100ms
           always[0,^9223372036854775807d] a at r0   | too long
           always[0,^1.5s] a at r0                   | in whole numbers
+          always[0,1^min] a at r0                   | ms, s, m, h or d
           always^[1m,1s] a at r0                    | write [1s,1m]
           h.amount > ^5s                            | write a number
           h.amount ^-1 > 0                          | put a space after the -

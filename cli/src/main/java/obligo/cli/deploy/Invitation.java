@@ -79,7 +79,8 @@ record Invitation(String key, String host, int port) {
           send("receipt", new byte[0], socket);
         } catch (IOException e) {
           if (said.add(e.toString())) {
-            System.err.println("ignoring a call: " + e.getMessage());
+            System.err.println(
+                "still waiting, after a call that brought no files: " + e.getMessage());
           }
         }
       }

@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "skip",
     description = {
-      "Pass over the record at which a partition of Kafka has halted. ./obligo status names it.",
+      "Let a source that is waiting or has halted go on.",
+      "With --partition and --offset, pass over the record of Kafka that status names.",
       "With only --as gap, stop waiting for idle partitions or writers, and end the epochs up to now as gaps."
     },
     footer = {

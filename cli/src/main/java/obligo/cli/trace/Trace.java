@@ -84,6 +84,9 @@ public final class Trace implements AutoCloseable {
 
   /** What the sources' files held, and how late, once they have been read. */
   public String report() {
+    if (entries().isEmpty()) {
+      return "there are no events; put each node's in trace/NODE.jsonl\n";
+    }
     return Stream.concat(
             byNode.values().stream().distinct().map(SourceTrace::report),
             sources.nodes().stream()
@@ -95,9 +98,13 @@ public final class Trace implements AutoCloseable {
         .collect(Collectors.joining());
   }
 
+  private List<Path> entries() {
+    return FolderListing.entries(FolderListing.entry(folder.path(), "trace"));
+  }
+
   private Map<Source, List<RecordFile>> survey(Vocabulary vocabulary) {
     Map<Source, List<RecordFile>> files = new LinkedHashMap<>();
-    for (Path entry : FolderListing.entries(FolderListing.entry(folder.path(), "trace"))) {
+    for (Path entry : entries()) {
       Source source = sourceOf(entry).orElse(null);
       if (source == null) {
         continue;

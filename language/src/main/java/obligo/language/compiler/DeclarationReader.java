@@ -189,7 +189,8 @@ public final class DeclarationReader extends OblParser {
       case ForEachContext _ -> "write: for each shard in 0..9, or: for each code in [\"a\", \"b\"]";
       case LabelContext _ -> "write: label severity = \"page\"";
       case TriggerContext _ -> "write: on start, on epoch, or: on h: hold at regions";
-      case WindowContext _ -> "write a window as [0,30] or [0,90s], in whole numbers";
+      case WindowContext _ ->
+          "write a window as [0,30] or [0,90s], in whole numbers of epochs, ms, s, m, h or d";
       case TestsContext _ -> "write tests as (id == h.id, currency in [\"EUR\", \"USD\"])";
       case AtomContext _ -> "write an atom as capture(id == h.id) at h.settle";
       case AggregateContext _ ->
