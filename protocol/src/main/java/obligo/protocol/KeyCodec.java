@@ -132,6 +132,7 @@ final class KeyCodec {
       case OPENING, OUTRIGHT -> spell(out, false);
       default -> {}
     }
+    out.serialKeys += form == SERIAL ? 1 : 0;
     if (form == OPENING) {
       serials.add(series, low, true);
     } else if (form == RECENT || form == SPELT || form == OUTRIGHT) {

@@ -78,7 +78,7 @@ final class KeyExchange {
     return unsent.size() > 0;
   }
 
-  /** Whether the hub is being left to guess keys. */
+  /** Whether the hub is being left to guess most keys. */
   boolean isGuessing() {
     return isGuessing;
   }
@@ -93,8 +93,9 @@ final class KeyExchange {
   void enclose(MessageWriter message) {
     int count = message.keys.size() / 2;
     boolean isSpelt = count > 0 && count * (1 - wantedPart) <= mostSpelt;
-    if (count > 0) {
+    if (count + message.serialKeys > 0) {
       isGuessing = count > mostSpelt ? !isSpelt : isGuessing && wantedPart > LEAST_WANTED;
+      isGuessing &= count > message.serialKeys;
       wantedPart *= FADING;
     }
     ByteWriter out = begin(isSpelt ? SPELT : FRAMES);

@@ -34,6 +34,9 @@ final class MessageWriter {
   /** The keys that a {@link KeyExchange} is to carry to a hub, each as its high and its low. */
   final LongArrayList keys = new LongArrayList(0);
 
+  /** How many other keys it has as steps in a series. */
+  int serialKeys;
+
   /** Takes the witnesses of its matches. */
   final Check witnesses = new Check();
 
