@@ -16,5 +16,5 @@ What this leaves open:
 Rules whose facts do not fit together take turns, and forget their facts in between. A turn ended after a minute, or after five seconds if the foremost node had answered. A rule that needed longer to read its oldest window began again each time, and never gave a verdict.
 A model's review found it by running the simulator with a room of 600 bytes and turns of 400 ms.
 
-A turn's time now begins anew whenever the rule gets further with the past, until its oldest instance is decided or it has read up to the turn's epoch. Turns that double were not built, since a rule that waits for a silent node would hold the room ever longer.
+A turn's time now begins anew whenever the rule gets further with the past, until its oldest instance is decided or it has read up to the turn's epoch. Turns that double without limit were not built, since a rule that waits for a silent node would hold the room ever longer.
 The price is that a ledger which is slowly catching up can prolong a turn.
