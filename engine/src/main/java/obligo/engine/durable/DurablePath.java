@@ -50,6 +50,7 @@ public final class DurablePath implements Handover {
   private static final int MOST_OPEN_IN_A_BACKLOG = 1 << 16;
 
   private static final int LATE_EPOCHS = 4;
+  private static final int EPOCHS_OF_GRACE = 5;
   private static final int SOON_MS = 60_000;
 
   private static final long NO_CUT = -1;
@@ -333,8 +334,12 @@ public final class DurablePath implements Handover {
     cutAtMs = nowMs + commitEveryMs;
   }
 
+  /** While it lags, the other paths get a few more epochs for the answers that are on their way. */
   private boolean isAnswered(Saved rows) {
-    return owner.isConsistent() && sources.haveAnsweredBefore(rows.end());
+    long graceMs = handOverWithinMs * EPOCHS_OF_GRACE / MOST_EPOCHS_BEFORE_HANDOVER;
+    boolean isTooSoon =
+        nowMs < rows.handOverAtMs() - handOverWithinMs + graceMs && takesOverFromBehind();
+    return !isTooSoon && owner.isConsistent() && sources.haveAnsweredBefore(rows.end());
   }
 
   private long handOver() {
