@@ -37,6 +37,21 @@ With the first two, and the larger slabs below, `orders` went from 24.4 cores to
 `meridian` then took 0.87 of the old core's time in all, 0.91 at the busiest node and 0.82 at the busiest hub, in one pair of runs of one commit. `grid` stayed near 12 cores, where the gate allows 9.
 
 Gathering made a canary of `HostileInputTest` late: its answer was still unjudged when a store that lagged took the instance over. So news does not gather while that can happen.
+Three seeds in 200 were still late, so such a store also waits five more epochs. Then none of those 200 was, nor of 100 others.
+
+With every change in the table, at `77c8f449`, `orders` took 22.1 cores in all, 0.91 at the busiest node and 0.68 at the busiest hub. `parcels` took 18.7, 0.42 and 0.96. Without the array of due times, `ads` took 25.0, 0.75 and 1.42. **So the gate is missed.**
+
+## One real node
+
+`bench --core new --workload one-settler --nodes 12 --rules 5000 --seed 7311`, with the driver and all 15 processes on one machine of 32 cores. The settlement node has half of the events.
+The two commits took turns. These are each run's worst delays in ms, with the warm-up, from the lines of progress: our time limit stopped every run before its report.
+
+| events a second at that node | seconds seen | `6079c4a5`, before these changes | `77c8f449` |
+| --- | --- | --- | --- |
+| 600,000 | 22, but 15 in the first | 3,257; 2,927; 2,029 | 1,142; 2,778; 1,759 |
+| 350,000 | 8 to 12, of which 8 are warm-up | none seen; 419; 490 | 533; 426; 405 |
+
+**600,000 is not on time.** The runs at 350,000 are too short to show that it is. We did not find out whether the settlement node or another process gave way.
 
 ## What failed
 
