@@ -68,6 +68,8 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 ## The new core's traffic
 
 - [Bytes of the new core](bytes-of-the-new-core.md)
+- [The new core's bytes and messages at full size](bytes-at-full-size.md)
+- [What the old core's tests found in hubs and settlers](heaps-of-hubs-and-settlers.md)
 - [Rounds and codes for the new core's frames](frames-of-the-new-core.md)
 - [Flat codecs for the new core](flat-codecs-of-the-new-core.md)
 - [Short keys in the new core](short-keys-in-the-new-core.md)

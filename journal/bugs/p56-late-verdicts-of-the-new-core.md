@@ -1,6 +1,6 @@
 # P56: a few verdicts of the new core were late among healthy nodes
 
-**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy, by up to 1.5 epochs: at a settler whose room for batches is full, in the first epoch of a large cluster, and with journals and the log spread over sites on few cores. No test shows it.
+**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy: by 4 ms in the first epoch of a large cluster, and by up to three epochs with `journal: sites` on slow disks. No small test shows either.
 
 No verdict was wrong in any of these runs.
 
@@ -24,15 +24,17 @@ Our guesses had been the handover to the store, and the rule's nesting. Both wer
 
 Those times leave out saving, committing and serving, which take 70 to 120 ms.
 
+## Three more causes
+
+| where | before | cause | mend | after |
+| --- | --- | --- | --- | --- |
+| `parcels` at full size | 161 verdicts, at up to 652 ms | One office handed back 3,908 batches. Most of their rows read a state in one epoch, but a few long ones kept each whole batch in its room | Once a room is half full, a batch that is two thirds over is cut down to its open rows | at most 453 ms, and none handed back |
+| `--mode language_healthy --seed 1171` | one, at 532 ms | A younger answer decided the instance while an older one was in its hub's round, so the record took the verdict for young | Cancelling such a batch counts as news of the last turn | on time |
+| `ads` at full size | 38, at up to 547 ms, in the first second | Hubs forwarded 256 obligations of each flow to every member before they opened its feed. By estimate, that filled their links for over 100 ms | A feed's first answer does not wait for a whole round: 533 ms. It opens after 64 | 7, at up to 504 ms |
+
+To give epoch 0 a turn of its own left one verdict of `ads` at 502 ms, and cost a sixth more packets in the first second. It is taken back.
+
 ## What is left
 
-P56 stays open for these.
-
-| where | what was late | what is known |
-| --- | --- | --- |
-| `parcels` at full size | 169 verdicts, at up to 652 ms | A log of the frames shows the office that they ask handing back hundreds of batches a second, so one of its rooms is full. A batch that comes before the office has its epoch then waits 300 ms. Most rows of those batches read a state in one epoch, but a few long ones keep the whole batch in the room. Owners could ask such states in a batch of their own, or a settler could drop the rows that are over. Neither is built, and the late instances were not followed through that log |
-| `ads` at full size | 42 verdicts, at up to 533 ms; the slowest is of epoch 0 | Not traced. The slowest verdict of `647c8a0b` there takes 549 ms |
-| `simulate --core new --mode language_healthy --seed 1171` | one, at 528 ms | Not traced |
-
-The fault check's run was not repeated. A changed rule's open instances are asked again, and are now overdue, so some of its verdicts may have been of this kind.
-But its processes were also short of cores, and between sites there is little slack: in its quiet stretches the 99th percentile was 0.42 to 0.47 s.
+The seven verdicts of `ads` are late, and in a later run so was one of epoch 0 on `parcels`, at 501 ms. So is the fault check's `site-cut-spanning`: in a second run 127 verdicts were, and the median was 375 ms with no fault.
+Every wait for company counts from the journal's commit, however long that took, and the new core ignores `patience_percent`. So with `journal: sites` a commit that takes about 110 ms longer than usual makes verdicts late.

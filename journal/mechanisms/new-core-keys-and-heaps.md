@@ -20,8 +20,8 @@ Owners and hubs see only whole digests. A session (`protocol.Channel`) sends eac
 | same | anybody | the key of the row before | no |
 | serial | anybody | a step from the last key of its series, once two have come close together | no |
 | recent | anybody | how many keys ago the session gave it whole: up to 256 for a node, and 4,096 for a hub | no |
-| **prefix** | a node | the digest's first 16 bits or more, as a step from the prefix before, for a window of up to 256 epochs | by the asker |
-| **fingerprint** | a hub | 32 bits, as a step from the fingerprint before, for a key at a group or in a feed | by the hub |
+| **prefix** | a node | the digest's first 16 bits or more, as a step from the prefix before, for a window of up to 256 epochs, or a recent one with no end | by the asker |
+| **fingerprint** | a hub | 32 bits, as a step from the fingerprint before, for a key at a group, in a feed, or in a thin flow beside many of those | by the hub |
 | whole | anybody | 96 bits | no |
 
 A batch's rows go sorted by prefix or fingerprint, and series by series, so that the steps are short. So do those of an index's feed. Matches name a row by its position, which the asker turns back into its own row (`RowOrder`).
@@ -32,7 +32,7 @@ it believes none of those answers. It asks again with whole keys, from the last 
 
 **A fingerprint** is looked up among the last 262,144 keys that anybody has spelt to the hub, or fewer if those would take over 2.5% of its heap. The hub asks the sender for those that it lacks. If it has already asked
 another node for one, it waits up to 70 ms for that. The message carries 64 bits of all its keys, and is not read until the hub's guesses give the same bits. If they do not, the hub asks for all.
-A message with up to 16 such keys has them whole, which saves that round trip.
+A message has its keys whole if the hub would guess at most 16, which saves that round trip.
 
 `fingerprint_bits` of 0 sends every key whole. A small fixed number forces false matches, which is how the [simulator](simulator.md) tests this.
 
