@@ -32,7 +32,7 @@ Neither the live path nor catch-up saves anything. The log has what is open, and
 
 In the order in which we would build it:
 
-1. **The old core's tests.** [Some fail](old-tests-on-the-new-core.md) on this one.
+1. **The old core's tests.** [One fails](old-tests-on-the-new-core.md) on this one.
 2. **The gate's time, bytes and delay.** [Each still misses](the-gate.md) on some workload.
 3. **A whole bound on the heap.** Instances, batches and the keys of states have their shares. One instance's matches have none, nor has the past of states that a stored rule reads.
 4. **Fairness at hubs.** A rule that is costly at its owner or [at a settler](costly-obligations-and-hot-keys.md) is late alone. One that is costly at a hub is not named, and may delay others there.

@@ -51,7 +51,7 @@ We guessed that a saga's query made every hold urgent. Marking only the sagas' o
 
 | row | stands |
 | --- | --- |
-| faults | [29 of the old tests fail](old-tests-on-the-new-core.md), and half of the old reproductions were not run |
+| faults | [One of the old tests fails](old-tests-on-the-new-core.md), and half of the old reproductions were not run |
 | stored data; what users have | built. `up --core new` takes over a folder |
 | bytes on random seeds | 0.80 to 1.40 times, on five seeds with at most 96 nodes |
 | hot keys | [two of four cases](costly-obligations-and-hot-keys.md) passed with the wait that is taken back below. They have not been run without it |

@@ -1,6 +1,6 @@
 # H1: late obligations multiplied at a hub
 
-**Still open.** After a restart of everything, verdicts of new epochs wait while the open instances are asked about again. On cores that are full that takes long: 76 s for 27 processes on four cores with 1.7 million open instances. The new core [fails the fault check](../fault-runs-before-the-last-check.md) by such a backlog too. A way round: more cores.
+**Still open.** After a restart of everything, verdicts of new epochs wait while the open instances are asked about again. On cores that are full that takes long: 76 s for 27 processes on four cores with 1.7 million open instances. The new core [once failed the fault check](../fault-runs-before-the-last-check.md) by such a backlog too. That seed held in one run at `6f66ebc8`, with 14 processes on four cores and a longest wait of 3.1 s after the restart. A way round: more cores.
 
 Found by the review of `79f4c43`.
 
