@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
 import org.jspecify.annotations.Nullable;
 
 /** Alertmanager itself, with the configuration in ops/. */
@@ -26,11 +27,10 @@ final class RealAlertmanager implements AutoCloseable {
   private @Nullable Process process;
 
   /** Skips the test if Alertmanager is not installed. */
-  RealAlertmanager(Path folder) throws IOException {
+  RealAlertmanager(Path folder) {
     this.folder = folder;
-    try (ServerSocket free = new ServerSocket(0)) {
-      address = "127.0.0.1:" + free.getLocalPort();
-    }
+    // A port from the kernel's own range could go to an outgoing connection before it starts.
+    address = "127.0.0.1:" + PortPlan.free().next(Machine.LOCAL).http();
   }
 
   private static Path find() {
