@@ -82,6 +82,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Making every rule durable](every-rule-durable.md)
 - [The state store on real processes](the-state-store-on-real-processes.md)
 - [A backlog of lasting instances](a-backlog-of-lasting-instances.md)
+- [The figures for deadlines of days](the-figures-for-days.md)
 
 ## Storage and recovery
 

@@ -89,7 +89,7 @@ Until the first commit there is no folder, thread or native library. All stores 
 a tenth of the captures are of random old holds. Then it kills the busiest owner and the busiest settler, and lets every deadline pass. Its rules are a response in 3 s; responses, absences and velocity limits of
 1, 7 and 30 days; and duplicates in 120 days. `--write FOLDER` gives the same for `backtest`, with its `expected.jsonl`.
 
-These are from **one run**, with all 7 processes and the driver on 5 cores of a busy machine, and the stores in the page cache:
+[Later figures](../the-figures-for-days.md) replace some of these. They are from **one run**, with all 7 processes and the driver on 5 cores of a busy machine, and the stores in the page cache:
 
 ```sh
 OBLIGO_PROCESS_OPTS="-Xms512m -Xmx1g -XX:TieredStopAtLevel=4" ./obligo bench days \
@@ -120,7 +120,6 @@ On 12 nodes, with all its rules and 300,000 holds, all 1,313,068 verdicts were r
 - With `journal: local`, all journals keep every epoch that an open instance reads.
 - Instances with large groups or steps that were already old at format level 3 stay in the heap, and hold back the journals, until they are decided.
 - With both keepers of a share away, its stored instances wait. So may new ones if a second member fails before the first has caught up.
-- A closed node's last 300 epochs are never copied, so their open instances hold back the journals.
 - A long look-back holds back the journals of all nodes for its whole length. A replica that starts reads all of its journal, and a new leader replays its states from there.
 - There are no running totals. A long count or sum reads every match in its window, so a key with thousands of them makes its rule slow.
 - A long look-back at a group can be read from the journal, and so can one that is asked together with a long look-back into a state.
