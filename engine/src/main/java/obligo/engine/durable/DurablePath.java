@@ -302,7 +302,8 @@ public final class DurablePath implements Handover {
       stampOfTheCut = NO_CUT;
       tables.commit();
     }
-    return wantsCut ? cutAtMs : Long.MAX_VALUE;
+    // An overdue cut waits for the log to take some failures, and its answer brings the next step.
+    return wantsCut && cutAtMs > nowMs ? cutAtMs : Long.MAX_VALUE;
   }
 
   private void cut() {

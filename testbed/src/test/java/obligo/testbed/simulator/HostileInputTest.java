@@ -15,6 +15,7 @@ import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -107,6 +108,7 @@ class HostileInputTest {
   @ParameterizedTest
   @CsvSource({"10006, 0", "10228, 0", "10254, 4", "10300, 0"})
   @OnBothCores
+  @Timeout(120) // A monitor that spins while it waits for the log makes this hang.
   void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed, int mostSlowRuns) {
     Scenario scenario = Scenario.of(seed, Mode.STARVED);
     Trouble trouble = scenario.trouble();
