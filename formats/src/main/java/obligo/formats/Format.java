@@ -69,7 +69,7 @@ public enum Format {
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 18),
 
   /** What the new core's monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 4),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 5),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
