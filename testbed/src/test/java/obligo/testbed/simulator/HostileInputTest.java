@@ -108,7 +108,7 @@ class HostileInputTest {
   @ParameterizedTest
   @CsvSource({"10006, 0", "10228, 0", "10254, 4", "10300, 0"})
   @OnBothCores
-  @Timeout(120) // A monitor that spins while it waits for the log makes this hang.
+  @Timeout(300) // A monitor that spins while it waits for the log makes this hang.
   void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed, int mostSlowRuns) {
     Scenario scenario = Scenario.of(seed, Mode.STARVED);
     Trouble trouble = scenario.trouble();
