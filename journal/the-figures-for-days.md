@@ -37,10 +37,15 @@ It was `bench days --nodes 4 --holds 100000000 --families prompt,response,absenc
 
 | change | gain |
 | --- | --- |
-| **not kept:** the half window, in which stored instances stop at `FailureWindow.isHalfFull` | beside a million deadlines, the worst delays were 907, 687 and 699 ms, and on 16 cores 469, 481 and 409. But a test of `HostileInputTest` had not ended after nine minutes, for a cause that we did not find |
+| **not kept:** the half window, in which stored instances stop at `FailureWindow.isHalfFull` | beside a million deadlines, the worst delays were 907, 687 and 699 ms, and on 16 cores 469, 481 and 409. But a test of `HostileInputTest` had not ended after nine minutes, probably for the spin below. It was not tried again after that was mended |
 | tags coded against their neighbours | 5.8 bytes for a hold. Another 8.9 go to a long window's first 30 s on the live path, which we left |
 | a small tree for each beginning of a digest, in the heap's store | applying commits went from 12.6 to 9.2% of a profile of `backtest` |
 | events wait 200 ms to be filed, so that a look-back does not find its own trigger | with those trees, 11.9 to 4.8% |
 | a round of `backtest` lasts up to ten epochs | not timed by itself |
 
 A wrong guess was that a full window starved the short rule's own failures. They are too few to be put off.
+
+## A monitor that spun
+
+While the log had yet to take an owner's failures, its store could not commit, and the overdue commit asked for the next step at once. That took a whole core, with no wrong verdict.
+The simulator allows 200 steps a millisecond, so one test had not ended after ten minutes, and the conformance tests took 159 s where they now take 20. Counting why each step asked for another found it.

@@ -2,7 +2,24 @@
 
 The new core becomes the default only when every row of its gate holds. **It does not, so the old core stays.** [The switch](the-switch.md) is prepared.
 
-## Time and bytes at full size
+## At `ef82f780`
+
+`orders` at full size with a fresh seed, 5531, ran three times in turn with `647c8a0b` on an idle machine of 32 cores. The command is the one below. Every verdict was right and on time.
+
+| | `647c8a0b` | new core | ratio of the medians | may be |
+| --- | --- | --- | --- | --- |
+| cores in monitors | 40.0, 37.4, 34.9 | 22.6, 23.6, 22.2 | **0.61** | 0.5 |
+| at the busiest node | 1.22, 1.14, 1.02 | 0.73, 0.75, 0.70 | **0.64** | 0.5 |
+| at the busiest hub | 1.23, 1.11, 1.03 | 0.62, 0.66, 0.60 | **0.56** | 0.5 |
+| bytes an event | 15.58 | 16.08 | 1.03 | 1.1 |
+
+In single runs, [`grid` misses the time by more](the-new-cores-time-at-full-size.md), and `ads` and `parcels` narrowly. [The bytes hold](bytes-at-full-size.md) on all five named workloads, but not on small random seeds or after a pause.
+Eight verdicts of `ads` and `parcels` were late by up to 4 ms.
+
+**We did not put the old live path over the other two,** which was the plan in case of a miss. Sums, order and steps run only on the new live path, and the two paths share neither obligations nor sessions, so it would be a third core.
+It would also be slower than the new one. So both cores stay whole, and users choose.
+
+## Earlier time and bytes at full size
 
 `simulate --cores Infinity` on 400 nodes, 2,000,000 events a second, 5,000 rules and 70 epochs of seed 1, which is also what was tuned on. Each run had 16 cores of a machine that ran at most one other, and a heap of 31 GiB.
 The two commits took turns, but each ran each workload only once in a round. Every finished run had the oracle's verdicts.
@@ -45,15 +62,15 @@ So real processes do not confirm the simulator's gain on `orders`. The run of `m
 
 On `meridian-money` the median and the 99th percentile were 112 and 249 ms for all rules, 84 and 231 for two steps, and 124 and 246 for three.
 At full size in the simulator (`3acba3c6`) it is right and takes at most 400 ms, but sends 12.3 bytes an event, and **its messages are 10.5%**.
-We guessed that a saga's query made every hold urgent. Marking only the sagas' own batches changed no byte, so the cost is probably their own packets, which never wait for company.
+We guessed that a saga's query made every hold urgent. Marking only the sagas' own batches changed no byte, so the cost is probably their own packets, which never wait for company. They have since [come down to 7.7%](bytes-at-full-size.md).
 
 ## The other rows
 
 | row | stands |
 | --- | --- |
-| faults | [One of the old tests fails](old-tests-on-the-new-core.md), and half of the old reproductions were not run |
+| faults | [One of the old tests fails](old-tests-on-the-new-core.md). [The last check](the-last-check.md) says which faults and reproductions ran |
 | stored data; what users have | built. `up --core new` takes over a folder |
-| bytes on random seeds | 0.80 to 1.40 times, on five seeds with at most 96 nodes |
+| bytes on random seeds | an estimated 1.12 to 1.15 times on three of six seeds with 96 nodes |
 | hot keys | [two of four cases](costly-obligations-and-hot-keys.md) passed with the wait that is taken back below. They have not been run without it |
 | disturbances | on `ads` with 40 nodes all is on time within 4 s, but a pause has a second with 2.3 times the bytes |
 
