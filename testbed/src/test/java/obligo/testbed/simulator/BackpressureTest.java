@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.golden.OnBothCores;
 import obligo.model.Event;
@@ -63,6 +64,17 @@ class BackpressureTest {
 
     assertThat(cluster.nextEpoch(A)).isLessThan(100);
     assertThat(cluster.nextEpoch(B)).isEqualTo(500);
+  }
+
+  @Test
+  @OnBothCores
+  @KnownBug(value = "H65", core = "old")
+  void instancesWithADeadlineOfADayDoNotStopTheirLedger() {
+    SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
+
+    insist(cluster, 200, A, B);
+
+    assertThat(cluster.nextEpoch(A)).isEqualTo(200);
   }
 
   @Test
