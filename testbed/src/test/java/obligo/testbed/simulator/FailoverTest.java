@@ -119,6 +119,33 @@ class FailoverTest {
     assertThat(verdicts[1]).isEqualTo(LOADED_EPOCHS);
   }
 
+  /** The holds are asked of a group, and so through the hub. */
+  @Test
+  @OnBothCores
+  @KnownBug(value = "hub change", core = "new")
+  void openInstancesAreJudgedSoonAfterTheirHubFailsOver() {
+    VirtualCluster cluster =
+        start(RULES.replace("h.id) at s", "h.id) at all"), List.of("a", "s", "t", "u", "v"));
+    int holds = 0;
+    for (int epoch = 0; epoch < 230; epoch++) {
+      long first = holds;
+      int fresh = epoch < 200 ? 10 : 0;
+      holds += fresh;
+      if (epoch == 205) {
+        cluster.lead(new Address(cluster.plan().layout().hub(0), 1), 2);
+      }
+      cluster.save(A, Batch.sealed(epoch, SmallCluster.events(HOLD, fresh, i -> first + i)));
+      int captures = epoch == 206 ? holds / 10 : 0;
+      cluster.save(S, Batch.sealed(epoch, SmallCluster.events(CAPTURE, captures, i -> 10L * i)));
+      for (int node = T; node < 5; node++) {
+        cluster.save(node, Batch.sealed(epoch, List.of()));
+      }
+      cluster.runFor(100);
+    }
+
+    assertThat(verdicts[1]).isEqualTo(holds / 10);
+  }
+
   private void failOver(int victim) {
     VirtualCluster cluster = start(RULES, List.of("a", "s"));
     int epoch = 0;
