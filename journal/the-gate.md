@@ -87,3 +87,5 @@ The oracle now knows every form. It matches the reference's verdicts and decidab
 
 - Two binders side by side with one name shared their matches. If only one reported a text that gave a key, the monitor stopped.
 - `before` or `after` can rule out the rest of a window, but its silence was told only at its end. With no deadline that was never.
+
+At `ef82f780`, `backtest` on the new core gave the reference's 969,000 verdicts for 2,000 fresh extended cases and 200 sparse ones, and `replay` gave those of all 13 conformance folders.
