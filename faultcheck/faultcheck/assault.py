@@ -26,7 +26,7 @@ class HostileDriver(Driver):
 
     def _audience(self, suffix=""):
         return [self._subscriber(f"steady{suffix}"), self._subscriber(f"filtered{suffix}", stay_s=1, query={"only": "broken,undecided"}),
-                *(self._subscriber(f"canaries-{n}{suffix}", query={"rule": "canary,neighbour,added"}) for n in range(2))]
+                *(self._subscriber(f"canaries-{n}{suffix}", query={"rule": "canary,neighbour"}) for n in range(2))]
 
     def _probers(self):
         """After a restore, a batch that contradicts an undone one would rightly be saved."""
