@@ -3,8 +3,8 @@
 All of it ran on a build of **ef82f780**, on 8 January 2027, by a model that wrote none of the program. Each run had a fresh seed, `--crowded`, and four cores of its own.
 Six ran at a time on one disk. None was repeated, except for the attacks below. The upgrade, the chores and four reproductions in virtual time shared their cores with the judging of records.
 
-**42 of 51 runs of the fault check held, and 9 failed.** They had 11,305,856 instances.
-No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or missing. `storm` and `quick` cannot rule out a stuck verdict.
+**55 of 64 runs of the fault check held, and 9 failed.** They had 14,378,807 instances.
+No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or missing. `storm` and `quick` cannot rule out a stuck verdict. Seven failed by lateness, and two by a defect of the check.
 
 ## Runs that failed
 
@@ -34,30 +34,41 @@ The names are those of the fault check's suites. `calm-timed` is `--scenario cal
 | default | `amnesia` | 836357 | 486,282 |
 | default | `backup` | 760586 | 142,106 |
 | default | `busy-restart` | 532227 | 48,381 |
+| default | `change-after-burst` | 932780 | 109,470 |
 | default | `closing` | 561632 | 85,929 |
 | default | `crash-posts` | 181231 | 101,265 |
 | default | `cut-source` | 569916 | 16,054 |
 | default | `datagrams` | 500129 | 423,048 |
+| default | `deep-nesting` | 822306 | 37,401 |
+| default | `dense-windows` | 41889 | 65,917 |
 | default | `depose` | 803188 | 260,759 |
 | default | `disk` | 714015 | 462,754 |
+| default | `first-epoch` | 56083 | 24,496 |
 | default | `flap` | 63314 | 255,006 |
 | default | `full` | 797897 | 162,110 |
+| default | `hot-key` | 542655 | 234,893 |
 | default | `hubs` | 641989 | 339,529 |
+| default | `huge-epochs` | 717033 | 641,293 |
+| default | `huge-texts` | 475685 | 31,363 |
 | default | `jabs-random` | 486153 | 181,354 |
 | default | `kafka` | 946928 | 71,010 |
+| default | `leap` | 96186 | 256,952 |
 | default | `links` | 267824 | 241,759 |
 | default | `log-outage` | 141675 | 199,131 |
+| default | `long-deadlines` | 271513 | 789,726 |
 | default | `loss` | 277175 | 207,635 |
 | default | `loss-blackout` | 642389 | 86,459 |
 | default | `loss-gap` | 608418 | 72,989 |
 | default | `lulls-random` | 7019 | 146,088 |
 | default | `move` | 452525 | 45,976 |
+| default | `odd-keys` | 694891 | 159,805 |
 | default | `overload` | 565810 | 85,801 |
 | default | `partition` | 505325 | 547,515 |
 | default | `pause` | 209832 | 291,659 |
 | default | `relapse` | 275245 | 796,045 |
 | default | `replace` | 69442 | 254,736 |
 | default | `replace-running` | 4230 | 67,421 |
+| default | `restore` | 580667 | 49,921 |
 | default | `restore-log` | 458300 | 62,594 |
 | default | `restore-log-closed` | 939917 | 39,854 |
 | default | `restore-log-rules` | 257260 | 70,826 |
@@ -65,7 +76,9 @@ The names are those of the fault check's suites. `calm-timed` is `--scenario cal
 | default | `return` | 502944 | 53,790 |
 | default | `revoke` | 294974 | 57,857 |
 | default | `rotate` | 854225 | 55,362 |
+| default | `silent-ledger` | 908139 | 639,161 |
 | default | `site-lost` | 900492 | 47,785 |
+| default | `strangers` | 760326 | 32,553 |
 | default | `takeover` | 874234 | 205,197 |
 | new | `crash-money` | 391235 | 87,720 |
 | new | `growth` | 175239 | 72,706 |
@@ -90,15 +103,14 @@ The six Java programs needed three imports, since classes have moved. Those of W
 
 ## What did not fit
 
-- Scenarios with no run on the default core: `huge-epochs`, `huge-texts`, `silent-ledger`, `long-deadlines`, `hot-key`, `dense-windows`, `change-after-burst`, `deep-nesting`, `odd-keys`, `strangers`, `restore`. `growth` needs the new core.
-- These runs of the suite: `huge-epochs`, `huge-texts`, `silent-ledger`, `long-deadlines`, `hot-key`, `dense-windows`, `change-after-burst`, `deep-nesting`, `odd-keys`, `strangers`, `restore`, `log-outage-local`, `far-sites`, `storm-routers`, `storm-halts`, `jabs-routers`, `jabs-far-sites`, `partition-routers`, `crash-routers`, `amend-rivals`, `pause-counts`, `storm-random`, `loss-gap-counts`, `closing-counts`, `loss-random`, `site-cut`, `site-lost-spanning`, `storm-money`, `storm-posts`, `disk-posts`, and all 36 of `hurried`.
+- Scenarios with no run on the default core: none. `growth` needs the new core.
+- These runs of the suite: `log-outage-local`, `far-sites`, `storm-routers`, `storm-halts`, `jabs-routers`, `jabs-far-sites`, `partition-routers`, `crash-routers`, `amend-rivals`, `pause-counts`, `storm-random`, `loss-gap-counts`, `closing-counts`, `loss-random`, `site-cut`, `site-lost-spanning`, `storm-money`, `storm-posts`, `disk-posts`, and all 36 of `hurried`.
 - On the new core, all that is not listed above, and so every attack and every reproduction.
 - A power loss, separate machines, the full size and the promises of traffic. A [promise](../docs/promises.md) whose check is a Java test or the simulator was not checked here.
 
 ## Open bugs
 
-These lines of the README's known issues have no test marked `@KnownBug`: U2, P56, "live change", "full size" and "hub change". Every marked test has a line.
-H65 has neither: on the default core with 1 GiB, a ledger is refused once 368,000 holds of a week are open.
+These lines of the README's known issues have no test marked `@KnownBug`: U2, P56, "live change" and "full size". Every marked test has a line.
 The marks were read, and their tests were not run. A marked test that passes does not fail the build.
 
 [Earlier runs](checking-sums-sources-and-growth.md) traced the lateness. A trial of the queue at 692c5465, on shared cores, also failed `calm-timed` (seed 317639), with 276 late verdicts.
