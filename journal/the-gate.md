@@ -89,3 +89,13 @@ The oracle now knows every form. It matches the reference's verdicts and decidab
 - `before` or `after` can rule out the rest of a window, but its silence was told only at its end. With no deadline that was never.
 
 At `ef82f780`, `backtest` on the new core gave the reference's 969,000 verdicts for 2,000 fresh extended cases and 200 sparse ones, and `replay` gave those of all 13 conformance folders.
+
+`meridian-money` then ran on 40 real nodes on one idle machine, at 200,000 events a second for 20 s with seed 9412, three times in turn with `718aee42`. No verdict was wrong.
+
+| | `718aee42` | `ccc42d9f` |
+| --- | --- | --- |
+| cores | 18.7, 19.4, 17.5 | 14.2, 13.3, 13.0 |
+| slowest verdict, ms | 433, 987, 408 | 341, 373, 442 |
+| two steps: median and 99th percentile of the worst run, ms | 77, 170 | 78, 126 |
+| three steps | 114, 197 | 80, 130 |
+| bytes an event; messages | 7.8 to 8.0; 7.5% | 6.7 to 6.8; 5.8% |
