@@ -8,6 +8,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import uuid
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
@@ -49,18 +50,20 @@ class Client:
         """Returns, once the records are saved, how many were saved, late, repeated and passed over.
 
         With no records, it says that the writer has sent all that it has until now. It sends again when
-        it is in doubt, so give the source an `id`.
+        it is in doubt, with a key by which the source knows the repeat.
         """
         path = f"/v1/nodes/{urllib.parse.quote(node, safe='')}/events"
         body = "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
         query = {"writer": writer, "until": None if body else datetime.datetime.now(datetime.timezone.utc)}
+        key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
         while True:
+            turn = self._turn
             try:
-                with self._open(path, query, body, _POST_TIMEOUT_S) as answer:
+                with self._open(turn, path, query, body, _POST_TIMEOUT_S, **key) as answer:
                     return json.load(answer)
             except (OSError, http.client.HTTPException) as failure:
-                self._move_on(failure, deadline)
+                self._move_on(turn, failure, deadline)
 
     def verdicts(self, follow=False, after=None, **filters):
         """Yields each verdict once, as a dict, whichever processes fail.
@@ -70,8 +73,9 @@ class Client:
         query = {**filters, "follow": "true" if follow else "false", "after": after}
         heard = time.monotonic()
         while True:
+            turn = self._turn
             try:
-                with self._open("/v1/verdicts", query, None, _READ_TIMEOUT_S) as answer:
+                with self._open(turn, "/v1/verdicts", query, None, _READ_TIMEOUT_S) as answer:
                     rest = b""
                     # Unlike readline, this raises if the answer is cut short.
                     while chunk := answer.read1(1 << 16):
@@ -86,13 +90,13 @@ class Client:
                         heard = time.monotonic()
                     return
             except (OSError, http.client.HTTPException) as failure:
-                self._move_on(failure, heard + self._patience + (_READ_TIMEOUT_S if follow else 0))
+                self._move_on(turn, failure, heard + self._patience + (_READ_TIMEOUT_S if follow else 0))
 
-    def _open(self, path, query, body, timeout):
+    def _open(self, turn, path, query, body, timeout, **headers):
         given = urllib.parse.urlencode({name: _text(value) for name, value in query.items() if value is not None})
-        url = f"{self._urls[self._turn % len(self._urls)]}{path}?{given}"
+        url = f"{self._urls[turn % len(self._urls)]}{path}?{given}"
         try:
-            return self._opener.open(urllib.request.Request(url, body, self._headers), timeout=timeout)
+            return self._opener.open(urllib.request.Request(url, body, {**self._headers, **headers}), timeout=timeout)
         except urllib.error.HTTPError as problem:
             with problem:
                 detail = problem.read().decode()
@@ -102,10 +106,11 @@ class Client:
                 raise ConnectionError(f"{problem.code}: {detail}") from None
             raise Refused(problem.code, detail) from None
 
-    def _move_on(self, failure, deadline):
+    def _move_on(self, turn, failure, deadline):
         if time.monotonic() > deadline:
             raise Unavailable(str(failure)) from failure
-        self._turn += 1
+        # Threads that fail at one process all move on to the same next one.
+        self._turn = max(self._turn, turn + 1)
         time.sleep(_PAUSE_S)
 
 

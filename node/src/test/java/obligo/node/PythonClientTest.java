@@ -17,10 +17,10 @@ class PythonClientTest {
       """
       import datetime, sys, obligo
       client = obligo.Client(sys.argv[1:], input())
-      began = datetime.datetime.now(datetime.timezone.utc)
-      log = client.verdicts(follow=True, only=["broken"], since=began)
+      now = lambda: datetime.datetime.now(datetime.timezone.utc)
+      log = client.verdicts(follow=True, only=["broken"], since=now())
       for ids in [1], [1, 2]:
-          counts = client.post("a", [{"type": "ask", "id": n} for n in ids])
+          counts = client.post("a", [{"type": "ask", "id": n, "ts": now()} for n in ids])
           print(counts["saved"], counts["repeated"], next(log)["trigger"]["id"], flush=True)
           sys.stdin.readline()
       try:
@@ -29,12 +29,46 @@ class PythonClientTest {
           print(refusal.status, refusal.detail[:6], len(list(client.verdicts())))
       """;
 
+  /** The first process fails two posts at once, and the second answers with each one's key. */
+  private static final String TWO_THREADS =
+      """
+      import concurrent.futures, http.server, json, threading, obligo
+      both, failed = threading.Barrier(2), []
+      class Process(http.server.BaseHTTPRequestHandler):
+          def do_POST(self):
+              self.rfile.read(int(self.headers["Content-Length"]))
+              if self.path.startswith("/down"):
+                  failed.append(self.headers["Idempotency-Key"])
+                  both.wait()
+                  return
+              self.send_response_only(200)
+              self.end_headers()
+              self.wfile.write(json.dumps(self.headers["Idempotency-Key"]).encode())
+      server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+      threading.Thread(target=server.serve_forever, daemon=True).start()
+      client = obligo.Client([f"http://127.0.0.1:{server.server_port}/{it}" for it in ("down", "up")], "token")
+      saved = set(concurrent.futures.ThreadPoolExecutor(2).map(client.post, "ab", [[{}], [{}]]))
+      print(len(failed), len(saved), saved == set(failed))
+      """;
+
+  @Test
+  void threadsLeaveAFailingProcessTogetherAndEachPostKeepsItsKey() throws Exception {
+    Process python =
+        new ProcessBuilder(
+                Installed.program("python3", "python3").toString(), "-B", "-c", TWO_THREADS)
+            .directory(Path.of("..", "client", "python").toFile())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(python.inputReader(UTF_8).lines()).containsExactly("2 2 True");
+  }
+
   @Test
   void itPostsAndFollowsOnWhenItsProcessStops(@TempDir Path folder) throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(Installed.program("python3", "python3").toString(), "-B", "-c", PROGRAM));
-    String source = "{'from': 'http', 'at': 'all', 'time': 'arrival', 'id': '/id'}";
+    String source =
+        "{'from': 'http', 'at': 'all', 'time': '/ts', 'id': '/id', 'lateness': '2s', 'writers': 'any', 'retry': '1s'}";
     try (LocalServers cluster = LocalServers.withSources(folder, source).startAll()) {
       Deployment deployment = cluster.deployment();
       deployment.processes().forEach(it -> command.add(it.url(deployment.settings()).toString()));
