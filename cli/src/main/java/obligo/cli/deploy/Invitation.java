@@ -10,7 +10,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
@@ -18,17 +22,22 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Cipher;
+import javax.crypto.KEM;
+import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import obligo.model.BadInput;
 
 /**
  * Carries a machine's files to it, on a port that its processes will use, and that the operator can
- * therefore reach. The token holds the key, which encrypts the files and proves both ends.
+ * therefore reach. The token's key proves both ends. The files go under a key that is made for one
+ * call and then forgotten, so the token does not open a recording of it.
  *
  * <pre>
  * token   = hex(key) "@" host ":" port
- * message = MARK nonce length ciphertext   AES-GCM; first the files, then an empty receipt
+ * message = MARK nonce length ciphertext   AES-GCM
+ * call    = offer answer files receipt     an X25519 public key, and the call's key encapsulated
+ *                                          for it, both under the token's key; then the rest
  * </pre>
  */
 record Invitation(String key, String host, int port) {
@@ -38,12 +47,14 @@ record Invitation(String key, String host, int port) {
   /** Clients may call that port already, and must not be waited for. */
   private static final int MARK = 0x6f626c6a;
 
+  private static final String CURVE = "X25519";
+  private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
   private static final int MOST_BYTES = 1 << 28;
   private static final int SILENCE_MS = 30_000;
 
   static Invitation to(String host, int port) {
-    return new Invitation(HexFormat.of().formatHex(random(32)), host, port);
+    return new Invitation(HexFormat.of().formatHex(random(KEY_BYTES)), host, port);
   }
 
   static Invitation parse(String token) {
@@ -62,9 +73,41 @@ record Invitation(String key, String host, int port) {
   void deliver(byte[] files) throws IOException {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(host, port), SILENCE_MS);
-      send("files", files, socket);
-      var _ = receive("receipt", socket);
+      SecretKey ofCall = askForKey(socket);
+      send("files", ofCall, files, socket);
+      var _ = receive("receipt", ofCall, socket);
     }
+  }
+
+  private SecretKey askForKey(Socket socket) throws IOException {
+    try {
+      KeyPair own = KeyPairGenerator.getInstance(CURVE).generateKeyPair();
+      send("offer", ofToken(), own.getPublic().getEncoded(), socket);
+      byte[] answer = receive("answer", ofToken(), socket);
+      return KEM.getInstance("DHKEM")
+          .newDecapsulator(own.getPrivate())
+          .decapsulate(answer, 0, KEY_BYTES, "AES");
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the other end gave no usable key", e);
+    }
+  }
+
+  private SecretKey giveKey(Socket socket) throws IOException {
+    var offer = new X509EncodedKeySpec(receive("offer", ofToken(), socket));
+    try {
+      KEM.Encapsulated made =
+          KEM.getInstance("DHKEM")
+              .newEncapsulator(KeyFactory.getInstance(CURVE).generatePublic(offer))
+              .encapsulate(0, KEY_BYTES, "AES");
+      send("answer", ofToken(), made.encapsulation(), socket);
+      return made.key();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the other end offered no usable key", e);
+    }
+  }
+
+  private SecretKey ofToken() {
+    return new SecretKeySpec(HexFormat.of().parseHex(key), "AES");
   }
 
   /** Waits for the files. Whoever calls without the key is ignored. */
@@ -74,9 +117,10 @@ record Invitation(String key, String host, int port) {
       for (boolean isSaved = false; !isSaved; ) {
         Socket socket = listener.accept();
         try (socket) {
-          save.accept(receive("files", socket));
+          SecretKey ofCall = giveKey(socket);
+          save.accept(receive("files", ofCall, socket));
           isSaved = true;
-          send("receipt", new byte[0], socket);
+          send("receipt", ofCall, new byte[0], socket);
         } catch (IOException e) {
           if (said.add(e.toString())) {
             System.err.println(
@@ -98,9 +142,10 @@ record Invitation(String key, String host, int port) {
     }
   }
 
-  private void send(String kind, byte[] content, Socket socket) throws IOException {
+  private static void send(String kind, SecretKey key, byte[] content, Socket socket)
+      throws IOException {
     byte[] nonce = random(NONCE_BYTES);
-    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, kind, nonce, content);
+    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, kind, key, nonce, content);
     var out = new DataOutputStream(socket.getOutputStream());
     out.writeInt(MARK);
     out.write(nonce);
@@ -108,7 +153,7 @@ record Invitation(String key, String host, int port) {
     out.write(sealed);
   }
 
-  private byte[] receive(String kind, Socket socket) throws IOException {
+  private static byte[] receive(String kind, SecretKey key, Socket socket) throws IOException {
     socket.setSoTimeout(SILENCE_MS);
     var in = new DataInputStream(socket.getInputStream());
     if (in.readInt() != MARK) {
@@ -116,16 +161,14 @@ record Invitation(String key, String host, int port) {
     }
     byte[] nonce = in.readNBytes(NONCE_BYTES);
     int length = Math.clamp(in.readInt(), 0, MOST_BYTES);
-    return crypt(Cipher.DECRYPT_MODE, kind, nonce, in.readNBytes(length));
+    return crypt(Cipher.DECRYPT_MODE, kind, key, nonce, in.readNBytes(length));
   }
 
-  private byte[] crypt(int mode, String kind, byte[] nonce, byte[] input) throws IOException {
+  private static byte[] crypt(int mode, String kind, SecretKey key, byte[] nonce, byte[] input)
+      throws IOException {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      cipher.init(
-          mode,
-          new SecretKeySpec(HexFormat.of().parseHex(key), "AES"),
-          new GCMParameterSpec(128, nonce));
+      cipher.init(mode, key, new GCMParameterSpec(128, nonce));
       cipher.updateAAD(kind.getBytes(UTF_8));
       return cipher.doFinal(input);
     } catch (GeneralSecurityException e) {
