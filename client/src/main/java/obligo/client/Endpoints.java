@@ -8,13 +8,14 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import obligo.formats.Revocations;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 
 /** Some processes of a deployment, and how to be let in. It never changes, and may be shared. */
@@ -50,10 +51,14 @@ public final class Endpoints {
     return new Endpoints(parse(otherUrls), token, http, patience);
   }
 
-  /** Trusts only the authorities in this PEM file, in place of Java's own list. */
+  /**
+   * Trusts only the authorities in this PEM file, in place of Java's own list. It refuses the
+   * certificates that a file {@code revoked} beside that one withdraws.
+   */
   public Endpoints trusting(Path authorities) {
+    Revocations revoked = Revocations.read(authorities.resolveSibling(Revocations.FILE));
     try (InputStream pem = Files.newInputStream(authorities)) {
-      return new Endpoints(urls, token, newHttp().sslContext(tls(pem)).build(), patience);
+      return new Endpoints(urls, token, newHttp().sslContext(tls(pem, revoked)).build(), patience);
     } catch (IOException | GeneralSecurityException e) {
       throw new BadInput(authorities + ": cannot read a certificate from it", e);
     }
@@ -103,17 +108,13 @@ public final class Endpoints {
     return urls.stream().map(url -> origin(url.toString())).distinct().toList();
   }
 
-  private static SSLContext tls(InputStream pem) throws IOException, GeneralSecurityException {
-    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null, null);
-    for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-      trusted.setCertificateEntry("authority-" + trusted.size(), each);
-    }
-    if (trusted.size() == 0) {
-      throw new IOException("it holds no certificate");
-    }
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(trusted);
+  private static SSLContext tls(InputStream pem, Revocations revoked)
+      throws GeneralSecurityException {
+    List<X509Certificate> authorities =
+        CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+            .map(X509Certificate.class::cast)
+            .toList();
+    TrustManagerFactory trust = new Trust(authorities, revoked).managers();
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(null, trust.getTrustManagers(), null);
     return tls;

@@ -26,6 +26,7 @@ public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private final Keyring keyring;
+  private final Tokens tokens;
   private final Host host;
   private final Api api;
   private final HttpPort http;
@@ -33,8 +34,9 @@ public final class Server implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("chores").daemon().factory());
 
-  private Server(Keyring keyring, Host host, Api api, HttpPort http) {
+  private Server(Keyring keyring, Tokens tokens, Host host, Api api, HttpPort http) {
     this.keyring = keyring;
+    this.tokens = tokens;
     this.api = api;
     this.host = host;
     this.http = http;
@@ -73,19 +75,20 @@ public final class Server implements AutoCloseable {
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
     Secrets secrets = Secrets.of(deployment);
-    Keyring keyring = new Keyring(secrets, name);
+    Keyring keyring = new Keyring(secrets, name, Path.of(process.data()));
     if (deployment.settings().clientTls()) {
       secrets.requireCertified(process);
     }
     Tokens tokens = secrets.tokens();
-    Host host = new Host(keyring, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
+    Host host =
+        new Host(keyring, tokens, cluster.apply(deployment), directory, monotonicMs, timeOfDayMs);
     try {
       host.open();
       Api api = new Api(host, directory, keyring);
       HttpPort http =
           HttpPort.open(process.httpPort(), deployment.settings(), keyring, tokens, api);
       LOG.info("{} listens at {}", name, directory.url(name));
-      return new Server(keyring, host, api, http);
+      return new Server(keyring, tokens, host, api, http);
     } catch (RuntimeException e) {
       host.close();
       throw e;
@@ -112,6 +115,7 @@ public final class Server implements AutoCloseable {
   private void tend() {
     try {
       keyring.reloadIfChanged();
+      tokens.refresh();
       host.tend();
     } catch (RuntimeException e) {
       LOG.error("A chore failed", e);

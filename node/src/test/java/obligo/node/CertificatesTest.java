@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import obligo.client.Endpoints;
 import obligo.client.Ledger;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.model.Verdict;
@@ -19,6 +21,7 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Identity;
 import obligo.node.security.Rotation;
+import obligo.node.security.Secrets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,40 @@ class CertificatesTest {
 
       assertThat(servers.secrets.authorityCertificate()).hasContent(both);
       assertThat(Identity.load(servers.secrets, "a")).isEqualTo(issued);
+    }
+  }
+
+  @Test
+  void aClientThatHasTheRevocationsRefusesARevokedKey(@TempDir Path copy) throws IOException {
+    try (var servers = new LocalServers(folder, WITH_TLS).startAll()) {
+      ProcessSpec stolen = servers.deployment().process("b");
+      var operators = new Secrets(copy);
+      for (String file : List.of("ca.crt", "ca.key", "processes", "processes/b.pem")) {
+        Files.copy(servers.secrets.folder().resolve(file), copy.resolve(file));
+      }
+      var thief = Endpoints.of(List.of(stolen.url(WITH_TLS)), servers.token);
+      var _ = new Operator(thief.trusting(operators.authorityCertificate())).get("/v1/role");
+
+      operators.revokeAndRenew(List.of(stolen));
+
+      Endpoints told = thief.trusting(operators.authorityCertificate());
+      assertThatThrownBy(
+              () -> new Operator(told.withPatience(Duration.ofSeconds(5))).get("/v1/role"))
+          .hasStackTraceContaining("its certificate is revoked");
+    }
+  }
+
+  @Test
+  void aFileOfSecretsThatCannotBeUsedIsAmongTheTroubles() throws IOException {
+    try (var servers = new LocalServers(folder, WITH_TLS).startAll()) {
+      var a =
+          Endpoints.of(List.of(servers.deployment().process("a").url(WITH_TLS)), servers.token)
+              .trusting(servers.secrets.authorityCertificate());
+
+      Files.writeString(servers.secrets.revoked(), "");
+
+      Await.until(
+          "status names it", () -> new Operator(a).get("/v1/status").contains("revoked is empty"));
     }
   }
 

@@ -33,7 +33,7 @@ public final class CertsCommand implements Subcommand {
   @Option(
       names = "--revoke",
       paramLabel = "PROCESS",
-      description = "Withdraw this one's, and make it a new one.")
+      description = "Withdraw all that this one was ever given, and make it a new one.")
   List<String> revoke = new ArrayList<>();
 
   @Option(
@@ -63,7 +63,10 @@ public final class CertsCommand implements Subcommand {
       secrets.revokeAndRenew(revoke.stream().map(deployment::process).toList());
       System.err.println(
           "revoked. Give each machine its secrets, beginning with that of "
-              + String.join(", ", revoke));
+              + String.join(", ", revoke)
+              + ". Put "
+              + secrets.revoked()
+              + " beside each client's ca.crt, and restart the client");
     }
     if (rotate != null) {
       take(rotate, new Rotation(secrets, deployment.processes()));

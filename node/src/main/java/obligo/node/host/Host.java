@@ -46,6 +46,7 @@ import obligo.node.report.Trouble;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
 import obligo.node.security.Keyring;
+import obligo.node.security.Tokens;
 import obligo.node.security.Umask;
 import obligo.storage.DiskHealth;
 import obligo.storage.Settings;
@@ -66,6 +67,8 @@ public final class Host implements AutoCloseable {
   private static final int MOST_HUBS_DIALLED_AHEAD = 32;
 
   private final String name;
+  private final Keyring keyring;
+  private final Tokens tokens;
   private final Cluster cluster;
   private final Directory directory;
   private final Links monitoring;
@@ -95,12 +98,15 @@ public final class Host implements AutoCloseable {
 
   public Host(
       Keyring keyring,
+      Tokens tokens,
       Cluster cluster,
       Directory directory,
       LongSupplier monotonicMs,
       LongSupplier timeOfDayMs) {
     Identity identity = keyring.identity();
     this.name = identity.process();
+    this.keyring = keyring;
+    this.tokens = tokens;
     this.cluster = cluster;
     this.directory = directory;
     int rules = cluster.rulebook().newest().rules().size();
@@ -580,6 +586,8 @@ public final class Host implements AutoCloseable {
                     .ledgersClock()
                     .complaint()
                     .ifPresent(why -> all.add(Trouble.Cause.WRONG_CLOCK.of(journal.name(), why))));
+    Stream.concat(keyring.complaints().stream(), tokens.complaint().stream())
+        .forEach(why -> all.add(Trouble.Cause.BAD_SECRET.of(name, why)));
     all.addAll(sinks.troubles());
     alerter.trouble().ifPresent(all::add);
     return all;

@@ -15,11 +15,11 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Subject;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 import obligo.node.link.Frames.Frame;
 import obligo.node.security.Identity;
-import obligo.node.security.Subject;
-import obligo.node.security.Trust;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,9 +10,9 @@ import java.security.GeneralSecurityException;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 import obligo.node.security.Identity;
-import obligo.node.security.Trust;
 import org.jspecify.annotations.Nullable;
 
 /**

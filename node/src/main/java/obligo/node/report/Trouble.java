@@ -26,6 +26,7 @@ public record Trouble(String cause, String subject, String detail) {
     SINK_STOPPED,
     SLOW_DISK,
     FULL_DISK,
+    BAD_SECRET,
     NO_ALERTER;
 
     public Trouble of(String subject, String detail) {

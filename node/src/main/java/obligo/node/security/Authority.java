@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import obligo.formats.DurableFiles;
+import obligo.formats.Revocations;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -107,11 +109,11 @@ final class Authority {
   }
 
   /** A new key and its certificate, in PEM. */
-  String issue(ProcessSpec process) throws IOException {
+  String issue(ProcessSpec process, Revocations revoked) throws IOException {
     KeyPair its = newKeys();
     int kind = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     var certificate =
-        draft(subjectOf(process), its.getPublic())
+        draft(subjectOf(process), its.getPublic(), revoked.newSerial(process.name(), RANDOM))
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,
@@ -135,7 +137,7 @@ final class Authority {
     return pem(
         sign(
             keys.getPrivate(),
-            draft(NAME, keys.getPublic())
+            draft(NAME, keys.getPublic(), new BigInteger(63, RANDOM))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
                 .addExtension(
@@ -144,15 +146,11 @@ final class Authority {
                     identifiers().createSubjectKeyIdentifier(keys.getPublic()))));
   }
 
-  private static X509v3CertificateBuilder draft(X500Name subject, PublicKey key) {
+  private static X509v3CertificateBuilder draft(
+      X500Name subject, PublicKey key, BigInteger serial) {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
-        NAME,
-        new BigInteger(63, RANDOM),
-        Date.from(now.minus(CLOCK_ERROR)),
-        Date.from(now.plus(LIFE)),
-        subject,
-        key);
+        NAME, serial, Date.from(now.minus(CLOCK_ERROR)), Date.from(now.plus(LIFE)), subject, key);
   }
 
   private static X509CertificateHolder sign(PrivateKey key, X509v3CertificateBuilder draft) {

@@ -11,19 +11,24 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import obligo.formats.Subject;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 
 /** What one process proves its name with, and what it checks the names of others against. */
 public record Identity(String process, PrivateKey key, X509Certificate certificate, Trust trust) {
 
   public static Identity load(Secrets secrets, String process) {
+    return load(secrets, process, secrets.trust());
+  }
+
+  static Identity load(Secrets secrets, String process, Trust trust) {
     Path file = secrets.identity(process);
     X509Certificate certificate = Pem.certificate(file);
-    Trust trust = secrets.trust();
     if (!nameIn(certificate).equals(process)) {
       throw new BadInput(file + " is the certificate of " + nameIn(certificate));
     }
-    if (trust.isRevoked(certificate)) {
+    if (trust.revoked().covers(certificate)) {
       throw new BadInput(file + " is revoked. Copy the new one here from where ca.key is");
     } else if (!trust.accepts(certificate)) {
       throw new BadInput(file + " was not signed by " + secrets.authorityCertificate());

@@ -1,9 +1,6 @@
 package obligo.node.security;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -15,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
+import obligo.formats.SecretFiles;
 import obligo.model.BadInput;
 
 /** Reads keys and certificates with the JDK alone, so that a process never loads Bouncy Castle. */
@@ -48,10 +46,14 @@ final class Pem {
   }
 
   private static List<byte[]> blocks(Path file, String label) {
+    String text = SecretFiles.read(file);
+    if (text.lastIndexOf("-----BEGIN") > text.lastIndexOf("-----END")) {
+      throw new BadInput(file + " is cut short: copy it here again");
+    }
     try {
       List<byte[]> blocks =
           Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-              .matcher(Files.readString(file))
+              .matcher(text)
               .results()
               .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
               .toList();
@@ -59,10 +61,7 @@ final class Pem {
         throw new BadInput(file + " holds no " + label);
       }
       return blocks;
-    } catch (NoSuchFileException e) {
-      throw new BadInput(
-          file + " is missing: make the deployment's certificates, and copy it here", e);
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
       throw new BadInput(file + " cannot be read: " + e.getMessage(), e);
     }
   }

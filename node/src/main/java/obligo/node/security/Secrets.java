@@ -1,7 +1,6 @@
 package obligo.node.security;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,11 +8,10 @@ import java.security.cert.CertificateParsingException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
+import obligo.formats.Revocations;
+import obligo.formats.Trust;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
@@ -42,38 +40,27 @@ public record Secrets(Path folder) {
     return folder.resolve("processes").resolve(process + ".pem");
   }
 
-  /**
-   * The serial numbers of revoked certificates, one on each line, in hexadecimal. It may be
-   * missing.
-   */
+  /** The {@link Revocations}. It is not secret. */
   public Path revoked() {
-    return folder.resolve("revoked");
+    return folder.resolve(Revocations.FILE);
   }
 
   Trust trust() {
-    return new Trust(Pem.certificates(authorityCertificate()), revokedSerials());
+    return trust(Revocations.read(revoked()));
   }
 
-  private Set<BigInteger> revokedSerials() {
-    try {
-      String text = DurableFiles.exists(revoked()) ? Files.readString(revoked()) : "";
-      return text.lines()
-          .filter(line -> !line.isBlank())
-          .map(line -> new BigInteger(line.strip(), 16))
-          .collect(Collectors.toUnmodifiableSet());
-    } catch (IOException | NumberFormatException e) {
-      throw new BadInput(revoked() + " cannot be read: " + e.getMessage(), e);
-    }
+  Trust trust(Revocations revoked) {
+    return new Trust(Pem.certificates(authorityCertificate()), revoked);
   }
 
-  /** Withdraws the present certificates of these processes, and gives them new ones. */
+  /** Withdraws every certificate that these processes were ever given, and gives them new ones. */
   public void revokeAndRenew(List<ProcessSpec> processes) throws IOException {
     var _ = Authority.open(this);
-    Set<BigInteger> serials = new TreeSet<>(revokedSerials());
-    processes.forEach(it -> serials.add(Pem.certificate(identity(it.name())).getSerialNumber()));
-    DurableFiles.replaceSecret(
-        revoked(),
-        serials.stream().map(it -> it.toString(16) + "\n").collect(Collectors.joining()));
+    Revocations all = Revocations.read(revoked());
+    for (ProcessSpec process : processes) {
+      all = all.withAllUpTo(Pem.certificate(identity(process.name())));
+    }
+    DurableFiles.replaceSecret(revoked(), all.text());
     certify(processes);
   }
 
@@ -124,8 +111,9 @@ public record Secrets(Path folder) {
       return;
     }
     Authority authority = Authority.openOrCreate(this);
+    Revocations revoked = Revocations.read(revoked());
     for (ProcessSpec process : processes) {
-      DurableFiles.replaceSecret(identity(process.name()), authority.issue(process));
+      DurableFiles.replaceSecret(identity(process.name()), authority.issue(process, revoked));
     }
   }
 }

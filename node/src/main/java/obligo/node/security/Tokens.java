@@ -19,11 +19,9 @@ import java.util.stream.Collectors;
 import obligo.formats.DurableFiles;
 import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
+import obligo.formats.SecretFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
-import obligo.node.deployment.WatchedFile;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The file of bearer tokens: a line that gives its format, and then one a line, as its SHA-256 and
@@ -31,26 +29,20 @@ import org.slf4j.LoggerFactory;
  * the time that it takes to look a hash up tells nothing of any token.
  */
 public final class Tokens {
-  private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final String FORMAT = "format ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** A copy empties the file before it fills it, and a ledger that is refused meanwhile stops. */
+  /** A copy empties the file before it fills it, which should put off no request. */
   private static final Duration TIME_TO_COPY = Duration.ofSeconds(5);
 
   private final Path file;
-  private final WatchedFile watched;
+  private final WatchedSecret watched;
   private volatile Map<String, Grant> byHash;
-  private boolean inDoubt;
 
   Tokens(Path file) {
     this.file = file;
-    this.watched = new WatchedFile(file);
-    try {
-      byHash = parse(text());
-    } catch (IOException | BadInput e) {
-      throw new BadInput(file + ": " + e.getMessage(), e);
-    }
+    this.watched = new WatchedSecret(file);
+    this.byHash = listed();
   }
 
   public Path file() {
@@ -62,33 +54,38 @@ public final class Tokens {
    * still be seen in it stay, since the change may have revoked the others.
    */
   public synchronized void refresh() {
-    if (!watched.changed()) {
-      return;
-    }
+    watched.follow(this::load);
+  }
+
+  private void load() {
     String text = "";
     try {
-      text = text();
-      if (!text.endsWith("\n") && isFresh()) {
-        watched.readAgain();
-      } else {
+      text = SecretFiles.read(file);
+      boolean isWhole = text.endsWith("\n");
+      if (isWhole || !isFresh()) {
         byHash = parse(text);
-        inDoubt = false;
       }
-    } catch (IOException | BadInput e) {
-      if (!inDoubt) {
-        LOG.error("Tokens may be refused until {} is mended: {}", file, e.toString());
+      if (!isWhole) {
+        throw new BadInput(file + " may be cut short, since its last line has no end");
       }
-      inDoubt = true;
-      byHash = stillListedIn(text);
-      watched.readAgain();
+    } catch (BadInput e) {
+      if (text.endsWith("\n") || e.getCause() != null || !isFresh()) {
+        byHash = stillListedIn(text);
+      }
+      throw e;
     }
+  }
+
+  /** What is wrong with the file. */
+  public Optional<String> complaint() {
+    return watched.complaint();
   }
 
   /**
    * Whether a token that was unknown may yet be good: the file is unusable, or has changed since.
    */
   public synchronized boolean mayBeGood(String token) {
-    return inDoubt || check(token).isPresent();
+    return complaint().isPresent() || check(token).isPresent();
   }
 
   private Map<String, Grant> stillListedIn(String text) {
@@ -116,6 +113,16 @@ public final class Tokens {
     return -edit(all -> all.values().removeIf(grant::equals));
   }
 
+  /** Withdraws every token that the other file does not list, and says how many those were. */
+  public int keepOnlyThoseIn(Path other) throws IOException {
+    Map<String, Grant> kept = new Tokens(other).parse(SecretFiles.read(other));
+    return -edit(all -> all.entrySet().retainAll(kept.entrySet()));
+  }
+
+  public void revokeAll() throws IOException {
+    var _ = edit(Map::clear);
+  }
+
   public Optional<Grant> check(String token) {
     return Optional.ofNullable(byHash.get(hash(token)));
   }
@@ -125,7 +132,7 @@ public final class Tokens {
     Path turn = PrivateFiles.createFolders(file.resolveSibling("")).resolve("tokens.lock");
     try (var lock = PrivateFiles.open(turn);
         var _ = lock.lock()) {
-      Map<String, Grant> all = parse(text());
+      Map<String, Grant> all = listed();
       int before = all.size();
       change.accept(all);
       DurableFiles.replaceSecret(
@@ -139,16 +146,27 @@ public final class Tokens {
     }
   }
 
-  private String text() throws IOException {
-    return Files.notExists(file) ? "\n" : Files.readString(file);
+  /**
+   * There is no file until the first token is made. A process learns more from {@link #refresh}.
+   */
+  private Map<String, Grant> listed() {
+    return Files.notExists(file) ? new LinkedHashMap<>() : parse(SecretFiles.read(file));
   }
 
-  private boolean isFresh() throws IOException {
-    Instant written = Files.getLastModifiedTime(file).toInstant();
+  private boolean isFresh() {
+    Instant written = Instant.ofEpochMilli(file.toFile().lastModified());
     return Duration.between(written, Instant.now()).abs().compareTo(TIME_TO_COPY) < 0;
   }
 
-  private static Map<String, Grant> parse(String text) {
+  private Map<String, Grant> parse(String text) {
+    try {
+      return grantsIn(text);
+    } catch (BadInput e) {
+      throw new BadInput(file + ": " + e.getMessage());
+    }
+  }
+
+  private static Map<String, Grant> grantsIn(String text) {
     Map<String, Grant> all = new LinkedHashMap<>();
     Matcher format = Pattern.compile(FORMAT + "(\\d{1,9})\\R").matcher(text);
     // A file that was written by hand may leave its format out.

@@ -158,4 +158,25 @@ class SecretsTest {
         .isInstanceOf(BadInput.class)
         .hasMessageContaining("is missing");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 78})
+  void noTokenIsRefusedForGoodWhileTheFileIsMissingOrCutShort(int length) throws IOException {
+    String token = secrets.tokens().issue(new Grant.Ledger("a"));
+    Tokens running = secrets.tokens();
+    String whole = Files.readString(running.file());
+
+    Files.delete(running.file());
+    if (length >= 0) {
+      Files.writeString(running.file(), whole.substring(0, length));
+      Files.setLastModifiedTime(running.file(), FileTime.fromMillis(0));
+    }
+    running.refresh();
+    assertThat(running.mayBeGood(token)).isTrue();
+
+    Files.writeString(running.file(), whole);
+    running.refresh();
+    assertThat(running.check(token)).isPresent();
+    assertThat(running.mayBeGood("another")).isFalse();
+  }
 }

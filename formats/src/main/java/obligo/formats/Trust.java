@@ -1,6 +1,5 @@
-package obligo.node.security;
+package obligo.formats;
 
-import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
@@ -16,24 +15,19 @@ import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * Whose certificates a process accepts.
+ * Whose certificates a process or a client accepts.
  *
  * @param authorities two while one is being rotated out, and otherwise one
- * @param revoked serial numbers
  */
-public record Trust(List<X509Certificate> authorities, Set<BigInteger> revoked) {
+public record Trust(List<X509Certificate> authorities, Revocations revoked) {
 
   /** Whether one of the authorities signed it, and it is not revoked. */
   public boolean accepts(X509Certificate certificate) {
-    return !isRevoked(certificate)
+    return !revoked.covers(certificate)
         && authorities.stream().anyMatch(authority -> isSignedBy(certificate, authority));
   }
 
-  boolean isRevoked(X509Certificate certificate) {
-    return revoked.contains(certificate.getSerialNumber());
-  }
-
-  static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+  public static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
     try {
       certificate.verify(authority.getPublicKey());
       return true;
@@ -66,7 +60,7 @@ public record Trust(List<X509Certificate> authorities, Set<BigInteger> revoked) 
     @Override
     public void check(Certificate certificate, Collection<String> unresolvedExtensions)
         throws CertPathValidatorException {
-      if (trust.isRevoked((X509Certificate) certificate)) {
+      if (trust.revoked.covers((X509Certificate) certificate)) {
         throw new CertPathValidatorException("its certificate is revoked");
       }
     }

@@ -1,4 +1,4 @@
-package obligo.node.security;
+package obligo.formats;
 
 import java.security.cert.X509Certificate;
 import java.util.Map;
@@ -11,7 +11,7 @@ public record Subject(String process, int generation) {
   private static final Map<String, String> KEYWORDS = Map.of("2.5.4.44", "GENERATION");
   private static final Pattern SUCCESSOR = Pattern.compile("GENERATION=([0-9]{1,9}),CN=(.*)");
 
-  static Subject of(X509Certificate certificate) {
+  public static Subject of(X509Certificate certificate) {
     String text = certificate.getSubjectX500Principal().getName(X500Principal.RFC2253, KEYWORDS);
     Matcher name = SUCCESSOR.matcher(text);
     return name.matches()
