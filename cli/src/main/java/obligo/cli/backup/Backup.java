@@ -1,5 +1,7 @@
 package obligo.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -139,7 +141,10 @@ final class Backup {
     Deployment deployment = connection.deployment();
     List<Entry> entries = new ArrayList<>();
     entries.add(save(Manifest.DEPLOYMENT, data.deploymentFile()));
-    entries.add(save(Manifest.SECRETS + "/tokens", Secrets.of(deployment).tokens().file()));
+    Path tokens = Secrets.of(deployment).tokens().file().toAbsolutePath();
+    entries.add(save(Manifest.SECRETS + "/tokens", tokens));
+    entries.add(
+        save(Manifest.SECRETS + "/" + RestoredTokens.ORIGIN, tokens.toString().getBytes(UTF_8)));
     Path rules = Path.of(deployment.rules());
     List<Path> workload = new ArrayList<>(DataFolder.filesOfWorkload(rules));
     workload.addAll(cluster.sources().settingsFilesIn(rules));
@@ -150,7 +155,10 @@ final class Backup {
   }
 
   private Entry save(String name, Path file) throws IOException {
-    byte[] content = Files.readAllBytes(file);
+    return save(name, Files.readAllBytes(file));
+  }
+
+  private Entry save(String name, byte[] content) throws IOException {
     String sha256 = folder.put(new ByteArrayInputStream(content), content.length);
     return new Entry(Manifest.CONFIGURATION, name, content.length, "", sha256);
   }

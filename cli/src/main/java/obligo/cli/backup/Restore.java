@@ -36,7 +36,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boolean isTrial) {
   /** The deployment file comes last, so nothing starts from a restore that was cut short. */
-  Deployment run(UnaryOperator<Deployment> move) throws IOException, InterruptedException {
+  Deployment run(UnaryOperator<Deployment> move, RestoredTokens tokens)
+      throws IOException, InterruptedException {
     Format.requireReadable(manifest.formats());
     Path draft = target.draftOfDeployment();
     for (Entry entry : manifest.files()) {
@@ -61,6 +62,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
             manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
             entry -> writeAtEachSeat(entry, deployment, cluster));
     Secrets.of(deployment).certify(deployment.processes());
+    tokens.withdrawRevoked(Secrets.of(deployment));
     new KafkaSetUp(deployment).issueTokens();
     target.writeToken(target.operatorToken(deployment));
     for (Path each : Folders.walk(target.path())) {

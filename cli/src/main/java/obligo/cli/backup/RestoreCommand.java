@@ -22,6 +22,7 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.sources.Source;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -75,6 +76,8 @@ public final class RestoreCommand implements Subcommand {
           "Confirm that these machines of the old cluster will never run it again. All others must show that it has stopped.")
   Set<String> gone = new LinkedHashSet<>();
 
+  @Mixin RestoredTokens tokens = new RestoredTokens();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var backups = new BackupFolder(path);
@@ -85,7 +88,7 @@ public final class RestoreCommand implements Subcommand {
     }
     Deployment deployment;
     try {
-      deployment = new Restore(backups, manifest, target, freePorts).run(this::moved);
+      deployment = new Restore(backups, manifest, target, freePorts).run(this::moved, tokens);
     } catch (IOException | RuntimeException e) {
       for (Path made : Folders.walk(target.path()).stream().skip(1).toList().reversed()) {
         Folders.delete(made);

@@ -1,0 +1,60 @@
+package obligo.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.formats.Folders;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
+import obligo.node.security.Tokens;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+@Timeout(200)
+class RestoredTokensTest {
+  @TempDir Path folder;
+  private List<String> issued = List.of();
+
+  @Test
+  void aRestoreLetsNoRevokedTokenBackIn() throws Exception {
+    var reader = new Grant.Reader();
+    var ledger = new Grant.Ledger("till");
+    try (var shop = Shop.create(folder.resolve("old"), Settings.DEFAULT)) {
+      issued = List.of(tokens("old").issue(reader), tokens("old").issue(ledger));
+      shop.sendBefore(20, 5, () -> true);
+      assertThat(new CommandLine(new BackupCommand()).execute(at("backups"), "--data", at("old")))
+          .isZero();
+    }
+    assertThat(tokens("old").revoke(ledger)).isOne();
+
+    assertThat(workAfterRestoring("beside")).containsExactly(reader);
+
+    Files.copy(tokens("old").file(), folder.resolve("kept"));
+    Folders.delete(folder.resolve("old"));
+    assertThat(workAfterRestoring("told", "--tokens", at("kept"))).containsExactly(reader);
+    assertThat(workAfterRestoring("assured", "--none-revoked")).containsExactly(reader, ledger);
+    assertThat(workAfterRestoring("untold")).isEmpty();
+    assertThat(workAfterRestoring("old")).isEmpty();
+  }
+
+  private List<Grant> workAfterRestoring(String target, String... options) {
+    var usual = Stream.of(at("backups"), "--data", at(target), "--free-ports");
+    String[] words = Stream.concat(usual, Stream.of(options)).toArray(String[]::new);
+    assertThat(new CommandLine(new RestoreCommand()).execute(words)).isZero();
+    return issued.stream().flatMap(token -> tokens(target).check(token).stream()).toList();
+  }
+
+  private Tokens tokens(String cluster) {
+    return new Secrets(folder.resolve(cluster).resolve("secrets")).tokens();
+  }
+
+  private String at(String name) {
+    return folder.resolve(name).toString();
+  }
+}
