@@ -10,13 +10,21 @@ import java.util.Arrays;
 import java.util.List;
 import obligo.cli.Obligo;
 
-/** Runs this build's commands as real processes, and ends them all when it is closed. */
+/** Runs a build's commands as real processes, and ends them all when it is closed. */
 final class Commands implements AutoCloseable {
+  static final String THIS_BUILD = System.getProperty("java.class.path");
+
   private final Path scratch;
+  private final String classPath;
   private final List<Process> started = new ArrayList<>();
 
   Commands(Path scratch) {
+    this(scratch, THIS_BUILD);
+  }
+
+  Commands(Path scratch, String classPath) {
     this.scratch = scratch;
+    this.classPath = classPath;
   }
 
   /** Returns once every process serves. */
@@ -44,6 +52,10 @@ final class Commands implements AutoCloseable {
     return errors().substring(before);
   }
 
+  Process start(Object... arguments) throws IOException {
+    return spawn(obligo(arguments));
+  }
+
   Process spawn(List<String> command) throws IOException {
     // Whatever is private must be so by the program's own doing.
     List<String> careless = new ArrayList<>(List.of("sh", "-c", "umask 0 && exec \"$@\"", "sh"));
@@ -58,23 +70,25 @@ final class Commands implements AutoCloseable {
 
   @Override
   public void close() {
-    for (Process process : started) {
-      List<ProcessHandle> children = process.descendants().toList();
-      process.destroyForcibly().onExit().join();
-      children.forEach(ProcessHandle::destroyForcibly);
-      children.forEach(child -> child.onExit().join());
-    }
+    started.forEach(Commands::kill);
+  }
+
+  static void kill(Process process) {
+    List<ProcessHandle> children = process.descendants().toList();
+    process.destroyForcibly().onExit().join();
+    children.forEach(ProcessHandle::destroyForcibly);
+    children.forEach(child -> child.onExit().join());
   }
 
   private String errors() throws IOException {
     return Files.readString(scratch.resolve("errors"));
   }
 
-  private static List<String> obligo(Object... arguments) {
+  private List<String> obligo(Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Obligo.class.getName()));
+    command.addAll(List.of("-cp", classPath, Obligo.class.getName()));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     return command;
   }

@@ -4,14 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,10 +16,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
-import obligo.golden.Golden;
-import obligo.node.deployment.Machine;
-import obligo.node.deployment.PortPlan;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,10 +34,6 @@ class StoredClustersTest {
   private static final Pattern RUN_OF_INDEXES = Pattern.compile("(.* )(\\d+)\\.\\.(\\d+)( .*)");
 
   @TempDir Path sample;
-
-  @AutoClose
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @ParameterizedTest
   @CsvSource({
@@ -123,8 +107,8 @@ class StoredClustersTest {
   }
 
   private void unpack(String name) throws IOException {
-    unzip(Golden.DATA.resolve("clusters/" + name + ".zip"));
-    moveToFreePorts();
+    Samples.unzip(name, sample);
+    new ClusterFolder(data()).moveToFreePorts();
   }
 
   private void goOn(String journal, String core) throws Exception {
@@ -163,24 +147,6 @@ class StoredClustersTest {
     return sample.resolve("cluster");
   }
 
-  private void unzip(Path file) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(file);
-        Stream<Path> entries = Files.walk(zip.getPath("/"))) {
-      for (Path entry : entries.skip(1).toList()) {
-        Files.copy(entry, sample.resolve(entry.toString().substring(1)));
-      }
-    }
-  }
-
-  private void moveToFreePorts() {
-    Path file = data().resolve("deployment.json");
-    JsonNode deployment = JsonMapper.shared().readTree(file);
-    for (JsonNode process : deployment.get("processes")) {
-      ((ObjectNode) process).putPOJO("ports", PortPlan.free().next(Machine.LOCAL));
-    }
-    JsonMapper.shared().writeValue(file, deployment);
-  }
-
   private void sendTheRest() throws IOException, InterruptedException {
     for (List<String> batches : byNode(Files.readAllLines(sample.resolve("rest.jsonl")))) {
       send(batches);
@@ -194,7 +160,7 @@ class StoredClustersTest {
   }
 
   private void send(List<String> batches) throws IOException, InterruptedException {
-    ask("POST", "/v1/batches", String.join("\n", batches)).close();
+    new ClusterFolder(data()).ask("POST", "/v1/batches", String.join("\n", batches)).close();
   }
 
   /** Names only the first few differences, since a sample may have a million verdicts. */
@@ -217,32 +183,7 @@ class StoredClustersTest {
   }
 
   private Stream<String> get(String path) throws IOException, InterruptedException {
-    return ask("GET", path, "");
-  }
-
-  /** Asks the processes in turn, for as long as they say to ask elsewhere or later. */
-  private Stream<String> ask(String method, String path, String body)
-      throws IOException, InterruptedException {
-    List<Json> processes =
-        Json.parse(Files.readString(data().resolve("processes.json"))).elements();
-    String token = Files.readString(data().resolve("token")).strip();
-    for (int attempt = 0; ; attempt++) {
-      String url = processes.get(attempt % processes.size()).get("url").text();
-      HttpResponse<Stream<String>> answer =
-          http.send(
-              HttpRequest.newBuilder(URI.create(url + path))
-                  .header("Authorization", "Bearer " + token)
-                  .method(method, BodyPublishers.ofString(body))
-                  .build(),
-              BodyHandlers.ofLines());
-      if (answer.statusCode() == 200) {
-        return answer.body();
-      }
-      assertThat(answer.statusCode())
-          .as("%s: %s", path, answer.body().toList())
-          .isIn(307, 429, 503);
-      Thread.sleep(50);
-    }
+    return new ClusterFolder(data()).ask("GET", path, "");
   }
 
   /** A cursor depends on the order in which a read has merged the partitions. */
