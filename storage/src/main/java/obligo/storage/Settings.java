@@ -3,6 +3,7 @@ package obligo.storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 
 /**
  * How one process keeps its replicas.
@@ -10,7 +11,7 @@ import java.time.Instant;
  * @param process this process's name, as in {@link Group#seats}
  * @param journalEpochs a journal keeps at least this many of its latest epochs
  * @param verdictBytes a partition keeps at least this many bytes of its latest verdicts
- * @param verdictAge but none that were logged longer ago than this, unless it is zero
+ * @param verdictExpiry but none that were logged by the time that this gives
  * @param reserveBytes with less than this free on the disk, batches are refused
  * @param electionTimeout how long a follower waits for its leader, at least
  * @param segmentBytes the size of a log's files, which is also the step in which they are dropped
@@ -20,7 +21,7 @@ public record Settings(
     Path directory,
     long journalEpochs,
     long verdictBytes,
-    Duration verdictAge,
+    InstantSource verdictExpiry,
     long reserveBytes,
     Duration electionTimeout,
     int segmentBytes) {
@@ -40,7 +41,7 @@ public record Settings(
         directory,
         3_000,
         Long.MAX_VALUE,
-        Duration.ZERO,
+        InstantSource.fixed(Instant.MIN),
         256L << 20,
         Duration.ofMillis(600),
         USUAL_SEGMENT_BYTES);
@@ -70,7 +71,7 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
-        verdictAge,
+        verdictExpiry,
         reserveBytes,
         electionTimeout,
         Math.clamp(
@@ -90,27 +91,22 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
-        verdictAge,
+        verdictExpiry,
         reserveBytes,
         electionTimeout,
         segmentBytes);
   }
 
-  public Settings withVerdictAge(Duration verdictAge) {
+  public Settings withVerdictExpiry(InstantSource verdictExpiry) {
     return new Settings(
         process,
         directory,
         journalEpochs,
         verdictBytes,
-        verdictAge,
+        verdictExpiry,
         reserveBytes,
         electionTimeout,
         segmentBytes);
-  }
-
-  /** The verdicts that were logged by this time need not be kept. */
-  public Instant verdictsExpireAt() {
-    return verdictAge.isZero() ? Instant.MIN : Instant.now().minus(verdictAge);
   }
 
   public Settings withReserveBytes(long reserveBytes) {
@@ -119,7 +115,7 @@ public record Settings(
         directory,
         journalEpochs,
         verdictBytes,
-        verdictAge,
+        verdictExpiry,
         reserveBytes,
         electionTimeout,
         segmentBytes);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ final class Cluster<R> implements AutoCloseable {
             disk(seat),
             40,
             Long.MAX_VALUE,
-            Duration.ZERO,
+            () -> Instant.MIN,
             0,
             Duration.ofMillis(150),
             4096);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -108,7 +109,7 @@ class JournalTest {
                   settings.directory(),
                   40,
                   Long.MAX_VALUE,
-                  Duration.ZERO,
+                  () -> Instant.MIN,
                   0,
                   Duration.ofSeconds(1),
                   4096);

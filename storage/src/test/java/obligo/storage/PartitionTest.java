@@ -359,7 +359,8 @@ class PartitionTest {
   @Test
   void retentionByAgeDropsChunksUpToTheFirstThatIsYoungEnough() throws IOException {
     try (var cluster = Partitions.cluster(root)) {
-      cluster.tuning = settings -> settings.withVerdictAge(Duration.ofHours(2));
+      cluster.tuning =
+          settings -> settings.withVerdictExpiry(() -> Instant.now().minus(Duration.ofHours(2)));
       fill(cluster.startAll(), 0, 5);
       assertHolds(cluster.at(2), 0, 5 * CHUNK);
       int[] hoursOld = {4, 3, 1, 3};

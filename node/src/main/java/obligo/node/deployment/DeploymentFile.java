@@ -84,8 +84,6 @@ public final class DeploymentFile {
       root.putIfAbsent("added_nodes", JSON.createArrayNode());
       root.putIfAbsent("control_seats", JSON.createArrayNode());
       root.putIfAbsent("settings", JSON.createObjectNode());
-      // No verdict is deleted unless the file itself says so.
-      fillIn(root.get("settings"), JSON.createObjectNode().put("verdict_retention_mib", 0));
       fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {
         fillIn(process, JSON.createObjectNode().put("busy", false).put("generation", 0));

@@ -17,9 +17,9 @@ import obligo.transport.Address;
  *     are dear and each ledger can send its events again
  * @param journalRetentionEpochs how long a journal keeps an epoch that no monitor needs, so that a
  *     batch sent again can be compared with it
- * @param verdictRetentionMib how much of each partition's verdicts is kept. A new cluster gets
- *     {@link #HALF_THE_DISK}. With 0, or in a file that leaves it out, everything is kept until the
- *     disk is full (journal/bugs/p54-the-log-filled-its-disk.md)
+ * @param verdictRetentionMib how much of each partition's verdicts is kept, or {@link
+ *     #HALF_THE_DISK}. With 0, the default, everything is kept until the disk is full
+ *     (journal/bugs/p54-the-log-filled-its-disk.md)
  * @param verdictRetentionDays verdicts that were logged longer ago are deleted, even if there is
  *     room. With 0 none is, since only an operator knows how long they are needed
  * @param undeclaredTypes whether events of undeclared types pass as payload. That spares a ledger
@@ -62,7 +62,7 @@ public record Settings(
       new Settings(
           JournalMode.REPLICATED,
           6000,
-          HALF_THE_DISK,
+          0,
           0,
           false,
           false,

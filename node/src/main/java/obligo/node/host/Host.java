@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -277,9 +278,10 @@ public final class Host implements AutoCloseable {
   }
 
   private Settings storeSettings(Path folder, Deployment deployment) {
+    Duration age = Duration.ofDays(deployment.settings().verdictRetentionDays());
     return Settings.defaults(name, folder)
         .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
-        .withVerdictAge(Duration.ofDays(deployment.settings().verdictRetentionDays()))
+        .withVerdictExpiry(new VerdictExpiry(age, clock, InstantSource.system()))
         .withRetention(
             deployment.settings().journalRetentionEpochs(),
             deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));

@@ -57,8 +57,17 @@ class DeploymentFileTest {
   }
 
   @Test
-  void inANewClusterTheLogsReplicasOnAMachineShareHalfItsDisk() throws IOException {
-    Settings settings = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
+  void soDoesANewCluster() {
+    assertThat(DeploymentFile.read(file).withSettings(Settings.DEFAULT).verdictBytesAt("x", 1000))
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void onRequestTheLogsReplicasOnAMachineShareHalfItsDisk() throws IOException {
+    Settings settings =
+        Settings.DEFAULT
+            .withJournal(Settings.JournalMode.LOCAL)
+            .withVerdictRetentionMib(Settings.HALF_THE_DISK);
     DeploymentFile.write(DeploymentFile.read(file).withSettings(settings), file);
     Deployment deployment = DeploymentFile.read(file);
 

@@ -194,7 +194,7 @@ final class PartitionMachine implements Machine {
       Snapshot snapshot =
           new Snapshot(
               last,
-              archive.seal(settings.verdictBytes(), settings.verdictsExpireAt()),
+              archive.seal(settings.verdictBytes(), settings.verdictExpiry().instant()),
               state(),
               clerk.shelfManifest());
       // The entries since the snapshot before stay, for a follower that is only a little behind.

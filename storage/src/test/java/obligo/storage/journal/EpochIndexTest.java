@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class EpochIndexTest {
   private static final Settings SETTINGS =
-      new Settings("p", Path.of(""), 40, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 4096);
+      new Settings("p", Path.of(""), 40, Long.MAX_VALUE, () -> Instant.MIN, 0, Duration.ZERO, 4096);
   private static final BatchBytes CODEC = BatchBytes.stored(Journals.SCHEMA);
   private static final int COMMANDS = 5000;
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,7 +63,8 @@ class GoldenPartitionTest {
 
   @Test
   void commandsTheArchiveAndTheSnapshotAreWrittenAndReadAsTheyWere() throws IOException {
-    var settings = new Settings("p", root, 0, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 700);
+    var settings =
+        new Settings("p", root, 0, Long.MAX_VALUE, () -> Instant.MIN, 0, Duration.ZERO, 700);
     var replica =
         new Replica(
             settings,

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,7 @@ class LastEntryTest {
   private PartitionMachine start(Verdict makes, @Nullable Snapshot from) throws IOException {
     Path folder = Files.createDirectories(root.resolve(makes.name()));
     var settings =
-        new Settings("p", folder, 0, Long.MAX_VALUE, Duration.ZERO, 0, Duration.ZERO, 1000);
+        new Settings("p", folder, 0, Long.MAX_VALUE, () -> Instant.MIN, 0, Duration.ZERO, 1000);
     var peers =
         new Peers(new Group(0, List.of("p")), settings, (_, _, _) -> new CompletableFuture<>());
     var replica = new Replica(settings, peers, folder);
