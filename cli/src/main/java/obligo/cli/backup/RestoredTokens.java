@@ -36,7 +36,9 @@ final class RestoredTokens {
       System.err.printf(
           "The backup's tokens still work, except for %d that %s no longer lists.%n",
           withdrawn, witness.get());
-    } else if (!noneRevoked) {
+    } else if (noneRevoked) {
+      var _ = restored.tokens().keepOnlyThoseIn(restored.tokens().file());
+    } else {
       restored.tokens().revokeAll();
       System.err.println(
           "NO CLIENT'S TOKEN WORKS, since nothing says which were revoked after the backup. Make"
@@ -51,8 +53,11 @@ final class RestoredTokens {
     }
     Path origin = Path.of(Files.readString(note));
     Files.delete(note);
-    // A restore into the old folder's place finds only its own copy there.
-    return Files.exists(origin) && !Files.isSameFile(origin, restored.tokens().file())
+    // A restore into the old folder's place finds only its own copy there, and another cluster may
+    // have taken that place too.
+    return Files.exists(origin)
+            && !Files.isSameFile(origin, restored.tokens().file())
+            && restored.tokens().sharesAnyWith(origin)
         ? Optional.of(origin)
         : Optional.empty();
   }

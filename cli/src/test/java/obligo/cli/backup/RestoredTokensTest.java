@@ -41,6 +41,8 @@ class RestoredTokensTest {
     assertThat(workAfterRestoring("assured", "--none-revoked")).containsExactly(reader, ledger);
     assertThat(workAfterRestoring("untold")).isEmpty();
     assertThat(workAfterRestoring("old")).isEmpty();
+    assertThat(workAfterRestoring("beside-another", "--none-revoked"))
+        .containsExactly(reader, ledger);
   }
 
   private List<Grant> workAfterRestoring(String target, String... options) {

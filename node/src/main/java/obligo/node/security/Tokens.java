@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -61,18 +62,28 @@ public final class Tokens {
     String text = "";
     try {
       text = SecretFiles.read(file);
-      boolean isWhole = text.endsWith("\n");
-      if (isWhole || !isFresh()) {
+      if (text.endsWith("\n") || !isFresh()) {
         byHash = parse(text);
       }
-      if (!isWhole) {
-        throw new BadInput(file + " may be cut short, since its last line has no end");
-      }
+      requireWhole(text);
     } catch (BadInput e) {
       if (text.endsWith("\n") || e.getCause() != null || !isFresh()) {
         byHash = stillListedIn(text);
       }
       throw e;
+    }
+  }
+
+  /** To write such a file again would lose its last token in silence. */
+  private void requireWholeIfThere() {
+    if (Files.exists(file)) {
+      requireWhole(SecretFiles.read(file));
+    }
+  }
+
+  private void requireWhole(String text) {
+    if (!text.endsWith("\n")) {
+      throw new BadInput(file + " may be cut short, since its last line has no end");
     }
   }
 
@@ -104,12 +115,14 @@ public final class Tokens {
     byte[] bits = new byte[32];
     RANDOM.nextBytes(bits);
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+    requireWholeIfThere();
     var _ = edit(all -> all.put(hash(token), grant));
     return token;
   }
 
   /** Withdraws every token of a role, and says how many there were. */
   public int revoke(Grant grant) throws IOException {
+    requireWholeIfThere();
     return -edit(all -> all.values().removeIf(grant::equals));
   }
 
@@ -117,6 +130,11 @@ public final class Tokens {
   public int keepOnlyThoseIn(Path other) throws IOException {
     Map<String, Grant> kept = new Tokens(other).parse(SecretFiles.read(other));
     return -edit(all -> all.entrySet().retainAll(kept.entrySet()));
+  }
+
+  /** Whether the other file lists any of these tokens, as only one of the same cluster does. */
+  public boolean sharesAnyWith(Path other) {
+    return !Collections.disjoint(byHash.keySet(), new Tokens(other).byHash.keySet());
   }
 
   public void revokeAll() throws IOException {
@@ -158,9 +176,10 @@ public final class Tokens {
     return Duration.between(written, Instant.now()).abs().compareTo(TIME_TO_COPY) < 0;
   }
 
+  /** A line with no end grants nothing: cut short, {@code ledger:r10} would name another node. */
   private Map<String, Grant> parse(String text) {
     try {
-      return grantsIn(text);
+      return grantsIn(text.substring(0, text.lastIndexOf('\n') + 1));
     } catch (BadInput e) {
       throw new BadInput(file + ": " + e.getMessage());
     }

@@ -179,4 +179,20 @@ class SecretsTest {
     assertThat(running.check(token)).isPresent();
     assertThat(running.mayBeGood("another")).isFalse();
   }
+
+  @Test
+  void aLineThatIsCutShortGrantsNothingAndIsNotWrittenOver() throws IOException {
+    String token = secrets.tokens().issue(new Grant.Ledger("r10"));
+    Tokens running = secrets.tokens();
+    String whole = Files.readString(running.file());
+    Files.writeString(running.file(), whole.substring(0, whole.length() - 2));
+    Files.setLastModifiedTime(running.file(), FileTime.fromMillis(0));
+
+    running.refresh();
+
+    assertThat(running.check(token)).isEmpty();
+    assertThat(secrets.tokens().check(token)).isEmpty();
+    assertThatThrownBy(() -> secrets.tokens().issue(new Grant.Reader()))
+        .hasMessageContaining("cut short");
+  }
 }
