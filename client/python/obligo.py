@@ -1,8 +1,10 @@
 """Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
 
 import datetime
+import decimal
 import http.client
 import json
+import logging
 import ssl
 import time
 import urllib.error
@@ -16,8 +18,10 @@ _PAUSE_S = 0.2
 # Shorter than a source's usual retry, so that a hung process does not make events late.
 _POST_TIMEOUT_S = 4
 
-# A followed read that has no verdicts sends a space about once a minute.
-_READ_TIMEOUT_S = 90
+# A process answers within 6 s, and then reports a read's progress every 2 s.
+_READ_TIMEOUT_S = 10
+
+_LOG = logging.getLogger("obligo")
 
 
 class Refused(Exception):
@@ -69,28 +73,35 @@ class Client:
         """Yields each verdict once, as a dict, whichever processes fail.
 
         `after` is a verdict's cursor. The filters are `only`, `rule`, `node`, `since` and `until`.
+        A decimal is a `Decimal`. If verdicts were lost, and an operator has accepted that, it logs a warning.
         """
         query = {**filters, "follow": "true" if follow else "false", "after": after}
         heard = time.monotonic()
         while True:
             turn = self._turn
             try:
-                with self._open(turn, "/v1/verdicts", query, None, _READ_TIMEOUT_S) as answer:
+                with self._open(turn, "/v1/verdicts", query, None, _READ_TIMEOUT_S, Prefer="progress") as answer:
+                    if loss := answer.headers["Obligo-Accepted-Loss"]:
+                        _LOG.warning("an operator has accepted a loss: %s", loss)
+                    if follow:
+                        heard = time.monotonic()
                     rest = b""
                     # Unlike readline, this raises if the answer is cut short.
                     while chunk := answer.read1(1 << 16):
-                        *lines, rest = (rest + chunk).split(b"\n")
-                        for line in map(json.loads, lines):
+                        *texts, rest = (rest + chunk).split(b"\n")
+                        for text in texts:
+                            line = json.loads(text, parse_float=decimal.Decimal)
                             if line.get("status") == 410:
                                 raise Refused(410, line["detail"])
                             if "status" in line:
                                 raise ConnectionError(line["detail"])
                             query["after"] = line["cursor"]
-                            yield line
-                        heard = time.monotonic()
+                            if "verdict" in line:
+                                yield line
+                            heard = time.monotonic()
                     return
             except (OSError, http.client.HTTPException) as failure:
-                self._move_on(turn, failure, heard + self._patience + (_READ_TIMEOUT_S if follow else 0))
+                self._move_on(turn, failure, heard + self._patience)
 
     def _open(self, turn, path, query, body, timeout, **headers):
         given = urllib.parse.urlencode({name: _text(value) for name, value in query.items() if value is not None})

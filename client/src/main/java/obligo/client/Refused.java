@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The server understood a request and said no. Sending it again would not help. */
 public final class Refused extends BadInput {
   private final int status;
+  private final String detail;
   private final @Nullable String limit;
   private final transient @Nullable Position position;
 
@@ -19,6 +20,7 @@ public final class Refused extends BadInput {
 
     super(detail + " (HTTP " + status + ")");
     this.status = status;
+    this.detail = detail;
     this.position = position;
     this.limit = limit;
   }
@@ -37,6 +39,10 @@ public final class Refused extends BadInput {
       // The body is no problem document, so only the status is known.
       return new Refused(status, "the request was refused", null, null);
     }
+  }
+
+  Refused copy() {
+    return new Refused(status, detail, position, limit);
   }
 
   /** The name of the deployment's limit that a batch was over, such as {@code max_epoch_events}. */

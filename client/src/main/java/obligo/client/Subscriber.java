@@ -255,7 +255,15 @@ public final class Subscriber implements AutoCloseable {
     if (versions.areUndoneAfter(versionTold, frame.block())) {
       versions.dropAfter(versionTold);
     }
-    consumer.accept(frame.select(next, VerdictFilter.ALL));
+    try {
+      consumer.accept(frame.select(next, VerdictFilter.ALL));
+    } catch (Exception e) {
+      // An action in Kotlin or Scala can throw one, which must not pass for the stream's own.
+      if (e instanceof IOException ofTheAction) {
+        throw new UncheckedIOException(ofTheAction);
+      }
+      throw e;
+    }
     cursor = before.with(frame.partition(), frame.end());
     return true;
   }
@@ -263,7 +271,7 @@ public final class Subscriber implements AutoCloseable {
   private void replay(Verdicts frame, VerdictBlock.Reader reader, VerdictSink sink) {
     try {
       reader.replay(sink);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       cursor = cursorAt(frame, Math.max(0, reader.covered() - 1));
       throw e;
     }

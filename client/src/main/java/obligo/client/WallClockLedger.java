@@ -227,6 +227,13 @@ public final class WallClockLedger implements AutoCloseable {
     try (ledger) {
       endPastEpochsUnlessHalted();
       send(Batch.End.GAP);
+    } catch (Refused e) {
+      // A try with resources cannot take the very exception that its body has thrown.
+      throw e.copy();
+    } catch (BadInput e) {
+      throw new BadInput(String.valueOf(e.getMessage()), e);
+    } catch (Unavailable e) {
+      throw new Unavailable(String.valueOf(e.getMessage()));
     }
   }
 

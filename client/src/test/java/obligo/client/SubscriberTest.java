@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
@@ -65,6 +66,29 @@ class SubscriberTest {
           .as("seed %d", seed)
           .containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
     }
+  }
+
+  @Test
+  void anIoExceptionOfTheActionEndsTheReadBeforeItsVerdict() {
+    var full = new IOException("no space left");
+    List<Long> given = new ArrayList<>();
+    try (var subscriber = new Subscriber(endpoints(first, second), VerdictQuery.ALL)) {
+      Consumer<LoggedVerdict> action =
+          verdict -> {
+            if (given.add(verdict.epoch()) && given.size() == 8) {
+              SubscriberTest.<RuntimeException>throwAsKotlinDoes(full);
+            }
+          };
+      assertThatThrownBy(() -> subscriber.forEach(action)).hasCause(full);
+      given.remove(7);
+      subscriber.forEach(verdict -> given.add(verdict.epoch()));
+    }
+    assertThat(given).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Exception> void throwAsKotlinDoes(Exception checked) throws T {
+    throw (T) checked;
   }
 
   @Test

@@ -51,6 +51,20 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void aRefusalComesOutOfATryWithResourcesAsItself() {
+    assertThatThrownBy(
+            () -> {
+              try (WallClockLedger ledger = startAt(-1)) {
+                node.behave(exchange -> exchange.sendResponseHeaders(403, -1));
+                for (long millis = 0; ; millis += 100) {
+                  recordAt(ledger, millis);
+                }
+              }
+            })
+        .isInstanceOf(Refused.class);
+  }
+
+  @Test
   void aPauseIsAGapWithBothEpochsThatItSawOnlyPartOf() {
     try (WallClockLedger ledger = startAt(-1)) {
       recordAt(ledger, 50);

@@ -3,10 +3,15 @@ package obligo.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,15 +56,64 @@ class PythonClientTest {
       print(len(failed), len(saved), saved == set(failed))
       """;
 
+  /**
+   * The first process reports progress and falls silent. The second says where it was asked to go
+   * on.
+   */
+  private static final String QUIET_READ =
+      """
+      import http.server, threading, time, obligo
+      class Process(http.server.BaseHTTPRequestHandler):
+          def do_GET(self):
+              self.send_response_only(200)
+              if self.path.startswith("/paused"):
+                  self.end_headers()
+                  self.wfile.write(b'{"cursor": "far"}\\n' * (self.headers["Prefer"] == "progress"))
+                  time.sleep(100)
+              self.send_header("Obligo-Accepted-Loss", "before epoch 7")
+              self.end_headers()
+              self.wfile.write(b'{"verdict": "%s", "cursor": "", "amount": 1.234567890123456789}\\n' % self.path[-9:].encode())
+      server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+      threading.Thread(target=server.serve_forever, daemon=True).start()
+      for line in obligo.Client([f"http://127.0.0.1:{server.server_port}/{it}" for it in ("paused", "up")], "token").verdicts():
+          print(line["verdict"], line["amount"])
+      """;
+
   @Test
   void threadsLeaveAFailingProcessTogetherAndEachPostKeepsItsKey() throws Exception {
-    Process python =
-        new ProcessBuilder(
-                Installed.program("python3", "python3").toString(), "-B", "-c", TWO_THREADS)
-            .directory(Path.of("..", "client", "python").toFile())
-            .redirectErrorStream(true)
-            .start();
-    assertThat(python.inputReader(UTF_8).lines()).containsExactly("2 2 True");
+    assertThat(outputOf(TWO_THREADS)).containsExactly("2 2 True");
+  }
+
+  @Test
+  void aReadLeavesASilentProcessNamesALossAndKeepsEveryDigit() throws Exception {
+    assertThat(outputOf(QUIET_READ))
+        .containsExactly(
+            "an operator has accepted a loss: before epoch 7", "after=far 1.234567890123456789");
+  }
+
+  @Test
+  void aQuietReadIsToldItsCursorIfItAsks(@TempDir Path folder) throws Exception {
+    try (LocalServers cluster = new LocalServers(folder, Settings.DEFAULT).startAll();
+        var http = HttpClient.newHttpClient()) {
+      var read =
+          cluster
+              .request("a", "/v1/verdicts?follow=true", cluster.token)
+              .header("Prefer", "progress");
+      Await.until("the log serves", () -> cluster.get("a", "/v1/verdicts").statusCode() == 200);
+      try (Stream<String> lines = http.send(read.build(), BodyHandlers.ofLines()).body()) {
+        assertThat(lines.findFirst().orElseThrow()).matches("\\{\"cursor\":\"c\\d+-(0_)+\"}");
+      }
+    }
+  }
+
+  private static Stream<String> outputOf(String program) throws IOException {
+    return new ProcessBuilder(
+            Installed.program("python3", "python3").toString(), "-B", "-c", program)
+        .directory(Path.of("..", "client", "python").toFile())
+        .redirectErrorStream(true)
+        .start()
+        .inputReader(UTF_8)
+        .lines();
   }
 
   @Test

@@ -16,14 +16,17 @@ import obligo.node.subscription.Subscription;
 /** Sends a subscription as lines of JSON. The status has gone, so a problem is a line too. */
 final class VerdictLines {
   private static final Duration PROBE_AFTER = Duration.ofMinutes(1);
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(2);
 
   private final Versions versions = new Versions();
   private final OutputStream out;
   private final VerdictJson lines;
+  private final boolean reportsProgress;
   private Cursor cursor;
   private long wroteNanos = System.nanoTime();
 
-  VerdictLines(Vocabulary vocabulary, Cursor start, OutputStream out) {
+  VerdictLines(Vocabulary vocabulary, Cursor start, boolean reportsProgress, OutputStream out) {
+    this.reportsProgress = reportsProgress;
     this.out = out;
     this.lines = new VerdictJson(vocabulary, versions, out);
     this.cursor = start;
@@ -57,15 +60,21 @@ final class VerdictLines {
     lines.flush();
   }
 
-  private void write(String problem) throws IOException {
+  private void write(String json) throws IOException {
     lines.flush();
-    out.write((problem.strip() + "\n").getBytes(UTF_8));
+    out.write((json.strip() + "\n").getBytes(UTF_8));
     out.flush();
   }
 
-  /** Only a write shows that a subscriber has gone, and JSON allows a space before a line. */
+  /**
+   * Only a write shows that a subscriber has gone, and JSON allows a space before a line. One that
+   * asked gets its cursor, which has passed the verdicts that its filter leaves out.
+   */
   private void probeIfIdle() throws IOException {
-    if (System.nanoTime() - wroteNanos > PROBE_AFTER.toNanos()) {
+    if (reportsProgress && System.nanoTime() - wroteNanos > PROGRESS_EVERY.toNanos()) {
+      write("{\"cursor\":\"" + cursor + "\"}");
+      wroteNanos = System.nanoTime();
+    } else if (System.nanoTime() - wroteNanos > PROBE_AFTER.toNanos()) {
       out.write(' ');
       out.flush();
       wroteNanos = System.nanoTime();

@@ -91,7 +91,9 @@ final class Verdicts {
       } else if (wantsFrames(request)) {
         sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
       } else {
-        new VerdictLines(cluster.vocabulary(), start, request.stream(VerdictJson.CONTENT_TYPE))
+        boolean progress = request.header("Prefer").filter("progress"::equals).isPresent();
+        new VerdictLines(
+                cluster.vocabulary(), start, progress, request.stream(VerdictJson.CONTENT_TYPE))
             .send(subscription);
       }
     }

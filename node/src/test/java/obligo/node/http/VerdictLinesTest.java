@@ -100,7 +100,7 @@ class VerdictLinesTest {
       subscription.awaitOpen(Duration.ofDays(1));
     }
 
-    new VerdictLines(VOCABULARY, VerdictQuery.ALL.start(2), out).send(subscription);
+    new VerdictLines(VOCABULARY, VerdictQuery.ALL.start(2), false, out).send(subscription);
 
     assertThat(out.toString(UTF_8).lines().findFirst().orElseThrow())
         .containsAnyOf("c2-v.1_u.1_", "c2-u.1_v.1_");
@@ -114,6 +114,6 @@ class VerdictLinesTest {
   }
 
   private void send() throws IOException, InterruptedException {
-    new VerdictLines(VOCABULARY, Cursor.start(2), out).send(subscription);
+    new VerdictLines(VOCABULARY, Cursor.start(2), false, out).send(subscription);
   }
 }
