@@ -2,7 +2,10 @@ package obligo.formats;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.model.Event;
 
 /**
@@ -34,14 +37,19 @@ public final class EvidenceTexts {
       return event;
     }
     String[] texts =
-        Arrays.stream(event.texts()).map(text -> cut(text, event)).toArray(String[]::new);
+        Arrays.stream(event.texts()).map(text -> cutTo(text, most)).toArray(String[]::new);
     return new Event(event.type(), event.words(), texts);
   }
 
-  /** What a text would become in the evidence of an event of this type. */
-  public static String cut(String text, Event event) {
-    int most = maxChars(event);
-    return text.length() <= most ? text : cut(text, most - NOTE_CHARS);
+  /**
+   * What a text may have become in the evidence of this type, which may once have had fewer texts.
+   */
+  public static Set<String> cutsOf(String text, Event event) {
+    return IntStream.rangeClosed(1, event.texts().length)
+        .map(EvidenceTexts::maxChars)
+        .distinct()
+        .mapToObj(most -> cutTo(text, most))
+        .collect(Collectors.toSet());
   }
 
   /** Whether an event from the log may differ from the one that was saved. */
@@ -51,8 +59,16 @@ public final class EvidenceTexts {
 
   /** No text of this event is longer than this in evidence. */
   public static int maxChars(Event event) {
-    int share = KEPT_CHARS_OF_AN_EVENT / Math.max(1, event.texts().length);
+    return maxChars(event.texts().length);
+  }
+
+  private static int maxChars(int texts) {
+    int share = KEPT_CHARS_OF_AN_EVENT / Math.max(1, texts);
     return Math.min(share, KEPT_CHARS_OF_A_TEXT) + NOTE_CHARS;
+  }
+
+  private static String cutTo(String text, int most) {
+    return text.length() <= most ? text : cut(text, most - NOTE_CHARS);
   }
 
   private static String cut(String text, int kept) {

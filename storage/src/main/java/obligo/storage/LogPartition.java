@@ -17,6 +17,9 @@ public interface LogPartition {
    */
   Partition proposer(long term);
 
+  /** Whether this replica led when that verdict was logged, as far back as its own start. */
+  boolean wasProposedHere(long verdict);
+
   /** The versions that this replica's state machine knows. */
   Rulebook rulebook();
 

@@ -1,5 +1,6 @@
 package obligo.engine.explain;
 
+import java.util.Arrays;
 import java.util.List;
 import obligo.formats.EvidenceTexts;
 import obligo.language.Comparison;
@@ -41,7 +42,11 @@ final class FieldTests {
 
   private static Literal cut(Literal value, Event event) {
     return value instanceof Literal.Text(String text)
-        ? new Literal.Text(EvidenceTexts.cut(text, event))
+        ? new Literal.Text(
+            Arrays.stream(event.texts())
+                .filter(EvidenceTexts.cutsOf(text, event)::contains)
+                .findFirst()
+                .orElse(text))
         : value;
   }
 

@@ -49,8 +49,18 @@ public final class Search {
    * @param firstKept the oldest epoch that the journal retains
    * @param leftThrough the newest epoch that was not searched in full; -1 if none is left
    * @param hits newest first
+   * @param leavesUnsealed whether a source may have saved events of these epochs that it has yet to
+   *     seal
    */
-  public record Result(long firstKept, long leftThrough, List<Hit> hits) {}
+  public record Result(long firstKept, long leftThrough, List<Hit> hits, boolean leavesUnsealed) {
+    Result(long firstKept, long leftThrough, List<Hit> hits) {
+      this(firstKept, leftThrough, hits, false);
+    }
+
+    public Result leavingUnsealed(boolean any) {
+      return new Result(firstKept, leftThrough, hits, any);
+    }
+  }
 
   private record Wanted(Field field, Literal value) {}
 
@@ -74,10 +84,11 @@ public final class Search {
       for (Wanted each : wanted) {
         Event example = type.blank();
         each.value.putIn(example, each.field);
-        inEvidence.add(
-            each.value instanceof Literal.Text
-                ? new Literal.Text(EvidenceTexts.cut(key, example))
-                : each.value);
+        if (each.value instanceof Literal.Text) {
+          EvidenceTexts.cutsOf(key, example).forEach(cut -> inEvidence.add(new Literal.Text(cut)));
+        } else {
+          inEvidence.add(each.value);
+        }
         forms.addAll(BatchBytes.storedForms(example, each.field));
       }
       byType.add(wanted);
@@ -180,10 +191,9 @@ public final class Search {
 
   /** Whether an event from the verdict log has the value, though its long texts are cut. */
   public boolean matchesEvidence(Event trigger) {
-    String cut = EvidenceTexts.cut(key, trigger);
     String[] texts =
         Arrays.stream(trigger.texts())
-            .map(text -> text.equals(cut) ? key : text)
+            .map(text -> inEvidence.contains(new Literal.Text(text)) ? key : text)
             .toArray(String[]::new);
     return matches(new Event(trigger.type(), trigger.words(), texts));
   }

@@ -190,11 +190,7 @@ public final class PartitionReplica extends Replica {
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.prepare(newest));
     }
-    if (monitors.monitor().isPresent()) {
-      tally.catchUp();
-    } else if (!leading()) {
-      tally.suspend();
-    }
+    tally.catchUp(this::leading);
   }
 
   @Override

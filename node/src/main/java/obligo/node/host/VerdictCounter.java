@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.language.Rule;
@@ -69,15 +70,15 @@ final class VerdictCounter {
   }
 
   /** Goes on from the log's end: what came before, another leader has counted. */
-  void resume() {
+  synchronized void resume() {
     next.compareAndSet(SUSPENDED, log.end());
   }
 
-  synchronized void suspend() {
-    next.set(SUSPENDED);
-  }
-
-  synchronized void catchUp() {
+  /**
+   * Counts the verdicts that this replica proposed. Its last may be logged after it has lost the
+   * lead, so it stops reading only once it has come to another's.
+   */
+  synchronized void catchUp(BooleanSupplier leads) {
     long end = log.end();
     try {
       while (next.get() != SUSPENDED && next.get() < end) {
@@ -88,8 +89,10 @@ final class VerdictCounter {
         VerdictSink counter = counter(log.rulebook());
         for (StoredBlock block : blocks) {
           int skip = (int) (next.getAndSet(block.end()) - block.first());
-          stopwatch.beginBlock(block.end(), System.currentTimeMillis());
-          new VerdictBlock(block.bytes()).select(skip, VerdictFilter.ALL).replay(counter);
+          if (log.wasProposedHere(block.first())) {
+            stopwatch.beginBlock(block.end(), System.currentTimeMillis());
+            new VerdictBlock(block.bytes()).select(skip, VerdictFilter.ALL).replay(counter);
+          }
         }
       }
     } catch (IOException | BadInput unreadable) {
@@ -98,7 +101,12 @@ final class VerdictCounter {
           end - next.getAndSet(end),
           unreadable.toString());
     }
-    stopwatch.readTo(next.get());
+    if (next.get() != SUSPENDED) {
+      stopwatch.readTo(next.get());
+      if (!log.wasProposedHere(next.get()) && !leads.getAsBoolean()) {
+        next.set(SUSPENDED);
+      }
+    }
   }
 
   private VerdictSink counter(Rulebook rulebook) {

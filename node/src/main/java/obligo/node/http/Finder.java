@@ -133,18 +133,19 @@ final class Finder {
 
     /** For each node whose journal was not searched in full, the log may have the event. */
     private void searchTheLog(Map<Integer, Search.Result> results) {
+      long first = firstOfInterest();
       List<Integer> done =
-          where(results, result -> result.leftThrough() < 0 && result.firstKept() <= from);
+          where(results, result -> result.leftThrough() < first && result.firstKept() <= first);
       Map<Integer, List<String>> byHub =
           nodes.stream()
-              .filter(node -> !done.contains(node) && newest.size() < limit)
+              .filter(node -> !done.contains(node))
               .collect(
                   groupingBy(
                       cluster.layout()::hubOf, TreeMap::new, mapping(cluster::nameOf, toList())));
       Map<Integer, Boolean> finished =
           leaders.askEach(
               List.copyOf(byHub.keySet()),
-              hub -> searchPartition(hub, byHub.getOrDefault(hub, List.of())));
+              hub -> searchPartition(hub, byHub.getOrDefault(hub, List.of()), first));
       for (int hub : byHub.keySet()) {
         if (!finished.containsKey(hub)) {
           notes.add("No answer came from " + cluster.nameOf(hub) + " of the verdict log.");
@@ -157,11 +158,11 @@ final class Finder {
     }
 
     /** Gives whether all was searched. A partition serves others between two of these inquiries. */
-    private Optional<Boolean> searchPartition(int hub, List<String> names) {
+    private Optional<Boolean> searchPartition(int hub, List<String> names, long first) {
       long unread = Long.MAX_VALUE;
       do {
         // One more than the limit shows that there are more.
-        var inquiry = new Inquiry.Evidence(names, key, from, to, limit + 1, unread);
+        var inquiry = new Inquiry.Evidence(names, key, first, to, limit + 1, unread);
         Optional<EvidenceSearch.Result> result =
             leaders.ask(
                 hub, Inquiry.Evidence.PATH, inquiry, request.token(), EvidenceSearch.Result.class);
@@ -173,9 +174,13 @@ final class Finder {
       return Optional.of(unread == 0);
     }
 
+    /** Once there are enough events, older ones would not be shown. */
+    private long firstOfInterest() {
+      return newest.size() < limit ? from : newest.getFirst().hit.epoch();
+    }
+
     private void searchTheStores(List<Integer> owners) {
-      // Once there are enough events, it remains only to learn which of them are open.
-      long first = newest.size() < limit ? from : newest.getFirst().hit.epoch();
+      long first = firstOfInterest();
       Map<Integer, Long> leftFrom = leaders.askEach(owners, node -> searchStore(node, first));
       List<Integer> silent = owners.stream().filter(node -> !leftFrom.containsKey(node)).toList();
       List<Integer> cut =
@@ -234,7 +239,8 @@ final class Finder {
     /** Takes the hits out of a result as it comes, so that those of all nodes are never held. */
     private synchronized Search.Result keepNewest(int node, Search.Result result) {
       result.hits().forEach(hit -> keep(new Found(node, hit, List.of())));
-      return new Search.Result(result.firstKept(), result.leftThrough(), List.of());
+      return new Search.Result(
+          result.firstKept(), result.leftThrough(), List.of(), result.leavesUnsealed());
     }
 
     private long keepLogged(EvidenceSearch.Result result) {
@@ -300,6 +306,13 @@ final class Finder {
         notes.add(
             "The search stopped early at %s. To go on, search the epochs up to %s."
                 .formatted(names(cut), withItsTime(left)));
+      }
+      List<Integer> unsealed = where(results, Search.Result::leavesUnsealed);
+      if (!unsealed.isEmpty()) {
+        notes.add(
+            "Events that are saved but not yet sealed were not searched at "
+                + names(unsealed)
+                + ".");
       }
       if (!purged.isEmpty()) {
         long kept = results.values().stream().mapToLong(Search.Result::firstKept).max().orElse(0);

@@ -88,8 +88,19 @@ final class Records {
     fromJournal(
         request,
         asked,
-        (journal, mayGoOn) ->
-            new Search(vocabulary(), asked.key()).in(journal, epochs, limit, mayGoOn));
+        (journal, mayGoOn) -> {
+          boolean unsealed = mayHaveUnsealedEvents(asked.node()) && asked.to() >= journal.next();
+          return new Search(vocabulary(), asked.key())
+              .in(journal, epochs, limit, mayGoOn)
+              .leavingUnsealed(unsealed);
+        });
+  }
+
+  private boolean mayHaveUnsealedEvents(String node) {
+    return host.journal(numberOf(cluster, node))
+        .flatMap(JournalReplica::source)
+        .filter(source -> source.status().map(it -> it.unsealedEvents() > 0).orElse(true))
+        .isPresent();
   }
 
   void open(Request request) throws IOException {

@@ -4,7 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
@@ -59,6 +65,13 @@ final class PartitionMachine implements Machine {
   /** The random id of the leader that wrote the command that is being applied. */
   private int leader;
 
+  /** The ids under which this replica has led. */
+  private final Set<Integer> ownIds = ConcurrentHashMap.newKeySet();
+
+  /** From each of these verdicts on, whether this replica proposed them. */
+  private final NavigableMap<Long, Boolean> isOwnFrom =
+      new ConcurrentSkipListMap<>(Map.of(0L, false));
+
   PartitionMachine(
       Settings settings,
       Snapshot snapshot,
@@ -93,6 +106,14 @@ final class PartitionMachine implements Machine {
     checksum.write(out);
     out.writeRaw(proposals);
     return out.toByteArray();
+  }
+
+  void leadAs(int id) {
+    ownIds.add(id);
+  }
+
+  boolean wasProposedHere(long verdict) {
+    return Objects.requireNonNull(isOwnFrom.floorEntry(verdict)).getValue();
   }
 
   long lossCut() {
@@ -133,6 +154,9 @@ final class PartitionMachine implements Machine {
     ByteReader in = new ByteReader(command.bytes());
     Format.VERDICT_LOG.readHeader(in);
     leader = in.readInt();
+    if (ownIds.contains(leader) != wasProposedHere(archive.end())) {
+      isOwnFrom.put(archive.end(), ownIds.contains(leader));
+    }
     long before = confirmedEnd();
     output.verify(OutputChecksum.Mark.read(in));
     if (confirmedEnd() > before) {

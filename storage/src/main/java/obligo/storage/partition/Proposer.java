@@ -42,6 +42,7 @@ final class Proposer implements Partition {
     this.logged = machine.confirmedChecksum();
     this.leaderTerm = leaderTerm;
     this.writer = writer;
+    machine.leadAs(leader);
   }
 
   long term() {

@@ -84,6 +84,12 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   }
 
   @Override
+  public boolean wasProposedHere(long verdict) {
+    PartitionMachine running = machine;
+    return running != null && running.wasProposedHere(verdict);
+  }
+
+  @Override
   public Rulebook rulebook() {
     return rulebook.get();
   }
