@@ -190,6 +190,16 @@ class CommandsTest {
   }
 
   @Test
+  void aMachineThatCannotListenYetEndsWithAStatusAtWhichItIsStartedAgain() throws IOException {
+    var process = createCluster().processes().getLast();
+    try (var _ = new ServerSocket(process.ports().copy(), 1, InetAddress.getLoopbackAddress())) {
+      Outcome outcome = run("machine", folder.resolve("deployment.json"), process.machine());
+      assertThat(outcome.err()).contains("cannot listen");
+      assertThat(outcome.status()).isOne();
+    }
+  }
+
+  @Test
   void upGoesOnToResumeAClusterWhoseFolderHasAMistake(@TempDir Path edited) throws IOException {
     int port = createCluster().processes().getLast().ports().copy();
     Files.copy(RESPONSE.resolve("topology.json"), edited.resolve("topology.json"));

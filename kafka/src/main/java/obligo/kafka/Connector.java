@@ -19,6 +19,7 @@ import obligo.node.security.Secrets;
 import obligo.sources.Sink;
 import obligo.sources.Source;
 import obligo.sources.Sources;
+import obligo.storage.NativeLibraries;
 
 /** Runs the readers and the writers of one machine's processes, each on a thread. */
 public final class Connector {
@@ -41,7 +42,9 @@ public final class Connector {
     endWithItsStarter();
     try {
       var local = List.of(arguments).subList(1, arguments.length);
-      new Connector(DeploymentFile.read(Path.of(arguments[0])), local).start();
+      Deployment deployment = DeploymentFile.read(Path.of(arguments[0]));
+      NativeLibraries.unpackIfNeededIn(Path.of(deployment.process(local.getFirst()).data()));
+      new Connector(deployment, local).start();
     } catch (BadInput e) {
       System.err.println(e.getMessage());
       System.exit(2);

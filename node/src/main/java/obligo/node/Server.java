@@ -1,7 +1,6 @@
 package obligo.node;
 
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,6 +17,7 @@ import obligo.node.security.Identity;
 import obligo.node.security.Keyring;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
+import obligo.storage.SerialThread;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +31,7 @@ public final class Server implements AutoCloseable {
   private final Api api;
   private final HttpPort http;
   private final ScheduledExecutorService chores =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("chores").daemon().factory());
+      new SerialThread(Thread.ofPlatform().name("chores").daemon());
 
   private Server(Keyring keyring, Tokens tokens, Host host, Api api, HttpPort http) {
     this.keyring = keyring;

@@ -2,7 +2,6 @@ package obligo.storage;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +29,7 @@ final class DiskProbe implements AutoCloseable {
   private final Sync sync;
   private final SyncTimes times = new SyncTimes();
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("disk-probe").factory());
+      new SerialThread(Thread.ofPlatform().daemon().name("disk-probe"));
   private volatile @Nullable Long syncingSinceNanos;
   private volatile long freeBytes;
 

@@ -42,7 +42,12 @@ public final class MachineCommand implements Subcommand {
     if (specs.isEmpty()) {
       throw new BadInput(deployment + " puts no process on a machine called " + machine);
     }
-    Processes.requireFreePorts(specs);
+    try {
+      Processes.requireFreePorts(specs);
+    } catch (BadInput e) {
+      // The address, its name or the port may yet come, so a service manager should try again.
+      throw new IOException(e.getMessage(), e);
+    }
     try (Processes processes = Processes.start(deployment, specs)) {
       for (Processes.Child child : processes.children()) {
         System.out.println(child.spec().name() + " " + child.process().pid());

@@ -14,7 +14,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,6 +33,7 @@ import obligo.node.report.Diagnosis;
 import obligo.node.report.Trouble;
 import obligo.storage.ControlLog;
 import obligo.storage.Leadership;
+import obligo.storage.SerialThread;
 import obligo.storage.Store;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,10 +53,7 @@ public final class ControlReplica implements AutoCloseable {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("control log").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+      new SerialThread(Thread.ofPlatform().name("control log").daemon());
   private final Roster roster;
   private final RollCall rollCall;
   private final boolean isRestored;

@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import obligo.control.ControlPosition;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
+import obligo.storage.SerialThread;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +42,7 @@ final class ControlWitness implements AutoCloseable {
   private static final Duration USUAL_WAIT = Duration.ofSeconds(10);
 
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofVirtual().name("control witness").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+      new SerialThread(Thread.ofVirtual().name("control witness"));
   private final long startedNanos = System.nanoTime();
   private final Path file;
   private final ControlCalls calls;

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +23,7 @@ import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
 import obligo.sources.TopicSource;
 import obligo.storage.Outcome;
+import obligo.storage.SerialThread;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,11 +67,7 @@ public final class NodeSource implements AutoCloseable {
     this.name = name;
     this.source = source;
     this.newTerm = newTerm;
-    thread =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().daemon().name("source-" + name).factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    thread = new SerialThread(Thread.ofPlatform().daemon().name("source-" + name));
     thread.execute(this::tick);
   }
 

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +15,7 @@ import java.util.function.Supplier;
 import obligo.engine.Throttle;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
+import obligo.storage.SerialThread;
 import obligo.transport.Address;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,10 +33,7 @@ final class StandIns implements AutoCloseable {
   private static final int NODES_TO_POLL = 3;
 
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofVirtual().name("stand-ins").factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+      new SerialThread(Thread.ofVirtual().name("stand-ins"));
   private final Cluster cluster;
   private final LostProcesses lost;
   private final List<PartitionReplica> partitions;

@@ -3,6 +3,7 @@ package obligo.storage.state;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import obligo.storage.NativeLibraries;
 import org.apache.ratis.util.FileUtils;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -13,12 +14,10 @@ final class RocksLibrary {
 
   private RocksLibrary() {}
 
-  /** A container with a read-only root has no temporary folder, so that other one is then used. */
   static synchronized void load(Path writable) throws IOException {
     if (!isLoaded) {
-      Path usual = Path.of(System.getProperty("java.io.tmpdir"));
       Path folder =
-          Files.createTempDirectory(Files.isWritable(usual) ? usual : writable, "rocksdb");
+          Files.createTempDirectory(NativeLibraries.temporaryFolderOr(writable), "rocksdb");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();

@@ -7,12 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import obligo.formats.ByteReader;
+import obligo.storage.SerialThread;
 import obligo.storage.raft.Peers;
 import obligo.storage.state.CommitLog.Commit;
 import org.apache.ratis.util.FileUtils;
@@ -358,11 +357,7 @@ public final class StoreReplica implements AutoCloseable {
   }
 
   private static ScheduledExecutorService threadOnDemand(String name) {
-    var executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name(name).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    var executor = new SerialThread(Thread.ofPlatform().name(name).daemon());
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     return executor;
   }
