@@ -165,7 +165,10 @@ final class Alerter {
                       cursorRefused.filter(alert -> all && alert.endsMs() > nowMs).stream())
                   .toList());
       if (taken) {
+        episodes.answered(System.currentTimeMillis());
         episodes.heard(due, endsMs);
+      } else {
+        episodes.lostContact();
       }
       return taken;
     } catch (Unavailable noCatalog) {

@@ -49,7 +49,7 @@ record Episode(
         next.newest);
   }
 
-  Episode endingAt(long atMs) {
+  Episode endingAt(@Nullable Long atMs) {
     return new Episode(rule, version, broken, latest, startsMs, atMs, newest);
   }
 

@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  * room however many break, and however long Alertmanager is away. Threads may share it.
  */
 final class Episodes {
+  /** Alertmanager is called each second, and one silent replica delays a call by up to ten. */
+  private static final long LONGEST_SILENCE_MS = 20_000;
+
   private final Map<String, Episode> byRule = new TreeMap<>();
   private @Nullable Cursor cursor;
+  private long answeredMs;
 
   Episodes(Bookmark bookmark) {
     cursor = bookmark.after().orElse(null);
@@ -22,6 +26,7 @@ final class Episodes {
   }
 
   synchronized void add(LoggedVerdict verdict, long nowMs) {
+    noteAnySilence(nowMs);
     byRule.merge(
         verdict.rule(),
         Episode.of(verdict, nowMs),
@@ -52,8 +57,29 @@ final class Episodes {
         .forEach(episode -> byRule.replace(episode.rule(), episode, episode.endingAt(endsMs)));
   }
 
+  /** Alertmanager is there. */
+  synchronized void answered(long nowMs) {
+    noteAnySilence(nowMs);
+    answeredMs = nowMs;
+  }
+
+  /**
+   * Alertmanager may have died before it told anybody, and it keeps no alert on disk. So an episode
+   * ends only once Alertmanager has been seen to run for the whole of its life.
+   */
+  synchronized void lostContact() {
+    byRule.replaceAll((_, episode) -> episode.endingAt(null));
+  }
+
+  private void noteAnySilence(long nowMs) {
+    if (nowMs - answeredMs > LONGEST_SILENCE_MS) {
+      lostContact();
+    }
+  }
+
   /** Forgets what is over, and gives the rest. */
   synchronized Bookmark bookmark(long nowMs) {
+    noteAnySilence(nowMs);
     byRule.values().removeIf(episode -> episode.over(nowMs));
     return new Bookmark(cursor == null ? null : cursor.toString(), List.copyOf(byRule.values()));
   }

@@ -40,6 +40,27 @@ class EpisodesTest {
   }
 
   @Test
+  void whatAlertmanagerTookJustBeforeAnOutageIsDeliveredAgain() {
+    episodes.add(broken(1), 0);
+    episodes.heard(episodes.bookmark(0).episodes(), 60_000);
+    var restarted = new Episodes(episodes.bookmark(1));
+
+    assertThat(episodes.bookmark(65_000).episodes()).singleElement().matches(Episode::unheard);
+    assertThat(restarted.bookmark(65_000).episodes()).singleElement().matches(Episode::unheard);
+  }
+
+  @Test
+  void anEpisodeEndsIfAlertmanagerHasRunThroughout() {
+    episodes.add(broken(1), 0);
+    episodes.heard(episodes.bookmark(0).episodes(), 60_000);
+    for (long nowMs = 0; nowMs < 60_000; nowMs += 1000) {
+      episodes.answered(nowMs);
+    }
+
+    assertThat(episodes.bookmark(60_000).episodes()).isEmpty();
+  }
+
+  @Test
   void aRuleThatHasBeenQuietBeginsANewEpisode() {
     episodes.add(broken(1), 0);
     episodes.heard(episodes.bookmark(0).episodes(), 100);
