@@ -1,11 +1,16 @@
 package obligo.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -27,7 +32,14 @@ import tools.jackson.core.JsonPointer;
  * /meta/at} means the column {@code meta.at}.
  */
 public final class RecordCsv implements RecordReader {
+  /**
+   * A row that is put after the table. The parser lets the input's end close a quote, so only the
+   * loss of this row shows that one was left open.
+   */
+  private static final String END = "\0end of the table";
+
   private final RecordMaker maker;
+  private final char separator;
   private final CloseableIterator<CsvRecord> rows;
   private final Map<String, Integer> columns = new HashMap<>();
   private final IdentityHashMap<JsonPointer, String> names = new IdentityHashMap<>();
@@ -38,14 +50,17 @@ public final class RecordCsv implements RecordReader {
   /** Whether a space follows each separator, as the first row shows. */
   private boolean isSpaced;
 
-  public RecordCsv(RecordMaker maker, Reader text, char separator) {
+  public RecordCsv(RecordMaker maker, InputStream utf8, char separator) {
+    var ended =
+        new SequenceInputStream(utf8, new ByteArrayInputStream(("\n" + END).getBytes(UTF_8)));
+    this.separator = separator;
     this.maker = maker;
     rows =
         CsvReader.builder()
             .fieldSeparator(separator)
             .allowExtraFields(true)
             .allowMissingFields(true)
-            .ofCsvRecord(text)
+            .ofCsvRecord(new InputStreamReader(ended, UTF_8.newDecoder()))
             .iterator();
   }
 
@@ -78,12 +93,24 @@ public final class RecordCsv implements RecordReader {
     while (rows.hasNext()) {
       CsvRecord next = rows.next();
       row = next.getFields();
+      if (row.equals(List.of(END))) {
+        break;
+      }
       line = next.getStartingLineNumber();
+      if (row.stream().anyMatch(this::holdsLaterRows)) {
+        throw new BadInput(
+            "a cell begins with a quote that its row does not close; put quotes round the cell, and double those in it");
+      }
       if (!row.stream().allMatch(String::isBlank)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Databases write tab-separated cells unquoted, so a later stray quote may close the first. */
+  private boolean holdsLaterRows(String cell) {
+    return cell.endsWith(END) || (separator == '\t' && cell.contains("\n") && cell.contains("\t"));
   }
 
   private void readHeader() {
@@ -112,12 +139,22 @@ public final class RecordCsv implements RecordReader {
               .formatted(row.size(), header.size()));
     }
     Source.Shape shape = maker.shape();
+    if (namesAColumn(part(shape.type()))
+        && namesAColumn(part(shape.time()))
+        && !row.stream().map(String::strip).toList().equals(header)) {
+      throw new BadInput(
+          "it names other columns than the first row, or in another order; give each export its own file");
+    }
     String prefix = shape.fields().matches() ? "" : nameOf(shape.fields()) + ".";
     return maker.make(
         new RecordMaker.Parts(
             part(shape.type()), part(shape.time()), part(shape.id()), part(shape.node())),
         type -> maker.events().ofTexts(type, field -> cell(prefix + field)),
         Long.MAX_VALUE);
+  }
+
+  private boolean namesAColumn(@Nullable String cell) {
+    return cell != null && !cell.isEmpty() && header.contains(cell);
   }
 
   private @Nullable String part(@Nullable JsonPointer pointer) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -33,6 +32,11 @@ record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, 
 
   /** Empty if no record of it has a time. */
   static Optional<RecordFile> survey(Path path, RecordMaker maker) {
+    if (Files.exists(path.resolveSibling(path.getFileName() + ".gz"))) {
+      throw new BadInput(
+          path
+              + " is there packed as well, and would count twice; move one away, or rename it if they differ");
+    }
     long earliestMs = Long.MAX_VALUE;
     long latestMs = 0;
     long disorderMs = 0;
@@ -48,6 +52,11 @@ record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, 
     return latestMs == 0
         ? Optional.empty()
         : Optional.of(new RecordFile(path, maker, earliestMs, latestMs, disorderMs));
+  }
+
+  /** The file's name without its endings. */
+  String writer() {
+    return NAME.matcher(String.valueOf(path.getFileName())).replaceFirst("$1");
   }
 
   static @Nullable SourceRecord next(RecordReader records, Path path) {
@@ -67,10 +76,7 @@ record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, 
     } else if (name.group(2).toLowerCase(Locale.ROOT).contains("json")) {
       return new RecordJson(maker).open(FolderListing.open(path), FolderListing.open(path));
     }
-    return new RecordCsv(
-        maker,
-        new InputStreamReader(FolderListing.open(path), UTF_8.newDecoder()),
-        separatorOf(path));
+    return new RecordCsv(maker, FolderListing.open(path), separatorOf(path));
   }
 
   /**

@@ -35,6 +35,7 @@ final class SourceTrace implements AutoCloseable {
   private final Source source;
   private final EpochTimes times;
   private final long firstEpoch;
+  private final long gapsFrom;
   private final long endEpoch;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<Cursor> unfinished =
@@ -42,13 +43,17 @@ final class SourceTrace implements AutoCloseable {
   private final Map<Integer, Batcher> batchers = new HashMap<>();
   private final LatenessReport report;
 
-  /** Its nodes seal the epochs before {@code endEpoch}. */
+  /** Its nodes seal the epochs before {@code gapsFrom}. Later records are in gaps. */
   SourceTrace(
-      Source source, Schema schema, List<RecordFile> files, long firstEpoch, long endEpoch) {
+      Source source, Schema schema, List<RecordFile> files, long firstEpoch, long gapsFrom) {
     this.source = source;
     this.times = source.times();
     this.firstEpoch = firstEpoch;
-    this.endEpoch = endEpoch;
+    this.gapsFrom = gapsFrom;
+    this.endEpoch =
+        files.stream()
+            .mapToLong(file -> source.times().epochAt(file.latestMs()) + 1)
+            .reduce(gapsFrom, Math::max);
     var context =
         new SourceContext(
             source,
@@ -59,7 +64,12 @@ final class SourceTrace implements AutoCloseable {
             SavedPosts.NONE,
             () -> Long.MAX_VALUE);
     source.nodes().forEach(node -> batchers.put(node, new Batcher(context, firstEpoch)));
-    files.forEach(file -> cursors.add(new Cursor(file, cursors.size())));
+    // As in a cluster, the list of writers orders records of the same time.
+    List<String> writers = source.timing().writers();
+    for (RecordFile file : files) {
+      int listed = writers.indexOf(file.writer());
+      cursors.add(new Cursor(file, listed >= 0 ? listed : writers.size() + cursors.size()));
+    }
     unfinished.addAll(cursors);
     report = new LatenessReport(source, files);
   }
@@ -84,7 +94,10 @@ final class SourceTrace implements AutoCloseable {
         unfinished.add(slowest);
       }
     }
-    List<Batch> batches = batcher.batchesBefore(completeBefore(), 0);
+    List<Batch> batches =
+        batcher.nextEpoch() < gapsFrom
+            ? batcher.batchesBefore(Math.min(completeBefore(), gapsFrom), 0)
+            : batcher.batchesBefore(completeBefore(), endEpoch);
     if (!batches.isEmpty()) {
       batcher.sealed(batches);
     }
@@ -107,6 +120,12 @@ final class SourceTrace implements AutoCloseable {
     private @Nullable RecordReader records;
     private long greatestMs;
 
+    /**
+     * The record that ended the last reading by its time. It waits until the other files have come
+     * as far, so that its id is kept from its own time on.
+     */
+    private @Nullable SourceRecord readAhead;
+
     Cursor(RecordFile file, int writer) {
       this.file = file;
       this.writer = writer;
@@ -128,12 +147,16 @@ final class SourceTrace implements AutoCloseable {
       SourceRecord record;
       int count = 0;
       do {
-        record = RecordFile.next(records, file.path());
+        record = readAhead != null ? readAhead : RecordFile.next(records, file.path());
+        readAhead = null;
         if (record == null) {
           close();
         } else if (record.timeNs() != SourceRecord.NO_TIME
             && times.epochAt(record.timeMs()) < firstEpoch) {
           report.leftOut();
+        } else if (record.timeMs() - file.disorderMs() - beganMs >= MS_AT_A_TIME) {
+          greatestMs = record.timeMs();
+          readAhead = record;
         } else {
           report.read(record);
           if (record.timeMs() < greatestMs) {
@@ -144,9 +167,7 @@ final class SourceTrace implements AutoCloseable {
               record.node() == SourceRecord.NO_NODE ? source.nodes().getFirst() : record.node();
           byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(record);
         }
-      } while (record != null
-          && ++count < RECORDS_AT_A_TIME
-          && frontierMs() - beganMs < MS_AT_A_TIME);
+      } while (record != null && ++count < RECORDS_AT_A_TIME && readAhead == null);
 
       long stampMs = Math.max(0, beganMs - times.startMs(firstEpoch));
       byNode.forEach(

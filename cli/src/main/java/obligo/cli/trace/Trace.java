@@ -52,8 +52,9 @@ public final class Trace implements AutoCloseable {
         (source, own) -> {
           // As in a cluster, only the clock's source takes silence for absence.
           long latestMs =
-              (source.timing().writers().isEmpty() ? all : own)
-                  .stream().mapToLong(RecordFile::latestMs).max().orElse(-1);
+              source.timing().writers().isEmpty()
+                  ? latestMs(all.stream())
+                  : latestOfSlowestWriterMs(source, own);
           var trace =
               new SourceTrace(
                   source,
@@ -69,6 +70,22 @@ public final class Trace implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** Files that are not named after the writers are taken to hold the records of them all. */
+  private static long latestOfSlowestWriterMs(Source source, List<RecordFile> files) {
+    List<String> writers = source.timing().writers();
+    if (files.stream().map(RecordFile::writer).anyMatch(name -> !writers.contains(name))) {
+      return latestMs(files.stream());
+    }
+    return writers.stream()
+        .mapToLong(writer -> latestMs(files.stream().filter(file -> file.writer().equals(writer))))
+        .min()
+        .orElseThrow();
+  }
+
+  private static long latestMs(Stream<RecordFile> files) {
+    return files.mapToLong(RecordFile::latestMs).max().orElse(-1);
   }
 
   public EpochOffset offset() {

@@ -149,6 +149,70 @@ class TraceTest {
         .hasMessageContainingAll(name, "after a valid .gz stream");
   }
 
+  @ParameterizedTest
+  @CsvSource({"59, thanks", "9, thanks", "9, 5\""})
+  void aStrayQuoteIsRefused(int separator, String lastNote) throws IOException {
+    String table =
+        "type;n;ts;note\nsale;1;%d;'thanks\nsale;2;%d;%s\n".formatted(NOON_MS, NOON_MS, lastNote);
+    write("trace/till.csv", table.replace(';', (char) separator));
+    assertThatThrownBy(this::backtest).hasMessageContaining("line 2: a cell begins with a quote");
+  }
+
+  @Test
+  void joinedExportsWithOtherColumnsAreRefused() throws IOException {
+    write("trace/till.csv", "type,ts,n,m\ntype,ts,m,n\nsale,%d,1,2".formatted(NOON_MS));
+    assertThatThrownBy(this::backtest).hasMessageContaining("line 2: it names other columns");
+  }
+
+  @Test
+  void aFileBesideItsPackedCopyIsRefused() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 0));
+    try (var out =
+        new GZIPOutputStream(Files.newOutputStream(folder.resolve("trace/till.jsonl.gz")))) {
+      Files.copy(folder.resolve("trace/till.jsonl"), out);
+    }
+    assertThatThrownBy(this::backtest).hasMessageContaining("would count twice");
+  }
+
+  @Test
+  void aRepeatAfterALullIsDropped() throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 0) + line("sale", 2, 120_000).repeat(2));
+    assertThat(backtest()).hasSize(2);
+  }
+
+  @Test
+  void theListOfWritersOrdersRecordsOfOneTime() throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['b', 'a']}]}");
+    write("trace/till/a.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
+    write("trace/till/b.jsonl", line("sale", 2, 0) + line("tick", 0, 5000));
+    write("trace/bank.jsonl", line("paid", 2, 0) + line("tick", 0, 5000));
+    assertThat(backtest()).containsExactlyInAnyOrder("0.0 met", "0.1 broken");
+  }
+
+  @Test
+  void aNodeIsCompleteOnlyAsFarAsItsSlowestWriter() throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
+    write("trace/bank/a.jsonl", line("tick", 0, 5000));
+    assertThat(backtest()).containsExactly("0.0 undecided");
+    write("trace/bank/b.jsonl", line("tick", 0, 200));
+    assertThat(backtest()).containsExactly("0.0 undecided");
+    write("trace/bank/b.jsonl", line("tick", 0, 5000));
+    assertThat(backtest()).containsExactly("0.0 broken");
+  }
+
+  @Test
+  void recordsBeyondTheSlowestWriterStillCount() throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till/a.jsonl", line("sale", 1, 0));
+    write("trace/bank/a.jsonl", line("paid", 1, 500));
+    assertThat(backtest()).containsExactly("0.0 met");
+  }
+
+  private static String line(String type, int n, long afterNoonMs) {
+    return "{'type': '%s', 'n': %d, 'ts': %d}\n".formatted(type, n, NOON_MS + afterNoonMs);
+  }
+
   private List<String> backtest() throws IOException {
     var out = new ByteArrayOutputStream();
     report =

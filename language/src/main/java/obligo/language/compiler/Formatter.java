@@ -53,6 +53,8 @@ public final class Formatter {
     if (!diagnostics.isEmpty()) {
       throw new BadRules(diagnostics);
     }
+    // Spaces after its commas would turn a list that is refused into a wrong one.
+    ThousandsSeparators.refuse(source);
     formatter.comments(formatter.linesUpTo(formatter.text.length), "", false);
     return formatter.out.isEmpty() ? "" : formatter.out.toString().stripTrailing() + "\n";
   }

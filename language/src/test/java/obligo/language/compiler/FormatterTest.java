@@ -63,6 +63,14 @@ class FormatterTest {
   }
 
   @Test
+  void aListWithThousandsSeparatorsIsRefused() {
+    String rule = "rule r on s: a(x in [1,000, 5,000]) at all expect b at here";
+    assertThatThrownBy(() -> Rules.format(new RuleFile("a.obl", rule)))
+        .isInstanceOf(BadRules.class)
+        .hasMessageContaining("write thousands without one");
+  }
+
+  @Test
   void whatDoesNotParseIsRefused() {
     assertThatThrownBy(() -> Rules.format(new RuleFile("a.obl", "event a(")))
         .isInstanceOf(BadRules.class);
