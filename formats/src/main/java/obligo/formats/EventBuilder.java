@@ -162,8 +162,11 @@ public final class EventBuilder {
   }
 
   private BadInput notWhole(Field field, @Nullable Object value) {
-    String but = value instanceof String text ? ", but is the text " + Json.quote(text) : "";
-    return bad(field, "must be a whole number of 64 bits" + but);
+    return bad(field, "must be a whole number of 64 bits" + butIfText(value));
+  }
+
+  private static String butIfText(@Nullable Object value) {
+    return value instanceof String text ? ", but is the text " + Json.quote(text) : "";
   }
 
   private long decimal(Field field, @Nullable Object value) {
@@ -172,8 +175,8 @@ public final class EventBuilder {
             () ->
                 bad(
                     field,
-                    "must be a number with at most %d digits after the point, and 64 bits without it"
-                        .formatted(field.declared().scale())));
+                    "must be a number with at most %d digits after the point, and 64 bits without it%s"
+                        .formatted(field.declared().scale(), butIfText(value))));
   }
 
   private static OptionalLong word(Field field, @Nullable Object value) {

@@ -1,5 +1,7 @@
 package obligo.language;
 
+import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -58,10 +60,18 @@ public final class FolderListing {
 
   /** Unlike the JDK's reader, this one fails at anything after the last gzip member. */
   private static InputStream unpacked(InputStream bytes) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(bytes)
-        .setDecompressConcatenated(true)
-        .get();
+    var gzip =
+        GzipCompressorInputStream.builder().setInputStream(bytes).setDecompressConcatenated(true);
+    return new FilterInputStream(gzip.get()) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        try {
+          return super.read(into, offset, length);
+        } catch (EOFException withNoMessage) {
+          throw new IOException("the packed file is cut off; copy it again", withNoMessage);
+        }
+      }
+    };
   }
 
   /** Opens a file of text, and unpacks it if its name ends in {@code .gz}. */
@@ -75,7 +85,8 @@ public final class FolderListing {
         if (!hasEnding(file, ".gz")) {
           throw e;
         }
-        throw new BadInput(file + " is not a gzip file; mend it, or take .gz off its name", e);
+        throw new BadInput(
+            file + " is not a gzip file, or is cut off; mend it, or take .gz off its name", e);
       }
     } catch (IOException e) {
       throw new BadInput("cannot read " + file + "; check that it exists and may be read", e);

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,11 +20,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.model.BadInput;
+import obligo.model.Field;
+import obligo.model.FieldType;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 
@@ -37,6 +41,13 @@ public final class RecordCsv implements RecordReader {
    * loss of this row shows that one was left open.
    */
   private static final String END = "\0end of the table";
+
+  /** What databases write for a missing value. */
+  private static final String NULL = "\\N";
+
+  private static final Pattern THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}\\.[0-9]{3}");
+  private static final Pattern SCIENTIFIC =
+      Pattern.compile("[0-9](\\.[0-9]{1,20})?[eE]\\+[0-9]{1,2}");
 
   private final RecordMaker maker;
   private final char separator;
@@ -52,12 +63,13 @@ public final class RecordCsv implements RecordReader {
 
   public RecordCsv(RecordMaker maker, InputStream utf8, char separator) {
     var ended =
-        new SequenceInputStream(utf8, new ByteArrayInputStream(("\n" + END).getBytes(UTF_8)));
+        new SequenceInputStream(utf8, new ByteArrayInputStream(("\r\n" + END).getBytes(UTF_8)));
     this.separator = separator;
     this.maker = maker;
     rows =
         CsvReader.builder()
             .fieldSeparator(separator)
+            .skipEmptyLines(false)
             .allowExtraFields(true)
             .allowMissingFields(true)
             .ofCsvRecord(new InputStreamReader(ended, UTF_8.newDecoder()))
@@ -92,20 +104,34 @@ public final class RecordCsv implements RecordReader {
   private boolean nextRow() {
     while (rows.hasNext()) {
       CsvRecord next = rows.next();
-      row = next.getFields();
-      if (row.equals(List.of(END))) {
+      if (next.getFields().equals(List.of(END))) {
+        requireWholeLastRow();
         break;
       }
+      row = next.getFields();
       line = next.getStartingLineNumber();
       if (row.stream().anyMatch(this::holdsLaterRows)) {
         throw new BadInput(
             "a cell begins with a quote that its row does not close; put quotes round the cell, and double those in it");
       }
-      if (!row.stream().allMatch(String::isBlank)) {
+      if (!isRowBlank()) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isRowBlank() {
+    return row.stream().allMatch(String::isBlank);
+  }
+
+  /** Spreadsheets may leave out a row's last cells, but they do end the row. */
+  private void requireWholeLastRow() {
+    if (!isRowBlank() && row.size() < header.size()) {
+      throw new BadInput(
+          "the file ends after %d of this row's %d cells, so it seems to be cut off; export it again, or delete the row"
+              .formatted(row.size(), header.size()));
+    }
   }
 
   /** Databases write tab-separated cells unquoted, so a later stray quote may close the first. */
@@ -147,10 +173,42 @@ public final class RecordCsv implements RecordReader {
     }
     String prefix = shape.fields().matches() ? "" : nameOf(shape.fields()) + ".";
     return maker.make(
-        new RecordMaker.Parts(
-            part(shape.type()), part(shape.time()), part(shape.id()), part(shape.node())),
-        type -> maker.events().ofTexts(type, field -> cell(prefix + field)),
+        new RecordMaker.Parts(part(shape.type()), time(), part(shape.id()), part(shape.node())),
+        type ->
+            maker
+                .events()
+                .ofTexts(type, name -> value(prefix + name, type.field(name).orElseThrow())),
         Long.MAX_VALUE);
+  }
+
+  private @Nullable String time() {
+    String time = part(maker.shape().time());
+    if (time != null && SCIENTIFIC.matcher(time).matches() && new BigDecimal(time).scale() < 0) {
+      throw new BadInput(
+          "the time %s has lost its last digits, as in a spreadsheet; export it with all of them"
+              .formatted(time));
+    }
+    return time;
+  }
+
+  private @Nullable String value(String column, Field field) {
+    if (columnOf(column) < 0) {
+      throw new BadInput(
+          "there is no column %s for the field \"%s\"; name one so, and leave it empty where an optional field is absent"
+              .formatted(Json.quote(column), field.name()));
+    }
+    String cell = cell(column);
+    if (cell != null && mayHaveThousands(field) && THOUSANDS.matcher(cell).matches()) {
+      throw new BadInput(
+          "the point in %s, in the column %s, may separate thousands; write thousands without one, and no more digits after a point than the field has"
+              .formatted(cell, Json.quote(column)));
+    }
+    return cell;
+  }
+
+  /** Where a point separates thousands, a comma marks decimals, and so does not separate cells. */
+  private boolean mayHaveThousands(Field field) {
+    return field.type() == FieldType.INT && field.declared().scale() < (separator == ',' ? 1 : 3);
   }
 
   private boolean namesAColumn(@Nullable String cell) {
@@ -172,7 +230,8 @@ public final class RecordCsv implements RecordReader {
       throw new BadInput(
           "a space comes before a quoted cell; take out the spaces after the separators");
     }
-    return isSpaced && cell.startsWith(" ") ? cell.substring(1) : cell;
+    String text = isSpaced && cell.startsWith(" ") ? cell.substring(1) : cell;
+    return text.equals(NULL) ? null : text;
   }
 
   /** The column of that name, or else of that name in another case, or else -1. */

@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -17,13 +18,25 @@ import org.jspecify.annotations.Nullable;
 final class Timestamps {
   static final long NANOS_IN_MS = 1_000_000;
 
+  private static final DateTimeFormatter EXTENDED =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .appendPattern("['T'][ ]")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .toFormatter(Locale.ROOT);
+
+  private static final DateTimeFormatter BASIC =
+      new DateTimeFormatterBuilder()
+          .appendPattern("uuuuMMdd'T'HHmmss")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .toFormatter(Locale.ROOT);
+
   /** Also takes what databases and loggers write: a space for the T, and +01 or +0100. */
   private static final DateTimeFormatter ISO_8601 =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE)
-          .appendPattern("['T'][ ]")
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .appendOptional(EXTENDED)
+          .appendOptional(BASIC)
           .appendPattern("[ ]")
           .parseLenient()
           .appendOffset("+HH", "Z")
@@ -94,7 +107,7 @@ final class Timestamps {
 
   private static long anyIso(String text) {
     try {
-      OffsetDateTime time = OffsetDateTime.parse(text, ISO_8601);
+      OffsetDateTime time = OffsetDateTime.parse(text.replace(',', '.'), ISO_8601);
       return Math.addExact(Math.multiplyExact(time.toEpochSecond(), 1_000_000_000), time.getNano());
     } catch (DateTimeException e) {
       throw new BadInput(

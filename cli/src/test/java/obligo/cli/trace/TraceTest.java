@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ class TraceTest {
 
   @TempDir Path folder;
   private String report = "";
+  private Core core = Core.OLD;
 
   @BeforeEach
   void writeRules() throws IOException {
@@ -117,6 +119,9 @@ class TraceTest {
           till.csv   | type,n,ts/sale,x,1896091200000    | line 2: field "n" of sale must be a whole number of 64 bits, but is the text "x"
           till.csv   | type,n,ts/sale,1,5,1896091200000  | line 2: it has 4 cells
           till.csv   | type,n,ts/sale,1,1896091200       | check the source's "unit"
+          till.csv   | type;n;ts/sale;1.000;1896091200000 | line 2: the point in 1.000
+          till.csv   | type,n,ts/sale,1,1.89609E+12      | line 2: the time 1.89609E+12 has lost
+          till.csv   | type,ts,n,m/sale,1896091200000,1  | line 2: the file ends after 3 of
           till.jsonl | /{'type': 'sale'                  | line 2: not JSON
           till.log   | x                                 | would not be read
           all.jsonl  | {}                                | is for a group
@@ -156,6 +161,61 @@ class TraceTest {
         "type;n;ts;note\nsale;1;%d;'thanks\nsale;2;%d;%s\n".formatted(NOON_MS, NOON_MS, lastNote);
     write("trace/till.csv", table.replace(';', (char) separator));
     assertThatThrownBy(this::backtest).hasMessageContaining("line 2: a cell begins with a quote");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sum;by/1.500;ann      | may separate thousands
+          sum;by/12,50;ann      | but is the text "12,50"
+          sum;by/1.25E+01;ann   | but is the text "1.25E+01"
+          sum;data.by/12.50;ann | there is no column "by"
+          """)
+  void aCellThatCouldBeMisreadIsRefused(String columns, String cause) throws IOException {
+    writeApproval(columns, "2030-01-31T12:00:00Z");
+    assertThatThrownBy(this::backtest).isInstanceOf(BadInput.class).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sum;by/12.50;\\N | 2030-01-31T12:00:00Z                | 0.0 broken
+          sum;by/12.50     | 2030-01-31T12:00:00Z                | 0.0 broken
+          sum;by/12.50;ann | 2030-01-31T12:00:00,250000000+00:00 | 2.0 met
+          sum;by/12.50;ann | 20300131T120001Z                    | 10.0 met
+          sum;by/12.50;ann | 20300131T130001.5+0100              | 15.0 met
+          """)
+  void nullsShortRowsAndOtherFormsOfATimeAreRead(String columns, String time, String verdict)
+      throws IOException {
+    writeApproval(columns, time);
+    assertThat(backtest()).containsExactly(verdict);
+  }
+
+  private void writeApproval(String columns, String time) throws IOException {
+    write(
+        "rules.obl",
+        "event paid(sum: decimal(2), by: text?) rule r on p: paid at bank expect has p.by");
+    write(
+        "sources.json",
+        "{'sources': [{'from': 'http', 'at': 'all', 'time': '/ts', 'lateness': '2s', 'writers': 'any'}]}");
+    write("trace/bank.csv", "type;ts;" + columns.replace("/", "\npaid;" + time + ";") + "\n");
+    core = Core.NEW;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"till.csv.gz", "till.jsonl.gz"})
+  void aPackedFileThatIsCutOffIsCalledSo(String name) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(line("sale", 1, 0).getBytes(UTF_8));
+    }
+    Path file = Files.createDirectories(folder.resolve("trace")).resolve(name);
+    Files.write(file, Arrays.copyOf(packed.toByteArray(), packed.size() - 20));
+    assertThatThrownBy(this::backtest).hasMessageContainingAll(name, "is cut off");
   }
 
   @Test
@@ -216,7 +276,8 @@ class TraceTest {
   private List<String> backtest() throws IOException {
     var out = new ByteArrayOutputStream();
     report =
-        BacktestCommand.print(Core.OLD, WorkloadFolder.load(folder), EpochOffset.NONE, false, out);
+        BacktestCommand.print(
+            core, WorkloadFolder.loadAnyForms(folder), EpochOffset.NONE, false, out);
     return out.toString(UTF_8)
         .lines()
         .map(Json::parse)
