@@ -29,9 +29,10 @@ public enum Format {
   /**
    * A journal's commands, the batches in them, and its state in a snapshot. Version 3 adds the
    * posts and seals of sources, and version 4 what it remembers of a loss, and the commits of the
-   * state store. Version 5 adds the writers' clock to a source's position.
+   * state store. Version 5 adds the writers' clock to a source's position, and version 6 when a
+   * source began to watch, and the order of a post's changes of states.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 5),
+  JOURNAL(Scope.STORED, 'J', 2, 6),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -104,7 +105,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 4;
+  public static final int LEVEL = 5;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

@@ -39,10 +39,12 @@ paths:
         - {name: node, in: path, required: true, schema: {type: string}, example: a}
         - {name: writer, in: query, description: Required if the source lists its writers., schema: {type: string}, example: web-1}
         - {name: until, in: query, description: "A time, by the writer's clock, at which it had nothing more to send. A named writer's empty post must have it.", schema: {type: string, format: date-time}}
+        - {name: last, in: query, description: "This writer will post no more, so a source of any writers stops waiting for it.", schema: {type: boolean, const: true}}
         - {name: gap, in: query, description: "Events of any writer may have been lost, so the open epochs up to now end as gaps.", schema: {type: boolean, const: true}}
       requestBody:
         description: >-
           At most 16 MiB of JSON objects, one a line or in a list, shaped as sources.json says.
+          If its records have no ids, a body that is sent again with the same Idempotency-Key header is saved once.
         content:
           application/x-ndjson:
             schema: {type: object}

@@ -19,6 +19,7 @@ import obligo.sources.EpochLimits.Usage;
 import obligo.sources.EpochPart.Content;
 import obligo.sources.EpochPart.Timed;
 import obligo.sources.NoRoomForRecords.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The function from one node's records to its batches. It drops repeats, puts each event in the
@@ -51,6 +52,7 @@ public final class Batcher {
   private final BatchBytes codec;
   private final OpenEpochs open;
   private final RecentIds ids;
+  private final SpilledIds spilled;
   private long nextEpoch;
   private List<LateEvent> lateInLastBatches = new ArrayList<>();
 
@@ -61,6 +63,7 @@ public final class Batcher {
     this.codec = BatchBytes.stored(context.first());
     this.open = new OpenEpochs(context.journal(), context::roomForEvents);
     this.ids = new RecentIds(context.source().timing().repeatsWithinMs());
+    this.spilled = new SpilledIds(context.journal());
     this.nextEpoch = nextEpoch;
   }
 
@@ -78,8 +81,7 @@ public final class Batcher {
     return 100L * open.size() / context.mostOpenEpochs();
   }
 
-  boolean isRepeat(SourceRecord record) {
-    SourceRecord.Id id = record.id();
+  boolean isRepeat(SourceRecord.@Nullable Id id) {
     return id != null && ids.contains(id);
   }
 
@@ -97,8 +99,25 @@ public final class Batcher {
    */
   public Placed place(
       List<SourceRecord> records, int writer, long stampMs, Consumer<SourceRecord> onFresh) {
+    return place(records, null, writer, stampMs, onFresh);
+  }
+
+  /** If a post with that key has been saved, all the records are repeats. */
+  Placed place(
+      List<SourceRecord> records,
+      SourceRecord.@Nullable Id key,
+      int writer,
+      long stampMs,
+      Consumer<SourceRecord> onFresh) {
     ids.advanceTo(stampMs);
+    if (isRepeat(key)) {
+      return take(List.of(), stampMs, Set.of(), new RecordCounts(0, 0, records.size(), 0));
+    }
+    Set<SourceRecord.Id> inJournal = spilled.among(records, ids.oldestStampMs());
     Set<SourceRecord.Id> freshIds = LinkedHashSet.newLinkedHashSet(records.size());
+    if (key != null) {
+      freshIds.add(key);
+    }
     SortedMap<Long, Content> onTime = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
     boolean isByArrival = context.source().isByArrival();
@@ -106,7 +125,7 @@ public final class Batcher {
     long passedOver = 0;
     for (SourceRecord record : records) {
       SourceRecord.Id id = record.id();
-      if (isRepeat(record) || (id != null && !freshIds.add(id))) {
+      if (id != null && (isRepeat(id) || inJournal.contains(id) || !freshIds.add(id))) {
         repeated++;
         continue;
       }
@@ -119,9 +138,7 @@ public final class Batcher {
       if (record.matters() && (isByArrival || epoch < nextEpoch)) {
         unplaced.add(record);
       } else if (epoch >= nextEpoch) {
-        onTime
-            .computeIfAbsent(epoch, _ -> new Content())
-            .add(record, writer, startNs(epoch), false);
+        add(record, writer, epoch, onTime.computeIfAbsent(epoch, _ -> new Content()));
       }
     }
     requireRoomForIds(freshIds.size(), repeated > 0);
@@ -136,6 +153,14 @@ public final class Batcher {
     }
     long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
     return take(parts, stampMs, freshIds, new RecordCounts(saved, late, repeated, passedOver));
+  }
+
+  /** For a record that is not late. */
+  private void add(SourceRecord record, int writer, long epoch, Content content) {
+    content.add(record, writer, startNs(epoch), false);
+    if (context.source().shape().restatingType() != null) {
+      content.addChangesOf(record, writer, startNs(epoch));
+    }
   }
 
   private Placed take(
@@ -153,13 +178,20 @@ public final class Batcher {
 
   /** Takes in an entry, and leaves the reader at its end. */
   void add(ByteReader entry) {
-    for (EpochPart part : EpochPart.readAll(entry)) {
+    List<EpochPart> parts = EpochPart.readAll(entry);
+    for (EpochPart part : parts) {
       if (part.epoch() >= nextEpoch) {
         open.add(part);
       }
     }
-    ids.advanceTo(entry.readVarint());
-    ids.addAll(entry);
+    long stampMs = entry.readVarint();
+    ids.advanceTo(stampMs);
+    List<SourceRecord.Id> fresh = RecentIds.read(entry);
+    if (context.source().isOfATopic() && !fresh.isEmpty() && ids.size() >= context.mostIds()) {
+      parts.forEach(part -> spilled.add(part.epoch(), stampMs));
+    } else {
+      ids.addAll(fresh);
+    }
   }
 
   /**
@@ -168,7 +200,9 @@ public final class Batcher {
    */
   private void requireRoomForIds(int fresh, boolean isRetry) {
     long most = context.mostIds();
-    if (fresh > 0 && ids.size() >= most + (isRetry ? most / 4 : 0)) {
+    if (fresh > 0
+        && !context.source().isOfATopic()
+        && ids.size() >= most + (isRetry ? most / 4 : 0)) {
       throw new NoRoomForRecords(
           Kind.IDS,
           "the source has room for %d ids, and keeps each for %s. Send more slowly, shorten the source's \"repeats_within\", or restart the processes with a larger -Xmx"
@@ -184,7 +218,7 @@ public final class Batcher {
       long startNs = startNs(epoch);
       for (SourceRecord record : records) {
         if (context.source().isByArrival()) {
-          content.add(record.at(Math.max(startNs, record.timeNs())), writer, startNs, false);
+          add(record.at(Math.max(startNs, record.timeNs())), writer, epoch, content);
         } else {
           content.add(record, writer, startNs, true);
         }
@@ -229,6 +263,10 @@ public final class Batcher {
    * @param gapsBefore the epochs before this one may lack events, and end as gaps
    */
   public List<Batch> batchesBefore(long before, long gapsBefore) {
+    return batchesBefore(before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE));
+  }
+
+  List<Batch> batchesBefore(long before, Coverage seen) {
     List<Batch> batches = new ArrayList<>();
     lateInLastBatches = new ArrayList<>();
     long bytes = 0;
@@ -239,7 +277,7 @@ public final class Batcher {
         content.addEncoded(part, codec);
         bytes += part.length;
       }
-      batches.add(batch(epoch, content, Math.min(before, open.nextAfter(epoch)), gapsBefore));
+      batches.add(batch(epoch, content, Math.min(before, open.nextAfter(epoch)), seen));
       epoch = batches.getLast().through() + 1;
     }
     return batches;
@@ -251,7 +289,7 @@ public final class Batcher {
   }
 
   /** An epoch, with as many of the empty ones that follow it as end in the same way. */
-  private Batch batch(long epoch, Content content, long emptyBefore, long gapsBefore) {
+  private Batch batch(long epoch, Content content, long emptyBefore, Coverage seen) {
     // The sort is stable, so ties stay in the order of arrival.
     content.events.sort(
         Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
@@ -259,15 +297,17 @@ public final class Batcher {
       long timeNs = startNs(epoch) + content.events.get(i).sinceStartNs();
       lateInLastBatches.add(new LateEvent(epoch, i, Timestamps.toMs(timeNs)));
     }
-    boolean isGap = epoch < gapsBefore || content.isGap || isAnyDeclaredNow(content.passedOver);
-    long alikeBefore = isGap ? Math.max(gapsBefore, epoch + 1) : Long.MAX_VALUE;
+    boolean isFlawed =
+        content.isGap || content.wouldMisstate() || isAnyDeclaredNow(content.passedOver);
+    boolean isGap = isFlawed || !seen.covers(epoch);
+    long alikeBefore = isFlawed ? epoch + 1 : seen.nextChangeAfter(epoch);
     return new Batch(
         epoch,
         0,
         content.bareEvents(),
         isGap ? Batch.End.GAP : Batch.End.SEAL,
         Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
-        content.restates || (epoch == context.firstEpoch() && context.source().statesBeginOff()),
+        content.restates || (epoch == seen.firstWatched() && context.source().statesBeginOff()),
         false);
   }
 

@@ -66,9 +66,7 @@ final class Hold {
     long elapsedMs = nowMs - lastMs;
     lastMs = nowMs;
     if (isStall(elapsedMs)) {
-      holdAll(
-          Math.min(2 * elapsedMs, backoffMs(elapsedMs)),
-          "its process stood still, or its clock leapt");
+      holdAll(returnMs(elapsedMs), "its process stood still, or its clock leapt");
     }
     stampMs += nowMs < idsHeldUntilMs || isOfATopic ? 0 : Math.clamp(elapsedMs, 0, stallMs);
   }
@@ -91,15 +89,30 @@ final class Hold {
   }
 
   void refused(String why) {
-    idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + retryMs);
+    refusedUntilASeal(why);
     refusedForItsIds(why);
+  }
+
+  /** This refusal lasts until epochs are sealed, so seals must go on. */
+  void refusedUntilASeal(String why) {
+    noteRefusal(why);
+    idsHeldUntilMs = Math.max(idsHeldUntilMs, lastMs + retryMs);
   }
 
   /** This refusal lasts until ids expire, so they must go on expiring. */
   void refusedForItsIds(String why) {
+    noteRefusal(why);
+    holdSeals(retryMs, "it refused a post: " + why);
+  }
+
+  private void noteRefusal(String why) {
     refusal = why;
     refusedMs = lastMs;
-    holdSeals(retryMs, "it refused a post: " + why);
+  }
+
+  /** How long writers take to come back once the source has stood still for so long. */
+  long returnMs(long stoodStillMs) {
+    return Math.min(2 * stoodStillMs, backoffMs(stoodStillMs));
   }
 
   private long backoffMs(long outageMs) {

@@ -3,6 +3,7 @@ package obligo.sources;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -10,22 +11,28 @@ import obligo.model.Batch;
 import obligo.model.EpochTimes;
 import obligo.model.Position;
 import obligo.sources.NoRoomForRecords.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's source during one term of leadership. It says what to save for each post, and when an
  * epoch may be sealed. Its caller must save all that it returns, in order, or else drop this
  * instance. One thread at a time may use it.
  *
+ * <p><b>It seals only what it could have seen.</b> It waits for the time in which it could take no
+ * events, or had lost a writer that it knows. What it does not wait for is left out of its {@link
+ * #coverage}, and so ends as a gap.
+ *
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
  * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
  * {@code more}. Only a topic's source has {@link Offsets}. Journals before version 5 lack the
- * {@link WritersClock}, and an empty {@code more}.
+ * {@link WritersClock}, and an empty {@code more}. Those before version 6 lack {@code unwatched}.
  *
  * <pre>
- * entry    = (see {@link Batcher}) position writersClock
- * seal     = count (epoch index time)* position more writersClock lost*      see {@link LateEvent}
+ * entry    = (see {@link Batcher}) position writersClock unwatched?
+ * seal     = count (epoch index time)* position more writersClock unwatched? lost*   see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
+ * unwatched = 0 until                                                        see {@link FirstWatch}
  * </pre>
  */
 public final class LiveSource {
@@ -49,13 +56,27 @@ public final class LiveSource {
    *
    * @param untilMs a time, by its writer's clock, at which that had nothing more to send. Or 0
    * @param declaresGap whether events up to its arrival may be lost, of any writer
+   * @param isLast whether its writer will post no more
+   * @param key by which it is known if it is sent again
    */
   public record Post(
       String writer,
       List<SourceRecord> records,
       long arrivedMs,
       long untilMs,
-      boolean declaresGap) {}
+      boolean declaresGap,
+      boolean isLast,
+      SourceRecord.@Nullable Id key) {
+    /** One that no program of a user's has sent. */
+    public Post(
+        String writer,
+        List<SourceRecord> records,
+        long arrivedMs,
+        long untilMs,
+        boolean declaresGap) {
+      this(writer, records, arrivedMs, untilMs, declaresGap, false, null);
+    }
+  }
 
   /**
    * What to save with some batches.
@@ -75,6 +96,8 @@ public final class LiveSource {
   private final SteadyWriters steady;
   private final KnownTypes knownTypes;
   private final WritersClock writersClock;
+  private final Outages outages;
+  private final FirstWatch firstWatch;
   private final LostTimes lost = new LostTimes();
   private final Offsets offsets = new Offsets();
   private RecordCounts counts = RecordCounts.NONE;
@@ -97,6 +120,8 @@ public final class LiveSource {
     frontiers = new Frontiers(source);
     lateness = new Lateness(source.timing());
     hold = new Hold(source);
+    outages = new Outages(hold);
+    firstWatch = new FirstWatch(context);
     writersClock = new WritersClock(source);
     steady = new SteadyWriters(source.timing());
     knownTypes = new KnownTypes(context.first().types().size());
@@ -107,6 +132,7 @@ public final class LiveSource {
     batcher.add(in);
     if (readPosition(in) && in.hasMore()) {
       writersClock.read(in);
+      firstWatch.read(in, lost);
     }
   }
 
@@ -126,7 +152,7 @@ public final class LiveSource {
       }
       if (in.hasMore()) {
         (isNewest ? writersClock : new WritersClock(source)).read(in);
-        lost.read(in);
+        firstWatch.read(in, lost);
       }
     }
     if (source.isOfATopic()) {
@@ -136,6 +162,17 @@ public final class LiveSource {
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);
     writersClock.begin(nowMs - lastServedMs - steadyForMs, nowMs);
+    outages.begin(lastServedMs, !counts.equals(RecordCounts.NONE), nowMs);
+  }
+
+  /**
+   * The watched system may have run before this source first served, when nobody could post. It
+   * must follow {@link #begin} at once.
+   */
+  public void noteUnknownPast(long nowMs) {
+    if (lastServedMs == 0 && !isOfATopic()) {
+      firstWatch.beginsBy(nowMs);
+    }
   }
 
   /**
@@ -143,6 +180,7 @@ public final class LiveSource {
    * Deadlines must not pass for that, so by arrival the epochs that it leapt over are gaps.
    */
   public void clockLeapt(long ms, long nowMs) {
+    outages.clockLeapt(ms);
     if (ms < -SLIGHT_LEAP_MS) {
       hold.clockWasSetBack(-ms);
       frontiers.clockWasSetBack(-ms);
@@ -188,6 +226,8 @@ public final class LiveSource {
     var delays = new Delays(post);
     requireRoomForEpochs(post, nowMs);
     Batcher.Placed placed = place(post, records, delays);
+    records.forEach(record -> firstWatch.saw(record, batcher.nextEpoch()));
+    firstWatch.stated(source.isByArrival() ? 0 : post.untilMs, batcher.nextEpoch());
     long newestMs = records.stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
     long statedMs = Math.max(newestMs, post.untilMs);
     if (statedMs > 0 && source.takesSilenceForIdleness()) {
@@ -218,10 +258,9 @@ public final class LiveSource {
       steady.giveUpAll();
       writersClock.startAgain();
     }
-    if (source.isByClock() && statedMs > 0 && !post.writer.equals(NO_WRITER)) {
-      long arrivedMs = writersTimeMs(Math.min(post.arrivedMs, nowMs));
-      boolean isOld = statedMs < arrivedMs - lateness.ms();
-      steady.posted(post.writer, arrivedMs, isOld ? statedMs : arrivedMs);
+    noteProgress(post, statedMs, nowMs);
+    if (post.isLast) {
+      steady.left(post.writer);
     }
     frontiers.wrote(post.writer, newestMs);
     frontiers.isAlive(post.writer, post.untilMs);
@@ -235,6 +274,14 @@ public final class LiveSource {
     return withPosition(placed, moved);
   }
 
+  private void noteProgress(Post post, long reachedMs, long nowMs) {
+    if (source.isByClock() && reachedMs > 0 && !post.writer.equals(NO_WRITER)) {
+      long arrivedMs = writersTimeMs(Math.min(post.arrivedMs, nowMs));
+      boolean isOld = reachedMs < arrivedMs - lateness.ms();
+      steady.posted(post.writer, arrivedMs, isOld ? reachedMs : arrivedMs);
+    }
+  }
+
   /** An entry without events, for what has changed of some partitions. */
   Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
     advanceTo(nowMs);
@@ -246,6 +293,7 @@ public final class LiveSource {
     entry.writeRaw(placed.entry(), 0, placed.entry().length);
     writePosition(moved, entry);
     writersClock.write(entry);
+    firstWatch.write(entry);
     return new Batcher.Placed(
         entry.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
   }
@@ -260,32 +308,49 @@ public final class LiveSource {
   }
 
   /**
-   * Half the room is kept for the writer that the seals wait for, and for posts that are sent
-   * again. A writer that is refused for being ahead of it causes no hold, which would never end.
+   * Only a seal makes room, so this refusal holds no seals, and spares a post that the next seal
+   * waits for. Half the room is kept for the slowest writer, and for posts that are sent again.
    */
   private void requireRoomForEpochs(Post post, long nowMs) {
-    long percent = batcher.percentOfOpenEpochs();
-    if (percent < 50 || post.records.isEmpty()) {
+    if (batcher.percentOfOpenEpochs() < 50
+        || post.records.isEmpty()
+        || batcher.isRepeat(post.key)) {
+      return;
+    }
+    long claimedMs = frontiers.claimedBy(post.writer, nowMs);
+    long oldestMs =
+        post.records.stream()
+            .mapToLong(SourceRecord::timeMs)
+            .filter(timeMs -> timeMs >= sealedUntilMs())
+            .reduce(nowMs, Math::min);
+    boolean isAwaited =
+        times.epochAt(Math.min(claimedMs, oldestMs) - lateness.ms()) <= batcher.nextEpoch();
+    boolean mayFill =
+        frontiers.before(claimedMs).isEmpty()
+            || post.records.stream().anyMatch(it -> batcher.isRepeat(it.id()));
+    if (isAwaited || (mayFill && batcher.percentOfOpenEpochs() < 100)) {
       return;
     }
     String why =
         "the source has sealed nothing since %s, and has no room for more open epochs. Mend what ./obligo status names; or restart the processes with a larger -Xmx; or give up the missing events with %s"
             .formatted(
                 times.start(batcher.nextEpoch()), isOfATopic() ? "./obligo skip" : "?gap=true");
-    boolean isAhead = !frontiers.before(frontiers.claimedBy(post.writer, nowMs)).isEmpty();
-    if (percent >= 100) {
-      hold.refused(why);
-    } else if (!isAhead || post.records.stream().anyMatch(batcher::isRepeat)) {
-      return;
+    hold.refusedUntilASeal(why);
+    if (source.isByArrival()) {
+      outages.refused(nowMs + source.timing().retryMs());
+    } else {
+      frontiers.hasBacklog(oldestMs, nowMs);
+      noteProgress(post, oldestMs, nowMs);
     }
     throw new NoRoomForRecords(Kind.OPEN_EPOCHS, why);
   }
 
   private Batcher.Placed place(Post post, List<SourceRecord> records, Delays delays) {
     try {
-      return batcher.place(records, rankOf(post.writer), hold.stampMs(), delays);
+      return batcher.place(records, post.key, rankOf(post.writer), hold.stampMs(), delays);
     } catch (NoRoomForRecords refusal) {
       String why = String.valueOf(refusal.getMessage());
+      outages.refused(hold.lastMs() + source.timing().retryMs());
       if (refusal.kind() == Kind.IDS) {
         hold.refusedForItsIds(why);
       } else {
@@ -324,6 +389,7 @@ public final class LiveSource {
   public void refused(String why, long nowMs) {
     advanceTo(nowMs);
     hold.refused(why);
+    outages.refused(nowMs + source.timing().retryMs());
   }
 
   /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
@@ -336,6 +402,7 @@ public final class LiveSource {
   /** A post has been answered, or a seal saved. Writers that waited long for that were not idle. */
   public void finishedSaving(long beganMs, long nowMs) {
     advanceTo(nowMs);
+    outages.waited(nowMs - beganMs, nowMs);
     if (hold.isStall(nowMs - beganMs) && !source.isByArrival()) {
       frontiers.hasBacklog(writersTimeMs(beganMs), nowMs);
     }
@@ -349,18 +416,29 @@ public final class LiveSource {
   public List<Batch> due(long takenUntilMs, long nowMs) {
     advanceTo(nowMs);
     if (hold.reason().isEmpty()) {
-      steady.advanceTo(writersTimeMs(nowMs), lostUntilMs);
+      steady.advanceTo(writersTimeMs(nowMs));
     }
     knownTypes.note(
         context.newest().get().types().size(), counts.passedOver() == 0 ? 0 : batcher.nextEpoch());
     long clockMs = writersTimeMs(Math.min(takenUntilMs, nowMs));
     long reachedMs =
-        frontiers.reachedByAll(source.isByArrival() ? nowMs : steady.reachedByAll(clockMs));
+        frontiers.reachedByAll(
+            source.isByArrival() ? nowMs : steady.reachedByAll(clockMs, lostUntilMs));
     long passed = times.epochAt(reachedMs - lateness.ms());
     if (whyHeld().isEmpty()) {
       dueBefore = Math.max(dueBefore, passed);
     }
-    return batcher.batchesBefore(dueBefore, times.epochAt(lostUntilMs - 1) + 1);
+    return batcher.batchesBefore(dueBefore, coverage());
+  }
+
+  private Coverage coverage() {
+    OptionalLong vouchedMs = steady.vouchedByAll();
+    return new Coverage(
+        firstWatch.firstWholeEpoch(),
+        times.epochAt(lostUntilMs - 1) + 1,
+        vouchedMs.isEmpty()
+            ? Long.MAX_VALUE
+            : times.epochAt(vouchedMs.getAsLong() - lateness.ms()));
   }
 
   /**
@@ -385,6 +463,7 @@ public final class LiveSource {
     steady.write(position);
     knownTypes.write(position);
     writersClock.write(position);
+    firstWatch.write(position);
     lost.write(position);
     return new Seal(batcher.expireIds(hold.stampMs()), position.toByteArray());
   }
@@ -413,7 +492,8 @@ public final class LiveSource {
             .or(this::aboutLag)
             .or(() -> frontiers.whyBehind(nowMs))
             .orElse(null),
-        behindMs > patienceMs + times.epochMs(),
+        behindMs > patienceMs + times.epochMs()
+            || steady.isAnyLost(writersTimeMs(nowMs), lostUntilMs),
         silent.size() + frontiers.silent(nowMs).size(),
         nowMs - fastClockMs < A_LEAD_IS_NEWS_FOR_MS ? fastClock : null,
         knownTypes.steps(),
@@ -427,7 +507,7 @@ public final class LiveSource {
               .formatted(String.join(", ", silent)));
     }
     return Optional.of(
-            "these writers were posting steadily, and may be cut off: %s. It gives each up after a silence of %s"
+            "these writers were posting steadily, and may be cut off: %s. After a silence of %s its epochs end as gaps, until each is back or is given up with ./obligo skip and --as gap"
                 .formatted(
                     String.join(", ", silent), Durations.text(source.timing().maxLatenessMs())))
         .filter(_ -> !silent.isEmpty());
@@ -496,6 +576,10 @@ public final class LiveSource {
   private void advanceTo(long nowMs) {
     hold.advanceTo(nowMs);
     frontiers.advanceTo(nowMs);
+    if (source.isByArrival()) {
+      outages.advanceTo(nowMs);
+      noteLoss(outages.untilMs());
+    }
     if (source.isOfATopic()) {
       hold.topicIsReadUntil(Math.max(sealedUntilMs(), frontiers.reachedByAll(nowMs)));
     }

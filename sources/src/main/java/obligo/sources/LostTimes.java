@@ -2,7 +2,6 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /**
@@ -36,12 +35,6 @@ public final class LostTimes {
     for (Span span : spans) {
       out.writeVarint(span.fromMs);
       out.writeVarint(span.untilMs);
-    }
-  }
-
-  void read(ByteReader in) {
-    while (in.hasMore()) {
-      add(in.readVarint(), in.readVarint());
     }
   }
 }

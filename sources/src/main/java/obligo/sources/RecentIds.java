@@ -1,7 +1,9 @@
 package obligo.sources;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -71,13 +73,20 @@ final class RecentIds {
     }
   }
 
-  /** Adds what {@link #write} wrote, with the present stamp. */
-  void addAll(ByteReader in) {
-    long count = in.readCount();
-    for (long i = 0; i < count; i++) {
-      long high = in.readLong();
-      tableOf(high).add(high, in.readVarint() << 32 | second);
+  static List<SourceRecord.Id> read(ByteReader in) {
+    List<SourceRecord.Id> ids = new ArrayList<>();
+    for (int count = in.readCount(); count > 0; count--) {
+      ids.add(new SourceRecord.Id(in.readLong(), (int) in.readVarint()));
     }
+    return ids;
+  }
+
+  /** Adds them with the present stamp. */
+  void addAll(List<SourceRecord.Id> ids) {
+    for (SourceRecord.Id id : ids) {
+      tableOf(id.high()).add(id.high(), (long) id.low() << 32 | second);
+    }
+    long count = ids.size();
     if (count > 0) {
       size += count;
       countBySecond.merge(second, count, Long::sum);

@@ -204,8 +204,8 @@ public final class RecordJson {
             throw new BadInput(behind.streamReadContext().pathAsPointer() + " is given twice");
           }
         }
-      } else {
-        behind.skipChildren();
+      } else if (behind.currentToken() != JsonToken.VALUE_NULL) {
+        throw new BadInput(aboutMissingFields());
       }
       return event != null ? event : withoutFields(type);
     }
@@ -214,12 +214,13 @@ public final class RecordJson {
       try {
         return maker.events().ofTexts(type, _ -> null);
       } catch (BadInput e) {
-        throw new BadInput(
-            "there is no object at "
-                + maker.shape().fields()
-                + ", where the source's \"fields\" points",
-            e);
+        throw new BadInput(aboutMissingFields(), e);
       }
+    }
+
+    private String aboutMissingFields() {
+      return "there is no object at %s, where the source's \"fields\" points"
+          .formatted(maker.shape().fields());
     }
 
     /** Moves to the next value of an object or a list, and gives its name or its place. */

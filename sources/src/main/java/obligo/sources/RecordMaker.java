@@ -1,15 +1,14 @@
 package obligo.sources;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import obligo.formats.AddedTypes;
@@ -22,6 +21,8 @@ import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class RecordMaker {
       EventType type,
       UnaryOperator<Event> stored,
       UnaryOperator<Event> inFirstForm,
-      boolean changesState) {}
+      List<State> states) {}
 
   private final Source source;
   private final Topology topology;
@@ -49,6 +50,7 @@ public final class RecordMaker {
   private final BatchBytes codec;
   private final Hasher128 hasher;
   private final Map<String, Declared> declared = new HashMap<>();
+  private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /**
    * For the events of a vocabulary.
@@ -64,8 +66,6 @@ public final class RecordMaker {
     this.timestamps = new Timestamps(source.shape().unit());
     this.codec = BatchBytes.stored(first);
     this.hasher = Hashing.xxh3_128(secret);
-    Set<String> ofStates = new HashSet<>();
-    states.forEach(state -> ofStates.addAll(List.of(state.from().name(), state.to().name())));
     for (EventType type : vocabulary.schema().types()) {
       declared.put(
           type.name(),
@@ -73,7 +73,14 @@ public final class RecordMaker {
               type,
               AddedTypes.storing(type, first),
               AddedTypes.storing(type.form(0), first),
-              ofStates.contains(type.name())));
+              states.stream()
+                  .filter(it -> List.of(it.from().name(), it.to().name()).contains(type.name()))
+                  .toList()));
+      spellings.put(type.name(), type.name());
+    }
+    String restatingType = source.shape().restatingType();
+    if (restatingType != null) {
+      spellings.put(restatingType, restatingType);
     }
   }
 
@@ -102,7 +109,7 @@ public final class RecordMaker {
               type,
               null,
               id(parts, Event.UNDECLARED),
-              false,
+              List.of(),
               true,
               node(parts))
           : passedOver(type, parts, nowMs);
@@ -114,13 +121,38 @@ public final class RecordMaker {
         known.stored.apply(event),
         // A record that is sent again after a field was declared is still the same.
         id(parts, known.inFirstForm.apply(event)),
-        known.changesState,
+        changes(known, event),
         restates,
         node(parts));
   }
 
+  private List<StateChange> changes(Declared known, Event event) {
+    return known.states.isEmpty()
+        ? List.of()
+        : known.states.stream().map(state -> change(state, known.type, event)).toList();
+  }
+
+  private StateChange change(State state, EventType type, Event event) {
+    boolean isOn = state.from().name().equals(type.name());
+    HashStream128 key = hasher.hashStream().putString(state.name());
+    for (Field field : isOn ? state.fromKey() : state.toKey()) {
+      if (field.type() == FieldType.TEXT) {
+        key.putString(event.texts()[field.slot()]);
+      } else {
+        key.putLongs(event.words(), field.slot(), field.type() == FieldType.UUID ? 2 : 1);
+      }
+    }
+    return new StateChange(isOn ? StateChange.Kind.ON : StateChange.Kind.OFF, key.getAsLong());
+  }
+
   /** If it has a good time, it still shows how far its writer has come. */
   private SourceRecord passedOver(String type, Parts parts, long nowMs) {
+    String spelling = spellings.get(type);
+    if (spelling != null) {
+      throw new BadInput(
+          "the type %s differs from %s only in case. Spell them alike; or, if they are two types, declare both"
+              .formatted(Json.quote(type), Json.quote(spelling)));
+    }
     long timeNs;
     try {
       timeNs = parts.time == null ? SourceRecord.NO_TIME : timeNs(parts, nowMs);
@@ -128,7 +160,7 @@ public final class RecordMaker {
       // No rule reads it, so it is no reason to refuse the records beside it.
       timeNs = SourceRecord.NO_TIME;
     }
-    return new SourceRecord(timeNs, type, null, null, false, false, SourceRecord.NO_NODE);
+    return new SourceRecord(timeNs, type, null, null, List.of(), false, SourceRecord.NO_NODE);
   }
 
   private long timeNs(Parts parts, long nowMs) {
@@ -180,9 +212,7 @@ public final class RecordMaker {
     var bytes = new ByteWriter(96);
     bytes.writeText(require("id", pointer, parts.id));
     codec.writeEvent(event, bytes);
-    HashValue128 digest = hasher.hashBytesTo128Bits(bytes.toByteArray());
-    return new SourceRecord.Id(
-        digest.getMostSignificantBits(), (int) digest.getLeastSignificantBits());
+    return SourceRecord.Id.of(hasher.hashBytesTo128Bits(bytes.toByteArray()));
   }
 
   private int node(Parts parts) {

@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -74,6 +75,15 @@ public record Source(
     public long recoveryMs() {
       return 2 * retryMs + 10_000;
     }
+  }
+
+  /** What a writer that gives any name is known as: a {@link #WRITER} that is its alone. */
+  public static String writerCalled(String name) {
+    return WRITER.matcher(name).matches()
+        ? name
+        : "%.200s-%x"
+            .formatted(
+                name.replaceAll("[^A-Za-z0-9_.-]", "_"), Hashing.xxh3_64().hashCharsToLong(name));
   }
 
   /** The same source, for just one of its nodes. */

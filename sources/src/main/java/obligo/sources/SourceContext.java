@@ -29,10 +29,14 @@ public record SourceContext(
     return roomBytes.getAsLong() / 8;
   }
 
-  /** The epochs by which a topic's partitions may differ must fit, or none could go on. */
+  /**
+   * The epochs of the lateness, and those by which a topic's partitions may differ, must fit, or
+   * nothing could be sealed.
+   */
   long mostOpenEpochs() {
     long ofLeads =
         source.isOfATopic() ? 4 * TopicSource.MOST_LEAD_MS / source.times().epochMs() : 0;
-    return ofLeads + roomBytes.getAsLong() / 8 / OpenEpochs.BYTES_OF_AN_EPOCH;
+    long ofLateness = 3 * source.timing().latenessMs() / source.times().epochMs();
+    return ofLeads + Math.max(ofLateness, roomBytes.getAsLong() / 8 / OpenEpochs.BYTES_OF_AN_EPOCH);
   }
 }

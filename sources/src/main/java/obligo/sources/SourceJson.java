@@ -143,16 +143,15 @@ record SourceJson(Json source, RuleSet rules) {
               "lateness",
               "which is how long to wait for an event, such as \"5s\". ./obligo backtest says what a sample needs");
     }
-    if (shape.id() == null) {
-      refuse("repeats_within", "needs an \"id\" by which repeats are known");
-    }
     long lateness = duration("lateness", 0);
     long maxLateness = duration("max_lateness", Math.max(MINUTE_MS, 4 * lateness));
     if (maxLateness < lateness) {
       throw source.get("max_lateness").bad("must be at least the lateness");
     }
     long retry = duration("retry", USUAL_RETRY_MS);
-    long repeatsWithin = duration("repeats_within", Math.max(MINUTE_MS, 2 * (lateness + retry)));
+    // With no ids, it remembers only the keys of posts, which must outlast a client's patience.
+    long leastWithin = shape.id() == null ? 2 * MINUTE_MS : MINUTE_MS;
+    long repeatsWithin = duration("repeats_within", Math.max(leastWithin, 2 * (lateness + retry)));
     return new Source.Timing(
         writers(),
         lateness,

@@ -1,5 +1,8 @@
 package obligo.sources;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
 import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeNs since 1970, or {@link #NO_TIME}
  * @param event as a journal holds it. Null if its type is not declared, so that it is passed over
- * @param changesState whether it turns a state on or off
- * @param restates whether its epoch begins with every state off
+ * @param changes the keys of states that it turns on or off
+ * @param restates whether it first turns every key off
  * @param node the node that it names, or {@link #NO_NODE}
  */
 public record SourceRecord(
@@ -17,22 +20,35 @@ public record SourceRecord(
     String type,
     @Nullable Event event,
     @Nullable Id id,
-    boolean changesState,
+    List<StateChange> changes,
     boolean restates,
     int node) {
   public static final long NO_TIME = 0;
   public static final int NO_NODE = -1;
 
   /** A digest of a record's id and its event, of 96 bits. Equal digests are taken for a repeat. */
-  public record Id(long high, int low) {}
+  public record Id(long high, int low) {
+    /** That of a whole post. Its body is part of it, so a key that is used again drops nothing. */
+    public static Id ofPost(String key, byte[] body, long secret) {
+      return of(Hashing.xxh3_128(secret).hashStream().putString(key).putByteArray(body).get());
+    }
+
+    static Id of(HashValue128 digest) {
+      return new Id(digest.getMostSignificantBits(), (int) digest.getLeastSignificantBits());
+    }
+  }
 
   /** One that is passed over, whatever is declared later. */
   static SourceRecord nothingAt(long timeNs) {
-    return new SourceRecord(timeNs, "", null, null, false, false, NO_NODE);
+    return new SourceRecord(timeNs, "", null, null, List.of(), false, NO_NODE);
   }
 
   public long timeMs() {
     return Timestamps.toMs(timeNs);
+  }
+
+  public boolean changesState() {
+    return !changes.isEmpty();
   }
 
   /** Whether it makes any difference to its epoch. */
@@ -41,6 +57,6 @@ public record SourceRecord(
   }
 
   SourceRecord at(long otherTimeNs) {
-    return new SourceRecord(otherTimeNs, type, event, id, changesState, restates, node);
+    return new SourceRecord(otherTimeNs, type, event, id, changes, restates, node);
   }
 }

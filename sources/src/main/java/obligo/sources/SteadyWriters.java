@@ -4,22 +4,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /**
- * The writers that a source of {@code "any"} has heard lately. One that has posted steadily and
- * falls silent is more likely cut off than idle. So it is waited for as a named one is, until it
- * has been silent for the greatest lateness. After a loss, such as a restore, the writers may not
- * know where the source is, so their silence counts only from the first post of any.
+ * The writers that a source of {@code "any"} knows. One that has posted steadily and falls silent
+ * may be cut off, so it is waited for as a named one is. After a silence of the greatest lateness
+ * it is <b>lost</b>: time goes on that far behind, and ends as gaps until the writer is back or is
+ * given up. After a loss of data, such as a restore, the writers may not know where the source is,
+ * so their silence counts only from the first post of any.
  */
 final class SteadyWriters {
   private static final long LONGEST_PAUSE_MS = 2000;
   private static final long STEADY_AFTER_MS = 5000;
+
+  /** What a post after a longer pause adds to a run, so six posts make any writer steady. */
+  private static final long CREDIT_OF_A_SELDOM_POST_MS = 1000;
+
   private static final int MOST_WRITERS = 1000;
 
   /**
-   * Posts with no long pause between them, which have brought their writer to {@code reachedMs}.
+   * A writer's posts, which have brought it to {@code reachedMs}.
+   *
+   * @param firstMs when they began, had their long pauses been short
    */
   private record Run(long firstMs, long lastMs, long reachedMs) {
     boolean isSteady() {
@@ -32,7 +40,7 @@ final class SteadyWriters {
   private OptionalLong firstPostMs = OptionalLong.empty();
 
   SteadyWriters(Source.Timing timing) {
-    patienceMs = timing.maxLatenessMs();
+    patienceMs = Math.max(LONGEST_PAUSE_MS, timing.maxLatenessMs());
   }
 
   /** A post that was held up on its way has reached less than its arrival. */
@@ -42,6 +50,9 @@ final class SteadyWriters {
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
     if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs), reachedMs));
+    } else if (run != null && arrivedMs - run.lastMs <= patienceMs) {
+      long lengthMs = run.lastMs - run.firstMs + CREDIT_OF_A_SELDOM_POST_MS;
+      runs.put(writer, new Run(arrivedMs - lengthMs, arrivedMs, reachedMs));
     } else if (run != null && run.isSteady()) {
       // A fresh post shows that it was idle, and only its next one makes it steady again.
       long steadyForMs = reachedMs < arrivedMs ? STEADY_AFTER_MS : STEADY_AFTER_MS - 1;
@@ -51,15 +62,21 @@ final class SteadyWriters {
     }
   }
 
-  /** Gives up those that have been silent for too long. */
-  void advanceTo(long nowMs, long lostUntilMs) {
-    runs.values().removeIf(run -> isOver(run, nowMs, lostUntilMs));
+  /** The writer has said that it will post no more. */
+  void left(String writer) {
+    runs.remove(writer);
   }
 
-  private boolean isOver(Run run, long nowMs, long lostUntilMs) {
-    if (!run.isSteady()) {
-      return nowMs - run.lastMs > LONGEST_PAUSE_MS;
-    }
+  /** Forgets those that fell silent before they were steady. */
+  void advanceTo(long nowMs) {
+    runs.values().removeIf(run -> !run.isSteady() && nowMs - run.lastMs > patienceMs);
+  }
+
+  boolean isAnyLost(long nowMs, long lostUntilMs) {
+    return steadyRuns().anyMatch(run -> isLost(run, nowMs, lostUntilMs));
+  }
+
+  private boolean isLost(Run run, long nowMs, long lostUntilMs) {
     long silentSinceMs =
         run.lastMs < lostUntilMs ? Math.max(run.lastMs, firstPostMs.orElse(nowMs)) : run.lastMs;
     return nowMs - silentSinceMs > patienceMs;
@@ -67,19 +84,27 @@ final class SteadyWriters {
 
   /** Whether it will give nobody up until somebody posts. */
   boolean awaitsAPost(long lostUntilMs) {
-    return firstPostMs.isEmpty()
-        && runs.values().stream().anyMatch(run -> run.isSteady() && run.lastMs < lostUntilMs);
+    return firstPostMs.isEmpty() && steadyRuns().anyMatch(run -> run.lastMs < lostUntilMs);
   }
 
   void giveUpAll() {
     runs.clear();
   }
 
-  long reachedByAll(long clockMs) {
-    return runs.values().stream()
-        .filter(Run::isSteady)
-        .mapToLong(run -> Math.max(run.reachedMs, run.lastMs - patienceMs))
+  /** How far time has come. What lies beyond {@link #vouchedByAll} may lack events. */
+  long reachedByAll(long clockMs, long lostUntilMs) {
+    return steadyRuns()
+        .mapToLong(run -> isLost(run, clockMs, lostUntilMs) ? clockMs - patienceMs : run.reachedMs)
         .reduce(clockMs, Math::min);
+  }
+
+  /** How far every steady writer has come. Empty if there is none. */
+  OptionalLong vouchedByAll() {
+    return steadyRuns().mapToLong(Run::reachedMs).min();
+  }
+
+  private Stream<Run> steadyRuns() {
+    return runs.values().stream().filter(Run::isSteady);
   }
 
   List<String> silent(long nowMs) {

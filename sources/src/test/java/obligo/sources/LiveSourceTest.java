@@ -228,7 +228,8 @@ class LiveSourceTest {
     assertThat(node.post("web-1", sale(21, 21_000) + sale(60, 60_000)).late()).isZero();
 
     node.runUntil(81_000);
-    assertThat(node.sealedUntilMs()).isEqualTo(79_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(19_000);
+    assertThat(node.gaps()).hasSize(10).startsWith(18_000L);
   }
 
   /** They must be given the new addresses first, which may take anybody a long while. */
@@ -252,7 +253,8 @@ class LiveSourceTest {
     node.runUntil(630_000);
     assertThat(node.post("web-3", sale(-40, 40_000)).late()).isZero();
     node.runUntil(720_000);
-    assertThat(node.sealedUntilMs()).isEqualTo(718_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(658_000);
+    assertThat(node.gaps()).hasSize(6_400).startsWith(18_000L);
   }
 
   @Test
@@ -317,6 +319,18 @@ class LiveSourceTest {
     assertThat(node.post("", lines)).isEqualTo(new RecordCounts(4, 0, 1, 0));
     node.runUntil(100);
     assertThat(node.sealedEvents()).containsExactly("1@0", "2@0", "1@0", "1@0");
+  }
+
+  @Test
+  void aPostWithTheSameKeyAndBodyIsSavedOnce() {
+    var node = new TestNode("'time': 'arrival'");
+    String lines = sale(1, 0) + sale(1, 0);
+    assertThat(node.postWithKey("k", lines).saved()).isEqualTo(2);
+    node.runUntil(100_000);
+    node.failOverFor(0);
+    assertThat(node.postWithKey("k", lines)).isEqualTo(new RecordCounts(0, 0, 2, 0));
+    assertThat(node.postWithKey("other", lines).saved()).isEqualTo(2);
+    assertThat(node.postWithKey("k", sale(2, 0)).saved()).isOne();
   }
 
   @Test

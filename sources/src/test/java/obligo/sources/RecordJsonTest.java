@@ -17,6 +17,19 @@ class RecordJsonTest {
       Shop.source("'time': '/ts', 'id': '/uid', 'lateness': '1s', 'writers': 'any'");
 
   @Test
+  void aTypeThatDiffersOnlyInCaseIsRefused() {
+    assertThatThrownBy(() -> Shop.read(FLAT, "{'type': 'Sale', 'n': 1}", Shop.NOON_MS))
+        .hasMessageContaining("\"Sale\" differs from \"sale\" only in case");
+  }
+
+  @Test
+  void fieldsThatAreAStringAreNotTakenAsAbsent() {
+    Source nested = Shop.source("'fields': '/data', 'time': 'arrival'");
+    assertThatThrownBy(() -> Shop.read(nested, "{'type': 'ping', 'data': '{}'}", Shop.NOON_MS))
+        .hasMessageContaining("no object at /data");
+  }
+
+  @Test
   void partsAreFoundInAnyOrderAndAtAnyDepth() {
     Source nested = Shop.source("'type': '/meta/0/a~1b', 'fields': '/x/data', 'time': 'arrival'");
     String lines =

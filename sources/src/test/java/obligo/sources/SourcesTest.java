@@ -39,7 +39,7 @@ class SourcesTest {
           'time': '/ts', 'unit': 'sec'                          | unit must be "s"
           'time': 'arrival', 'unit': 's'                        | unit means nothing
           'time': 'arrival', 'ids': '/uid'                      | sources[0].ids is not known
-          'time': 'arrival', 'repeats_within': '1m'             | needs an "id"
+          'time': 'arrival', 'repeats_within': 60               | must be a whole number of ms
           'time': 'arrival'}, {'from': 'file'                   | sources[1].from must be "http" or "kafka"
           'time': 'record', 'lateness': '1s'                    | "record" only from Kafka
           'topic': 't', 'time': 'arrival'                       | "arrival" only over HTTP

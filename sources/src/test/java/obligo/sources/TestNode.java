@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -79,9 +80,30 @@ final class TestNode {
   }
 
   private Batcher.Placed take(String writer, String lines, long untilMs, boolean declaresGap) {
-    List<SourceRecord> records = Shop.read(context.source(), lines, clock());
-    Batcher.Placed placed =
-        live.take(new LiveSource.Post(writer, records, clock(), untilMs, declaresGap), clock());
+    return take(new LiveSource.Post(writer, read(lines), clock(), untilMs, declaresGap));
+  }
+
+  RecordCounts postWithKey(String key, String lines) {
+    var id = SourceRecord.Id.ofPost(key, lines.getBytes(UTF_8), 7);
+    return take(new LiveSource.Post("", read(lines), clock(), 0, false, false, id)).counts();
+  }
+
+  void leave(String writer) {
+    var _ = take(new LiveSource.Post(writer, List.of(), clock(), 0, false, true, null));
+  }
+
+  /** It serves for the first time only then, beside a system that was running. */
+  void beginAt(long timeMs) {
+    failOverFor(timeMs);
+    live.noteUnknownPast(clock());
+  }
+
+  private List<SourceRecord> read(String lines) {
+    return Shop.read(context.source(), lines, clock());
+  }
+
+  private Batcher.Placed take(LiveSource.Post post) {
+    Batcher.Placed placed = live.take(post, clock());
     entries.add(new Entry(placed, live.stampMs()));
     return placed;
   }

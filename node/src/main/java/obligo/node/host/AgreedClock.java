@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ public final class AgreedClock {
   private static final long SLOW_CALL_MS = 250;
   private static final long PREFER_A_FAST_CALL_FOR_MS = 30_000;
 
+  private static final long LONG_PAUSE_MS = 10_000;
+  private static final long WAKING_MS = 3000;
+
   /** By then the monotonic clock may have drifted by about the bound. */
   private static final long FORGET_MS = 600_000;
 
@@ -47,6 +51,11 @@ public final class AgreedClock {
   private long steadyOffsetMs;
   private long steadySinceMs;
 
+  /** A slow start is no pause. */
+  private OptionalLong tendedMs = OptionalLong.empty();
+
+  private long awakeMs;
+
   AgreedClock(
       List<String> peers,
       Function<String, CompletableFuture<Long>> ask,
@@ -57,6 +66,7 @@ public final class AgreedClock {
     this.monotonicMs = monotonicMs;
     this.ownMs = ownMs;
     steadySinceMs = monotonicMs.getAsLong();
+    awakeMs = steadySinceMs;
     steadyOffsetMs = ownMs.getAsLong() - steadySinceMs;
   }
 
@@ -64,6 +74,15 @@ public final class AgreedClock {
   synchronized void tend() {
     peers.forEach(Peer::askIfDue);
     var _ = now();
+    long nowMs = monotonicMs.getAsLong();
+    awakeMs = nowMs - tendedMs.orElse(nowMs) > LONG_PAUSE_MS ? nowMs + WAKING_MS : awakeMs;
+    tendedMs = OptionalLong.of(nowMs);
+  }
+
+  /** Whether the requests at hand may have waited through a long pause of this process. */
+  public synchronized boolean hasJustStoodStill() {
+    long nowMs = monotonicMs.getAsLong();
+    return nowMs - tendedMs.orElse(nowMs) > LONG_PAUSE_MS || nowMs < awakeMs;
   }
 
   /** Whether another clock has been heard. Until then {@link #nowMs} is just the process's own. */
@@ -75,6 +94,13 @@ public final class AgreedClock {
   /** The process's own time, unless the others' readings rule that out. */
   public synchronized long nowMs() {
     return agreedWith(ownMs.getAsLong());
+  }
+
+  /** The same, but where half the clocks say otherwise, the later of the two times. */
+  synchronized long laterMs() {
+    long nowMs = monotonicMs.getAsLong();
+    List<Long> times = inOrder(ownMs.getAsLong(), reading -> nowMs + reading.leastOffsetMs);
+    return Math.max(nowMs(), times.get(times.size() / 2));
   }
 
   synchronized Moment now() {
@@ -114,10 +140,15 @@ public final class AgreedClock {
 
   /** Of an even number, the earlier of the middle two: to lag costs only time. */
   private long median(long own, ToLongFunction<Reading> time) {
+    List<Long> times = inOrder(own, time);
+    return times.get((times.size() - 1) / 2);
+  }
+
+  private List<Long> inOrder(long own, ToLongFunction<Reading> time) {
     List<Long> times = new ArrayList<>(List.of(own));
     peers.forEach(peer -> peer.reading.ifPresent(it -> times.add(time.applyAsLong(it))));
     times.sort(null);
-    return times.get((times.size() - 1) / 2);
+    return times;
   }
 
   private final class Peer {

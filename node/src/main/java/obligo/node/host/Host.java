@@ -190,7 +190,8 @@ public final class Host implements AutoCloseable {
     boolean hasSources =
         seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
     var time =
-        new SourceTime(clock, hasSources ? FolderOrigin.copiedAtMs(folder, clock.nowMs()) : 0);
+        new SourceTime(
+            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty());
     ProcessHeap heap =
         hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())

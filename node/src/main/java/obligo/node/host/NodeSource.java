@@ -16,7 +16,6 @@ import obligo.model.BadInput;
 import obligo.sources.LiveSource;
 import obligo.sources.RecordCounts;
 import obligo.sources.Source;
-import obligo.sources.SourceRecord;
 import obligo.sources.SourceStatus;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
@@ -136,12 +135,14 @@ public final class NodeSource implements AutoCloseable {
   public final class Arrival implements AutoCloseable {
     private final long arrivedMs = clock.nowMs();
 
+    public long arrivedMs() {
+      return arrivedMs;
+    }
+
     /**
      * Saves all of the records or none. It needs no call of {@link #refused}, whatever it returns.
      */
-    public Answer save(
-        String writer, List<SourceRecord> records, long untilMs, boolean declaresGap) {
-      var post = new LiveSource.Post(writer, records, arrivedMs, untilMs, declaresGap);
+    public Answer save(LiveSource.Post post) {
       var answer = new CompletableFuture<Answer>();
       inTerm(
           leading -> leading.save(post, answer),

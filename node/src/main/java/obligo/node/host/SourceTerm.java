@@ -36,6 +36,9 @@ final class SourceTerm {
     /** Why nothing may be sealed yet, though posts are taken, if that is so. */
     Optional<String> whyNotReady();
 
+    /** Whether the watched system ran before the cluster did. */
+    boolean hasPast();
+
     /** Whether the verdict log has epochs that the journal lacks. */
     boolean hasLostEpochs();
 
@@ -81,10 +84,14 @@ final class SourceTerm {
     long nowMs = moment.nowMs();
     clockOffsetMs = moment.offsetMs();
     source.begin(journal.position(), moment.steadyForMs(), nowMs);
+    if (monitor.hasPast()) {
+      source.noteUnknownPast(nowMs);
+    }
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
-    } else if (source.lastServedMs() < time.copiedAtMs()) {
-      source.noteRestore(Math.min(time.copiedAtMs(), nowMs));
+    } else if (time.mayBeCopiedSince(source.lastServedMs())) {
+      source.noteRestore(
+          Math.max(source.lastServedMs(), Math.min(time.copiedAtMs(), time.clock().laterMs())));
       // It is saved at once, since the next leader's folder may be a new one.
       var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
       take(nothing, nowMs, new CompletableFuture<>());

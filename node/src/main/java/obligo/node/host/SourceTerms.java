@@ -23,7 +23,7 @@ record SourceTerms(
     implements Supplier<Optional<SourceTerm>> {
   @Override
   public Optional<SourceTerm> get() {
-    return time.clock().isChecked()
+    return time.isKnown()
         ? journal
             .forSource()
             .map(held -> new SourceTerm(held, new NodeReader(), this::context, time))
@@ -48,6 +48,11 @@ record SourceTerms(
       return replica.knowsTheRules()
           ? replica.whyUnsound()
           : Optional.of("its monitor has not heard from the verdict log");
+    }
+
+    @Override
+    public boolean hasPast() {
+      return replica.cluster.offset().hasPast();
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.Json;
@@ -23,6 +24,9 @@ import obligo.storage.Outcome;
 /** {@code POST /v1/nodes/NODE/events}: plain records, from any number of writers. */
 final class EventPosts {
   static final String PATH = "/v1/nodes/([^/]+)/events";
+
+  /** The header by which a post whose records have no ids is known when it is sent again. */
+  static final String KEY = "Idempotency-Key";
 
   private static final Pattern TARGET = Pattern.compile(PATH + "(\\?.*)?");
   private static final String TOO_LARGE =
@@ -64,6 +68,10 @@ final class EventPosts {
   private void forward(Request request, int node, URI redirect) throws IOException {
     try {
       var _ = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+      if (host.clock().hasJustStoodStill()) {
+        // Its writer may have saved it elsewhere so long ago that the leader has forgotten its ids.
+        throw Problem.unavailable("this process has stood still, so the post may be an old one");
+      }
       leaders.forward(request, node, redirect);
     } catch (IOException | RuntimeException refusal) {
       leaders.tellOfRefusal(node, reasonOf(refusal), request.token());
@@ -119,7 +127,17 @@ final class EventPosts {
         String writer =
             needsWriter ? writer(source.source(), query, request) : LiveSource.NO_WRITER;
         long untilMs = untilMs(source.source(), query, records.isEmpty() && !declaresGap);
-        answer = arrival.save(writer, records, untilMs, declaresGap);
+        boolean needsKey = source.source().shape().id() == null && !records.isEmpty();
+        answer =
+            arrival.save(
+                new LiveSource.Post(
+                    writer,
+                    records,
+                    arrival.arrivedMs(),
+                    untilMs,
+                    declaresGap,
+                    query.containsKey("last"),
+                    needsKey ? key(request).orElse(null) : null));
       } catch (IOException | RuntimeException refusal) {
         source.refused(reasonOf(refusal));
         throw refusal;
@@ -132,6 +150,11 @@ final class EventPosts {
     metrics.acknowledged(System.nanoTime() - startNanos);
   }
 
+  private Optional<SourceRecord.Id> key(Request request) throws IOException {
+    byte[] body = request.body(Ingest.MAX_BODY_BYTES, TOO_LARGE);
+    return request.header(KEY).map(key -> formats.idOfPost(key, body));
+  }
+
   private static Map<String, String> query(Request request) {
     Map<String, String> query = request.parameters();
     String refusedElsewhere = query.get(SourceLeaders.REFUSED);
@@ -142,9 +165,9 @@ final class EventPosts {
         (name, value) -> {
           if (!name.equals("writer")
               && !name.equals("until")
-              && !(name.equals("gap") && value.equals("true"))) {
+              && !(List.of("gap", "last").contains(name) && value.equals("true"))) {
             throw Problem.badRequest(
-                "the query may have writer=NAME, until=TIME and gap=true, but not "
+                "the query may have writer=NAME, until=TIME, last=true and gap=true, but not "
                     + Json.quote(name + "=" + value));
           }
         });
@@ -158,7 +181,7 @@ final class EventPosts {
       throw Problem.badRequest(
           "?writer= must name one of this source's writers: " + String.join(", ", writers));
     }
-    return Source.WRITER.matcher(given).matches() ? given : request.origin();
+    return given.isEmpty() ? request.origin() : Source.writerCalled(given);
   }
 
   private List<SourceRecord> read(Request request, int node) throws IOException {

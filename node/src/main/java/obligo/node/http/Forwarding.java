@@ -29,8 +29,6 @@ final class Forwarding {
   /** Gives any client the answer from there. */
   void forward(Request request, URI target) throws IOException {
     byte[] body = request.body(Ingest.MAX_BODY_BYTES, Ingest.TOO_LARGE);
-    // The connection keeps a copy.
-    request.memory().reserve(body.length);
     try (PeerAnswer answer = peers.forward(request, target, body, SILENCE_MS)) {
       switch (answer.status()) {
         case 429 -> throw Problem.busy(detailOf(answer, request, target));

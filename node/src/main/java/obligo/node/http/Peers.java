@@ -12,6 +12,10 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import obligo.formats.CursorRefused;
@@ -136,12 +140,41 @@ final class Peers {
         connection.setDoOutput(true);
         connection.setRequestProperty(
             "Content-Type", request.header("Content-Type").orElse("application/json"));
-        connection.getOutputStream().write(body);
+        request
+            .header(EventPosts.KEY)
+            .ifPresent(key -> connection.setRequestProperty(EventPosts.KEY, key));
+        sendOnce(connection, body, silenceMs);
       }
       return PeerAnswer.of(connection);
     } catch (IOException down) {
       // The client is told to send it again.
       return PeerAnswer.unavailable();
+    }
+  }
+
+  /**
+   * The JDK sends a body again after a reset, unless it is streamed. It has no timeout for writing,
+   * but to interrupt a virtual thread closes the socket that it waits for.
+   */
+  static void sendOnce(HttpURLConnection connection, byte[] body, int withinMs) throws IOException {
+    connection.setFixedLengthStreamingMode(body.length);
+    var writing =
+        new FutureTask<>(
+            () -> {
+              connection.getOutputStream().write(body);
+              connection.getOutputStream().close();
+              return body.length;
+            });
+    Thread.startVirtualThread(writing);
+    try {
+      var _ = writing.get(withinMs, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("the body was not taken", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the request was given up", e);
+    } finally {
+      writing.cancel(true);
     }
   }
 

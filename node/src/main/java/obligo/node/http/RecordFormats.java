@@ -32,6 +32,10 @@ final class RecordFormats {
     this.secret = HexFormat.fromHexDigitsToLong(directory.deployment().digestSecret());
   }
 
+  SourceRecord.Id idOfPost(String key, byte[] body) {
+    return SourceRecord.Id.ofPost(key, body, secret);
+  }
+
   static boolean anyIsPassedOver(List<SourceRecord> records) {
     return records.stream().anyMatch(record -> record.event() == null);
   }

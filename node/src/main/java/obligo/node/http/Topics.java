@@ -99,7 +99,8 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
 
   private static void declareGap(Request request, NodeSource source) throws IOException {
     try (NodeSource.Arrival arrival = source.arrive()) {
-      if (arrival.save(LiveSource.NO_WRITER, List.of(), 0, true) instanceof NodeSource.NotSaved) {
+      var gap = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), arrival.arrivedMs(), 0, true);
+      if (arrival.save(gap) instanceof NodeSource.NotSaved) {
         throw Problem.unavailable("this process has lost the lead, or its journal is slow");
       }
     }

@@ -45,6 +45,27 @@ class AgreedClockTest {
     assertThat(among("down", "down").isChecked()).isFalse();
   }
 
+  @Test
+  void ofTwoClocksTheLaterDatesACopy() {
+    ownMs = 1000;
+    AgreedClock clock = among("9000", "down");
+    clock.tend();
+    assertThat(clock.laterMs()).isEqualTo(9000);
+  }
+
+  @Test
+  void aLongPauseIsKnownAtOnceAndForAMomentMore() {
+    AgreedClock clock = among("1000", "1000");
+    clock.tend();
+    assertThat(clock.hasJustStoodStill()).isFalse();
+    elapsedMs += 600_000;
+    for (int second = 0; second < 3; second++, elapsedMs += 1000) {
+      assertThat(clock.hasJustStoodStill()).isTrue();
+      clock.tend();
+    }
+    assertThat(clock.hasJustStoodStill()).isFalse();
+  }
+
   /** Each peer is named after its time. */
   private AgreedClock among(String... peers) {
     return new AgreedClock(

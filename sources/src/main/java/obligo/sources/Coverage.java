@@ -1,0 +1,23 @@
+package obligo.sources;
+
+import java.util.stream.LongStream;
+
+/**
+ * The epochs of which a source could have seen every event. Only these are sealed, and all others
+ * end as gaps.
+ *
+ * @param firstWatched the first epoch that the source ever watched whole, where states begin off
+ */
+record Coverage(long firstWatched, long from, long before) {
+  boolean covers(long epoch) {
+    return epoch >= Math.max(firstWatched, from) && epoch < before;
+  }
+
+  /** The first epoch after that one which may have to begin or end in another way. */
+  long nextChangeAfter(long epoch) {
+    return LongStream.of(firstWatched, from, before)
+        .filter(change -> change > epoch)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+}

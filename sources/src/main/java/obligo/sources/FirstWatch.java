@@ -1,0 +1,64 @@
+package obligo.sources;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.EpochTimes;
+
+/**
+ * When a source began to watch: when it first served, or at the earliest time that a writer has
+ * stated since, if that is history. Its first epoch was fixed before that, perhaps by hours, and
+ * the time in between is as unknown as the time before.
+ */
+final class FirstWatch {
+  private final SourceContext context;
+  private final EpochTimes times;
+
+  /** 0 if it has watched from its first epoch. */
+  private long fromMs;
+
+  FirstWatch(SourceContext context) {
+    this.context = context;
+    times = context.source().times();
+  }
+
+  void beginsBy(long timeMs) {
+    fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
+  }
+
+  void saw(SourceRecord record, long nextEpoch) {
+    // States begin off only with an epoch, which must not undo a change that came before it.
+    boolean needsItsEpoch = record.changesState() && context.source().statesBeginOff();
+    long timeMs = record.timeMs();
+    stated(needsItsEpoch ? times.startMs(times.epochAt(timeMs)) : timeMs, nextEpoch);
+  }
+
+  /** A writer has all its events from this time on. */
+  void stated(long timeMs, long nextEpoch) {
+    if (fromMs > 0 && timeMs > 0) {
+      beginsBy(Math.max(timeMs, times.startMs(nextEpoch)));
+    }
+  }
+
+  long firstWholeEpoch() {
+    return Math.max(context.firstEpoch(), times.epochAt(fromMs - 1) + 1);
+  }
+
+  void write(ByteWriter out) {
+    if (fromMs > 0) {
+      out.writeVarint(0);
+      out.writeVarint(fromMs);
+    }
+  }
+
+  /** Reads the spans that end a position. The one from 0 is this, and the others are losses. */
+  void read(ByteReader in, LostTimes lost) {
+    while (in.hasMore()) {
+      long startMs = in.readVarint();
+      if (startMs == 0) {
+        beginsBy(in.readVarint());
+      } else {
+        lost.add(startMs, in.readVarint());
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package obligo.sources;
+
+/**
+ * Finds the times at which a source by arrival could take no post. Its events have no time but
+ * their arrival, so to wait for them would mend nothing. Those times end as gaps, and so does the
+ * time that writers then need to come back.
+ */
+final class Outages {
+  /** A shorter delay is taken as part of a post's way, as the network's is. */
+  private static final long SLIGHT_MS = 1000;
+
+  private final Hold hold;
+  private long servedMs;
+  private long untilMs;
+
+  Outages(Hold hold) {
+    this.hold = hold;
+  }
+
+  /** When the last one ends, or 0. */
+  long untilMs() {
+    return untilMs;
+  }
+
+  /**
+   * A leader begins. A source that has never had a record has no writers to come back.
+   *
+   * @param lastServedMs when an earlier leader last saved anything, or 0
+   */
+  void begin(long lastServedMs, boolean hasWriters, long nowMs) {
+    servedMs = nowMs;
+    if (hasWriters) {
+      lasted(Math.abs(nowMs - lastServedMs), nowMs);
+    } else if (lastServedMs > 0 && nowMs - lastServedMs > SLIGHT_MS) {
+      lasted(0, nowMs);
+    }
+  }
+
+  void clockLeapt(long ms) {
+    servedMs += ms;
+  }
+
+  void advanceTo(long nowMs) {
+    waited(nowMs - servedMs, nowMs);
+    servedMs = nowMs;
+  }
+
+  /** Writers may have had to wait so long for the source. */
+  void waited(long ms, long nowMs) {
+    if (ms > SLIGHT_MS) {
+      lasted(ms, nowMs);
+    }
+  }
+
+  /** A post was refused, and its writer may take until then to send it again. */
+  void refused(long retriedMs) {
+    untilMs = Math.max(untilMs, retriedMs);
+  }
+
+  private void lasted(long ms, long nowMs) {
+    untilMs = Math.max(untilMs, nowMs + hold.returnMs(ms));
+  }
+}

@@ -1,0 +1,141 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.golden.KnownBug;
+import obligo.model.Batch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source seals only what it could have seen. */
+class CoverageTest {
+  private static final String ARRIVAL = "'time': 'arrival'";
+  private static final String ANY = "'lateness': '2s', 'writers': 'any'";
+  private static final String NAMED = "'lateness': '2s', 'writers': ['a']";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void byArrivalAnOutageIsAGapUntilWritersCanBeBack(boolean failsOver) {
+    var node = new TestNode(ARRIVAL);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    if (failsOver) {
+      node.failOverFor(8_000);
+    } else {
+      node.nowMs += 8_000;
+    }
+    node.post("", sale(2, 0));
+    node.runUntil(60_000);
+    assertThat(node.gaps()).hasSize(180).startsWith(20_000L).endsWith(37_900L);
+    assertThat(node.sealedEvents()).containsExactly("1@0", "2@28000");
+  }
+
+  @Test
+  void byArrivalARefusalASlowSaveAndALeapBetweenLeadersAreGaps() {
+    var node = new TestNode(ARRIVAL);
+    node.runUntil(20_000);
+    node.refuse();
+    node.runUntil(40_000);
+    assertThat(node.gaps()).hasSize(100).startsWith(20_000L);
+    node.answerAfter(2_000);
+    node.runUntil(50_000);
+    assertThat(node.gaps()).hasSize(140).endsWith(43_900L);
+    node.restartAll(0, 5_000);
+    node.runUntil(60_000);
+    assertThat(node.gaps()).hasSize(190).endsWith(54_900L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 10_000})
+  void aLostWritersTimeIsWaitedForOrAGapUntilItIsBack(int everyMs) {
+    TestNode node = withAWriterUntilAMinute(everyMs);
+    node.runUntil(100_000);
+    node.failOverFor(1_000);
+    node.runUntil(145_000);
+    assertThat(node.status().stalled()).isTrue();
+    assertThat(node.post("w", sale(-1, 84_000) + sale(-2, 145_000)).late()).isZero();
+    node.runUntil(146_000);
+    assertThat(node.gaps()).hasSize(250).startsWith(58_000L).endsWith(82_900L);
+    assertThat(node.sealedUntilMs()).isEqualTo(144_000);
+  }
+
+  @Test
+  void aWriterThatHasLeftIsNotWaitedFor() {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    node.leave("w");
+    node.runUntil(200_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(198_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  void writersAreToldApartByAnyNames() {
+    assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
+        .map(Source::writerCalled)
+        .doesNotHaveDuplicates()
+        .allMatch(Source.WRITER.asMatchPredicate());
+  }
+
+  private static TestNode withAWriterUntilAMinute(int everyMs) {
+    var node = new TestNode(ANY);
+    for (int timeMs = 0; timeMs <= 60_000; timeMs += everyMs) {
+      node.runUntil(timeMs);
+      node.post("w", sale(timeMs, timeMs));
+    }
+    return node;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ARRIVAL, ANY, NAMED})
+  void theTimeBeforeItFirstServedIsAGapAndStatesBeginOffAfterIt(String members) {
+    var node = new TestNode(members);
+    node.beginAt(60_050);
+    node.post("a", sale(1, 60_050));
+    node.runUntil(60_090);
+    node.failOverFor(0);
+    node.runUntil(80_000);
+    node.post("a", "");
+    node.runUntil(81_000);
+    assertThat(node.gaps()).hasSize(601).endsWith(60_000L);
+    assertThat(node.startsOf(Batch::restate)).containsExactly(60_100L);
+  }
+
+  @Test
+  void historyCountsFromItsFirstRecord() {
+    var node = new TestNode(NAMED);
+    node.beginAt(60_000);
+    node.post("a", record("opened", 1, 1_050));
+    node.failOverFor(0);
+    node.post("a", "");
+    node.runUntil(80_000);
+    assertThat(node.gaps()).hasSize(10);
+    assertThat(node.startsOf(Batch::restate)).containsExactly(1_000L);
+  }
+
+  @Test
+  void aRestatementIsAGapOnlyIfItWouldLeaveAnEarlierKeyOn() {
+    var node = new TestNode(ANY + ", 'states': 'reset'");
+    node.post("", record("reset", 9, 190));
+    node.post("", record("opened", 1, 110) + record("opened", 2, 190));
+    node.post("", record("opened", 3, 210) + record("closed", 3, 220) + record("reset", 8, 290));
+    node.post("", record("opened", 4, 290));
+    node.failOverFor(0);
+    node.runUntil(20_000);
+    assertThat(node.gaps()).containsExactly(100L);
+  }
+
+  @Test
+  @KnownBug("late-event")
+  void aLateEventIsShownToRulesInNoEpochButItsOwn() {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    node.deliverEmptyPost("", 20_000);
+    node.post("", sale(1, 500));
+    node.runUntil(30_000);
+    assertThat(node.sealedEvents()).isSubsetOf("1@500");
+  }
+}
