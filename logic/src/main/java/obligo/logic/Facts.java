@@ -3,6 +3,7 @@ package obligo.logic;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -92,6 +93,11 @@ public final class Facts {
     slot(slot).gap(node, from, to);
   }
 
+  /** No node was asked about these epochs of an event's slot, so they are unknown for good. */
+  public void unasked(int slot, long from, long to) {
+    slot(slot).gap(Stretch.EVERY_NODE, from, to);
+  }
+
   /** So many more events match. The node must be named if the formula counts nodes. */
   public void match(int slot, int node, long epoch, long count) {
     if (count > 0) {
@@ -116,6 +122,13 @@ public final class Facts {
   /** The events that have been reported for a slot of the formula, in all its steps. */
   public Stream<Occurrence> events(int slot) {
     return answering(slot).stream().flatMap(each -> slot(each).events(0, Epochs.FOREVER).stream());
+  }
+
+  /** Those that one use of the slot reads, in some of its steps. */
+  public Stream<Occurrence> events(SlotUse use, IntPredicate steps) {
+    return answering(use.slot()).stream()
+        .filter(each -> isAskedItself(use.slot()) || steps.test(each))
+        .flatMap(each -> slot(each).events(Math.max(0, use.first()), use.last()).stream());
   }
 
   /** The trigger that was given to {@link #define}. */
@@ -150,12 +163,16 @@ public final class Facts {
     return glossary == null ? null : new Scope(this, glossary, bindings());
   }
 
+  private boolean isAskedItself(int slot) {
+    return glossary == null || glossary.atoms().get(slot).follows().isEmpty();
+  }
+
   /** The slots that are answered for a slot of the formula: itself, or else its steps. */
   List<Integer> answering(int slot) {
-    if (glossary == null || glossary.atoms().get(slot).follows().isEmpty()) {
+    if (isAskedItself(slot)) {
       return List.of(slot);
     }
-    return glossary.steps().entrySet().stream()
+    return Objects.requireNonNull(glossary).steps().entrySet().stream()
         .filter(step -> step.getKey().slot() == slot)
         .map(step -> step.getValue())
         .sorted()

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,15 +45,21 @@ public final class Reasons {
     undecided = verdict == Verdict.UNDECIDED;
   }
 
-  /** If the formula is a residual, the line speaks only of the epochs that it still reads. */
-  public String describe(Formula formula, List<Subject> subjects, Facts facts) {
+  /**
+   * If the formula is a residual, the line speaks only of the epochs that it still reads. A step
+   * with no subject belongs to another instance, and is left out.
+   */
+  public String describe(Formula formula, Map<Integer, Subject> subjects, Facts facts) {
     describeConditions(formula, subjects, facts);
     SlotUse.of(formula, epoch, epoch).stream()
         .collect(Collectors.groupingBy(SlotUse::slot, TreeMap::new, Collectors.toList()))
         .forEach(
             (slot, uses) -> {
               for (int answering : facts.answering(slot)) {
-                describeSlot(subjects.get(answering), uses, seen(facts, slot, answering));
+                Subject subject = subjects.get(answering);
+                if (subject != null) {
+                  describeSlot(subject, uses, seen(facts, slot, answering));
+                }
               }
             });
     return parts.isEmpty() ? "nothing more had to be read" : listed(parts, "; ");
@@ -72,7 +79,7 @@ public final class Reasons {
   }
 
   /** Gives the totals of the conditions that are judged at the instance's own epoch. */
-  private void describeConditions(Formula formula, List<Subject> subjects, Facts facts) {
+  private void describeConditions(Formula formula, Map<Integer, Subject> subjects, Facts facts) {
     switch (formula) {
       case Formula.Holds holds ->
           describeTotals(holds, subjects, Objects.requireNonNull(facts.scope()));
@@ -84,7 +91,7 @@ public final class Reasons {
     }
   }
 
-  private void describeTotals(Formula.Holds holds, List<Subject> subjects, Scope scope) {
+  private void describeTotals(Formula.Holds holds, Map<Integer, Subject> subjects, Scope scope) {
     if (holds.spans().isEmpty()) {
       parts.add(
           "a condition on the trigger is "
@@ -99,7 +106,7 @@ public final class Reasons {
       SlotFacts facts = scope.slot(span.slot());
       long from = epoch + span.from();
       long to = epoch + span.to();
-      String name = subjects.get(span.slot()).name();
+      String name = Objects.requireNonNull(subjects.get(span.slot())).name();
       parts.add(
           (aggregates.get(i) instanceof Value.FieldSummary(var summary, _, var field, _)
                   ? summary.name().toLowerCase(Locale.ROOT) + " of " + name + "." + field.name()
@@ -137,11 +144,18 @@ public final class Reasons {
     if (!found.isEmpty()) {
       parts.add(subject.name() + " at " + listed(subject, found));
     } else if (unknown.isEmpty()) {
-      describeAbsence(subject, first, last, facts.heardFromAll());
+      describeAbsence(subject, Math.max(first, firstAsked(facts)), last, facts.heardFromAll());
     }
     if (!unknown.isEmpty() && (undecided || found.isEmpty())) {
       parts.add(subject.name() + " unknown at " + listed(subject, unknown));
     }
+  }
+
+  private static long firstAsked(SlotFacts facts) {
+    return facts.gaps().stream()
+        .filter(gap -> gap.node() == Stretch.EVERY_NODE)
+        .mapToLong(gap -> gap.to() + 1)
+        .reduce(0, Math::max);
   }
 
   /** Says that an atom was absent, but only of the epochs that were read and answered for. */
@@ -221,7 +235,7 @@ public final class Reasons {
   }
 
   private String nameOf(int node) {
-    return node == Facts.ANY_NODE ? "a member" : Topology.nameAmong(nodes, node);
+    return node < 0 ? "a member" : Topology.nameAmong(nodes, node);
   }
 
   public String offset(long other) {

@@ -108,12 +108,14 @@ public final class Plan {
    */
   public String reason(RulePlan rule, Formula formula, long epoch, Facts facts, Verdict verdict) {
     Reasons reasons = new Reasons(ruleSet.topology().nodes(), epoch, verdict);
-    List<Occurrence> causes = rule.steps().causes();
-    List<Reasons.Subject> subjects = new ArrayList<>();
-    for (Lookup lookup : rule.lookups()) {
-      int step = lookup.slot() - (rule.lookups().size() - causes.size());
-      subjects.add(lookup.subject(step < 0 ? "" : cause(causes.get(step), reasons)));
-    }
+    Map<Integer, Reasons.Subject> subjects = new HashMap<>();
+    // The plan of a remainder has narrower windows than those that a reader knows from the rule.
+    rule(rule.number()).lookups().forEach(each -> subjects.put(each.slot(), each.subject("")));
+    rule.steps()
+        .causesFor(rule, formula, epoch, facts)
+        .forEach(
+            (slot, match) ->
+                subjects.put(slot, rule.lookups().get(slot).subject(cause(match, reasons))));
     return reasons.describe(formula, subjects, facts);
   }
 

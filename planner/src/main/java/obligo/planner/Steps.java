@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import obligo.language.Conditions;
 import obligo.language.Literal;
 import obligo.language.Place;
@@ -14,8 +16,10 @@ import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.logic.Bindings;
 import obligo.logic.Facts;
+import obligo.logic.Formula;
 import obligo.logic.Glossary;
 import obligo.logic.Occurrence;
+import obligo.logic.SlotUse;
 import obligo.model.Topology;
 
 /**
@@ -51,9 +55,9 @@ public record Steps(
     Map<Glossary.Step, Integer> slots = new HashMap<>(old.steps());
     List<Lookup> lookups = new ArrayList<>(rule.lookups());
     List<Occurrence> allCauses = new ArrayList<>(causes);
+
     for (Lookup template : templates) {
-      for (Bindings bindings :
-          choices(template.slot(), old.atoms().get(template.slot()).leaders(), facts)) {
+      for (Bindings bindings : choices(template.slot(), old, facts, facts::events)) {
         Glossary.Step step = old.step(template.slot(), bindings);
         if (!step.values().contains(Conditions.Missing.ABSENT) && !slots.containsKey(step)) {
           slots.put(step, lookups.size());
@@ -72,14 +76,45 @@ public record Steps(
         rule.number(), rule.source(), rule.formula(), List.copyOf(lookups), glossary, steps);
   }
 
-  /** Every way to bind these inner variables to events that have been reported. */
-  private List<Bindings> choices(int template, List<Variable> variables, Facts facts) {
+  /**
+   * By slot, for each step that one instance calls for, the first event that does. The instances of
+   * {@code on epoch} share their facts, and so have each other's steps.
+   */
+  Map<Integer, Occurrence> causesFor(RulePlan rule, Formula formula, long epoch, Facts facts) {
+    if (causes.isEmpty()) {
+      return Map.of();
+    }
+    Glossary glossary = requireNonNull(rule.glossary());
+    List<SlotUse> uses = SlotUse.of(formula, epoch, epoch);
+    Map<Integer, Occurrence> own = new HashMap<>();
+    IntFunction<Stream<Occurrence>> read =
+        slot ->
+            uses.stream()
+                .filter(use -> use.slot() == slot)
+                .flatMap(use -> facts.events(use, own::containsKey));
+    for (int known = -1; known < own.size(); ) {
+      known = own.size();
+      for (Lookup template : templates) {
+        for (Bindings bindings : choices(template.slot(), glossary, facts, read)) {
+          Integer slot = glossary.steps().get(glossary.step(template.slot(), bindings));
+          if (slot != null) {
+            own.putIfAbsent(slot, bindings.event());
+          }
+        }
+      }
+    }
+    return own;
+  }
+
+  /** Every way to bind the inner variables that a template follows to the events of their slots. */
+  private List<Bindings> choices(
+      int template, Glossary glossary, Facts facts, IntFunction<Stream<Occurrence>> eventsOf) {
     List<Bindings> choices = List.of(facts.bindings());
-    for (Variable variable : variables) {
+    for (Variable variable : glossary.atoms().get(template).leaders()) {
       List<Bindings> longer = new ArrayList<>();
       for (Bindings outer : choices) {
         for (int slot : binders.getOrDefault(new Reference(template, variable.depth()), Set.of())) {
-          facts.events(slot).forEach(each -> longer.add(outer.with(variable.depth(), each)));
+          eventsOf.apply(slot).forEach(each -> longer.add(outer.with(variable.depth(), each)));
         }
       }
       choices = longer;

@@ -105,6 +105,12 @@ final class AskedSource {
     return firstUnasked != null;
   }
 
+  /** Whether a row that was added at this place now would never be asked about. */
+  boolean hasPassed(InstanceId row) {
+    return row.isBefore(heard.firstUnanswered())
+        || (firstUnasked != null && row.isBefore(firstUnasked));
+  }
+
   /** Where its next batch begins, or null if it can take none now. */
   @Nullable InstanceId asksFrom() {
     boolean hasCredit =

@@ -31,6 +31,7 @@ final class AskedSources {
 
   private final DurableContext context;
   private final InstanceTable instances;
+  private final StepOrder order;
   private final KeyDigest digest;
   private final Names<Lasting.Share> shares;
 
@@ -43,8 +44,9 @@ final class AskedSources {
   /** That of the batches which are being made. */
   private Weight weight = new Weight();
 
-  AskedSources(DurableContext context, InstanceTable instances) {
+  AskedSources(DurableContext context, InstanceTable instances, StepOrder order) {
     this.context = context;
+    this.order = order;
     this.instances = instances;
     digest = context.newDigest();
     shares =
@@ -53,8 +55,9 @@ final class AskedSources {
         context.tables(),
         (in, number) -> {
           Source source = sourceOf(number);
-          byNumber.put(
-              number, new AskedSource(context, source, Heard.read(in, source.nodes()), instances));
+          Heard heard = Heard.read(in, source.nodes());
+          heard.beginBy(order.end());
+          byNumber.put(number, new AskedSource(context, source, heard, instances));
         });
   }
 
@@ -99,11 +102,10 @@ final class AskedSources {
     AskedSource asked = byNumber.get(number);
     if (asked == null) {
       Source source = sourceOf(number);
-      long epoch = reader.id.epoch();
+      // Rows that are added later may sort before this one.
+      InstanceId first = reader.id.isBefore(order.end()) ? reader.id : order.end();
 
-      asked =
-          new AskedSource(
-              context, source, new Heard(source.nodes(), InstanceId.firstOf(epoch)), instances);
+      asked = new AskedSource(context, source, new Heard(source.nodes(), first), instances);
       byNumber.put(number, asked);
     }
     return asked;
@@ -133,11 +135,22 @@ final class AskedSources {
     all().removeIf(AskedSource::rest);
   }
 
-  /** Makes sure that a new instance's sources and slots are saved together with it. */
+  /**
+   * Makes sure that a new row's sources and slots are saved together with it. It is an error if a
+   * cursor has passed its place, since it would count as answered without being asked.
+   */
   void introduce(StoredInstance instance) {
     for (Lookup lookup : instance.lookups()) {
       var _ = instances.storedNumberOf(lookup);
-      var _ = of(instance, lookup);
+      for (AskedSource asked : of(instance, lookup)) {
+        if (asked.hasPassed(instance.id)) {
+          throw new IllegalStateException(
+              "The row "
+                  + instance.id
+                  + " is added behind the cursor of "
+                  + sourceOf(asked.number()));
+        }
+      }
     }
   }
 

@@ -114,8 +114,9 @@ public final class DurablePath implements Handover {
     handOverWithinMs = (long) MOST_EPOCHS_BEFORE_HANDOVER * epochMs;
     intake = new Intake(context, epochMs);
     instances = new InstanceTable(tables, context.plans());
-    sources = new AskedSources(context, instances);
-    order = new StepOrder(context, sources, nonce);
+    order = new StepOrder(context, nonce);
+    sources = new AskedSources(context, instances, order);
+    order.follow(sources);
     owner = new DurableOwner(context, producer, instances, sources, order, failures);
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
@@ -123,7 +124,6 @@ public final class DurablePath implements Handover {
     settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
     saved = copier.next();
     handedOver = saved;
-    order.noteCopied(saved);
     endOfSaved = order.end();
     lowWatermark = order.firstAsked();
   }
@@ -316,7 +316,7 @@ public final class DurablePath implements Handover {
     }
     long oldest =
         Math.min(copied, Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
-    order.write(oldest);
+    order.write(oldest, sources);
     long firstOwed = order.firstAsked();
     intake.write(oldest);
     copier.write();

@@ -18,8 +18,8 @@ import obligo.protocol.Lasting.Cursor;
 
 /** What an owner's store holds about one {@link Source}: how far it has answered, and its gaps. */
 final class Heard {
-  /** No earlier instance reads this node. */
-  private final InstanceId first;
+  /** No earlier row is ever asked about. */
+  private InstanceId first;
 
   /**
    * The newest comes first. There are more only while everything is being asked again: each older
@@ -45,6 +45,21 @@ final class Heard {
     cursors.addFirst(next);
   }
 
+  /** Makes room for rows from this place on, before which all rows so far have been asked. */
+  void beginBy(InstanceId place) {
+    if (place.isBefore(first)) {
+      Cursor empty = new Cursor(cursor().mark(), place, cursor().through());
+      first = place;
+      cursors.clear();
+      cursors.add(empty);
+    }
+  }
+
+  /** Only a store of format level 4 can have such a row. */
+  boolean isNeverAsked(InstanceId row) {
+    return row.isBefore(first);
+  }
+
   /** Begins a cursor that includes no instance. What has been heard stays true. */
   void beginAgain(long mark) {
     moveTo(new Cursor(mark, first, cursor().through()));
@@ -58,7 +73,7 @@ final class Heard {
   /** The last epoch for which an instance has all that it needs of each node. */
   Frontier through(InstanceId instance) {
     for (Cursor cursor : cursors) {
-      if (instance.isBefore(cursor.end())) {
+      if (instance.isBefore(cursor.end()) && !isNeverAsked(instance)) {
         return cursor.leftOut().isEmpty() ? cursor.through() : withoutTheLeftOut(cursor, instance);
       }
     }

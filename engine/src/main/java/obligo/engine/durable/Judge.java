@@ -30,6 +30,9 @@ final class Judge {
   /** An instance is folded once it has so many matches, and then whenever they have doubled. */
   private static final int LEAST_MATCHES_TO_FOLD = 16;
 
+  private static final String NEVER_ASKED =
+      "an earlier release stored it without asking a node that it reads";
+
   record Decision(Verdict verdict, Evidence evidence) {}
 
   private final int owner;
@@ -59,7 +62,7 @@ final class Judge {
   /** Returns null if the instance stays open. */
   @Nullable Decision judge(StoredInstance instance) {
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
-        instance.rule.steps().isEmpty() ? Map.of() : steps.of(instance);
+        instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
     Decision decision = decide(instance, ownSteps);
     if (decision != null) {
       ownSteps.values().forEach(steps::end);
@@ -99,6 +102,8 @@ final class Judge {
           "All is answered for " + instance.id + ", yet it has no verdict");
     } else if (known.awaited.isEmpty()) {
       return decision(instance, Verdict.UNDECIDED, Plans.RULE_ENDED);
+    } else if (known.isNeverAsked) {
+      return decision(instance, Verdict.UNDECIDED, NEVER_ASKED);
     }
     setDeadlines(instance, forecast.due());
     return null;

@@ -29,7 +29,7 @@ final class StepOrder {
   private static final int ENTRY = Integer.MAX_VALUE;
 
   private final DurableContext context;
-  private final AskedSources sources;
+
   private final int nonce;
 
   /** The floors of the steps that some source has yet to include, each with the newest such. */
@@ -42,11 +42,11 @@ final class StepOrder {
   /** The journals may have dropped all earlier epochs. */
   private long released;
 
-  StepOrder(DurableContext context, AskedSources sources, long nonce) {
+  StepOrder(DurableContext context, long nonce) {
     this.context = context;
-    this.sources = sources;
+
     this.nonce = new SplittableRandom(~nonce).nextInt(Integer.MAX_VALUE);
-    firstOwed = sources.firstOwedEpoch();
+
     Progress.STEPS.forEach(
         context.tables(),
         (in, _) -> {
@@ -56,6 +56,12 @@ final class StepOrder {
             unanswered.put(in.readVarint(), InstanceKeys.read(in));
           }
         });
+    noteCopied(Copier.saved(context.tables()));
+  }
+
+  /** Notes what the sources may yet tell. It comes before the first step is given a floor. */
+  void follow(AskedSources sources) {
+    firstOwed = sources.firstOwedEpoch();
   }
 
   static boolean isStep(InstanceId id) {
@@ -90,7 +96,12 @@ final class StepOrder {
             .map(StoredInstance.Step::floor)
             .filter(unanswered::containsKey)
             .reduce(before(reach), Math::min);
-    return Math.max(released, floor);
+    return keptFrom(floor);
+  }
+
+  /** The first epoch from this one on that the journals are sure to have. */
+  long keptFrom(long epoch) {
+    return Math.max(released, epoch);
   }
 
   InstanceId add(long floor) {
@@ -101,8 +112,8 @@ final class StepOrder {
   }
 
   /** Comes just before a cut. No epoch before {@code oldest} has an open instance. */
-  void write(long oldest) {
-    firstOwed = sources.firstOwedEpoch();
+  void write(long oldest, AskedSources sources) {
+    follow(sources);
     unanswered.values().removeIf(newest -> sources.haveAllAnsweredBefore(newest.next()));
     long first =
         Math.min(

@@ -36,6 +36,9 @@ final class StoredFacts {
   /** Whether the matches of such a step could call for further steps. */
   boolean mayLackCauses;
 
+  /** Whether a source will never answer for one of its rows. */
+  boolean isNeverAsked;
+
   private final LargeReports reports;
   private final AskedSources sources;
   private final Forerunners forerunners;
@@ -66,6 +69,7 @@ final class StoredFacts {
     ofKeepers.clear();
     hasNewSteps = false;
     mayLackCauses = false;
+    isNeverAsked = false;
     instance.lookups().forEach(lookup -> addCursors(instance, lookup, lookup.slot(), null));
     for (int at = 0; at < instance.matches.size(); at++) {
       addMatch(instance, at, instance.matches.obligation(at));
@@ -78,7 +82,10 @@ final class StoredFacts {
     List<AskedSource> place = sources.of(row, lookup);
     long including =
         place.stream().filter(source -> row.id.isBefore(source.heard().firstUnanswered())).count();
-    if (including == place.size() || (including > 0 && place.getFirst().nodes().length > 1)) {
+    // One member's cursor may bring the only match that is needed before the forerunner does.
+    if (including == place.size()
+        || (including > 0 && place.getFirst().nodes().length > 1)
+        || row.isSatisfied(lookup, lastChance)) {
       forerunners.remove(row.id);
     } else {
       hasNewSteps = true;
@@ -88,7 +95,7 @@ final class StoredFacts {
     addCursors(row, lookup, slot, early);
     long first = Math.max(0, row.instance().epoch() + lookup.first());
     if (first < row.from(lookup) && lookup.query() instanceof Query.Events) {
-      facts.gap(slot, Facts.ANY_NODE, first, row.from(lookup) - 1); // Nobody was asked about them.
+      facts.unasked(slot, first, row.from(lookup) - 1);
     }
     for (int at = 0; early == null && at < row.matches.size(); at++) {
       addMatch(row, at, slot);
@@ -131,6 +138,7 @@ final class StoredFacts {
       }
       if (known.get(at).least() < to && !row.isSatisfied(lookup, lastChance)) {
         awaited.add(new Awaited(row, lookup, source, to));
+        isNeverAsked |= source.heard().isNeverAsked(row.id);
       }
     }
     if (early != null) {

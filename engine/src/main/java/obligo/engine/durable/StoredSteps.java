@@ -51,6 +51,22 @@ final class StoredSteps {
     return steps;
   }
 
+  /** The same, with a new step in place of each that a source would never be asked about. */
+  Map<Subject, StoredInstance> askedOf(StoredInstance instance) {
+    Map<Subject, StoredInstance> steps = of(instance);
+    steps.replaceAll(
+        (subject, row) -> {
+          StoredInstance.Step step = requireNonNull(row.step);
+          if (sources.of(row, step.lookup()).stream()
+              .noneMatch(source -> source.heard().isNeverAsked(row.id))) {
+            return row;
+          }
+          end(row);
+          return add(instance, subject, order.keptFrom(step.floor()));
+        });
+    return steps;
+  }
+
   /** For a lookup that {@link RulePlan#following} has added. */
   Subject subjectOf(StoredInstance instance, Lookup lookup) {
     return new Subject(
@@ -96,6 +112,11 @@ final class StoredSteps {
             others.stream()
                 .map(other -> requireNonNull(other.step))
                 .filter(other -> reach.bindersOf(lookup.slot()).contains(other.lookup().slot())));
+    return add(instance, subject, floor);
+  }
+
+  private StoredInstance add(StoredInstance instance, Subject subject, long floor) {
+    Lookup lookup = lookupOf(instance.rule, subject.template(), subject.node());
     var step = new StoredInstance.Step(instance.id, lookup, subject.key(), floor, order.nonce());
     var row =
         new StoredInstance(

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A rule of {@code on epoch}. Its instances are runs of epochs, and are judged all at once. */
 final class EpochRule extends GlobalRule {
+  private record Proved(long last, Verdict verdict) {}
+
   /** The first epoch of each run of open instances, by its last. */
   private final NavigableMap<Long, Long> open = new TreeMap<>();
 
@@ -62,6 +64,7 @@ final class EpochRule extends GlobalRule {
   @Override
   int decide(int most, @Nullable String whyEnded) {
     allowance = most;
+    NavigableMap<Long, Proved> proved = new TreeMap<>();
     if (!open.isEmpty()) {
       new Evaluator()
           .verdicts(
@@ -69,8 +72,16 @@ final class EpochRule extends GlobalRule {
               oldest().epoch(),
               open.lastKey(),
               facts,
-              (from, to, verdict) -> give(from, to, verdict, null));
+              (from, to, verdict) -> proved.put(from, new Proved(to, verdict)));
     }
+    // The last verdicts go in order. None then splits a run, so a full log holds back no proof.
+    proved.forEach(
+        (first, each) -> {
+          if (whyEnded != null) {
+            give(0, first - 1, Verdict.UNDECIDED, whyEnded);
+          }
+          give(first, each.last(), each.verdict(), null);
+        });
     if (whyEnded != null) {
       give(0, FOREVER, Verdict.UNDECIDED, whyEnded);
     }

@@ -136,7 +136,10 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
 
   /** Asks what has yet to be asked, and gives at most so many verdicts. Returns the work done. */
   final long progress(Asker asker, int mostVerdicts) {
-    if (!isAbandoned) {
+    if (isAbandoned) {
+      // Its new steps stay unanswered, but no instance can be judged without their slots.
+      withSteps = withSteps.following(facts);
+    } else {
       ask(asker);
     }
     readers.forEach(SlotReader::tellCoverage);
@@ -220,7 +223,7 @@ abstract sealed class GlobalRule permits EpochRule, StartRule {
       return past.through() + 1;
     }
     if (lookup.query() instanceof Query.Events) {
-      facts.gap(lookup.slot(), Facts.ANY_NODE, from, floor() - 1);
+      facts.unasked(lookup.slot(), from, floor() - 1);
     }
     return floor();
   }

@@ -106,6 +106,19 @@ class GlobalOwnerTest {
     assertThat(hub.owner.save(new ByteWriter(), 300)).isEqualTo(46);
   }
 
+  @Test
+  void aRuleThatEndsWhileTheLogIsFullStillGivesWhatIsProved() {
+    Hub hub = new Hub("rule soon on epoch expect eventually[0,2] tick at a");
+    Plans plans = new Plans(hub.pending.rulebook(), new PlanCache(0, 0), (_, _) -> {});
+    var rule = new EpochRule(1, 0, plans.version(1), hub.pending, 0);
+    rule.declared(0, 99);
+    rule.setLogIsFull(true);
+    rule.facts.match(0, 0, 45, 1);
+
+    assertThat(rule.decide(1_000, "it was removed")).isEqualTo(100);
+    assertThat(rule.failures()).isEqualTo(97);
+  }
+
   /** Whatever is asked anew is answered from its start, an epoch a second. */
   @Test
   void rulesThatTakeTurnsGetThroughAWindowThatTakesLongerToReadThanATurn() {

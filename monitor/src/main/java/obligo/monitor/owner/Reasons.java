@@ -157,7 +157,9 @@ final class Reasons {
             i + 1 < series.size()
                 ? series.epoch(i + 1)
                 : plus(Math.max(epoch, answer.through()), 1);
-        if (series.amount(i) == value && end > first && epoch <= last) {
+        // After a gap a key looks unknown until its node has answered for the epoch.
+        boolean isTold = value != MatchSeries.UNKNOWN || Math.max(epoch, first) <= answer.through();
+        if (series.amount(i) == value && isTold && end > first && epoch <= last) {
           epochs.add(Math.max(epoch, first));
         }
       } else if (epoch >= first && epoch <= last) {
