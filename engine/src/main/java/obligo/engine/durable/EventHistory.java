@@ -38,6 +38,9 @@ final class EventHistory implements Answerer {
   /** A backlog's batch that takes more has busy keys, which the settler answers bit by bit. */
   private static final int MOST_WORK_FOR_A_BACKLOG = 1 << 16;
 
+  /** An answer has about so many matches at most. */
+  private static final int MOST_MATCHES = 1 << 14;
+
   private final DurableContext context;
   private final Settler settler;
   private final EventTable table;
@@ -93,13 +96,17 @@ final class EventHistory implements Answerer {
     }
     int filed = filer.step(budget, nowMs);
     workDone += filed;
-    for (long enough = workDone + budget; workDone < enough && !searches.isEmpty(); ) {
+    for (long enough = workDone + budget; workDone < enough && canSearch(); ) {
       Search search = searches.remove();
-      if (!search.reply.isCancelled() && !search.advance(enough)) {
+      if (!search.reply.isCancelled() && !(search.reply.hasCredit() && search.advance(enough))) {
         searches.add(search);
       }
     }
-    return filed >= budget || !searches.isEmpty();
+    return filed >= budget || canSearch();
+  }
+
+  private boolean canSearch() {
+    return searches.stream().anyMatch(each -> each.reply.isCancelled() || each.reply.hasCredit());
   }
 
   long workDone() {
@@ -141,13 +148,21 @@ final class EventHistory implements Answerer {
         : null;
   }
 
-  /** One batch's epochs after {@code answeredThrough}, and up to {@code through}. */
+  /**
+   * One batch's epochs after {@code answeredThrough}, and up to {@code through}. It answers them a
+   * <b>stretch</b> at a time, whose length follows the density of the matches. So an owner can give
+   * up some of its instances before their matches fill its heap.
+   */
   private final class Search {
     private final Obligations batch;
-    private final long answeredThrough;
+    private long answeredThrough;
+    private long endOfStretch;
     private final long through;
     private final Reply reply;
-    private final Matches matches = new Matches();
+    private Matches matches = new Matches();
+
+    /** The rows that have been sent the one match that they need. */
+    private final BitSet satisfied = new BitSet();
 
     /** By question, the first epoch that a row of it has searched. */
     private final Map<Integer, Long> searchedFrom = new HashMap<>();
@@ -163,6 +178,7 @@ final class EventHistory implements Answerer {
       this.batch = batch;
       this.answeredThrough = answeredThrough;
       this.through = through;
+      endOfStretch = through;
       this.reply = reply;
     }
 
@@ -170,20 +186,22 @@ final class EventHistory implements Answerer {
     boolean advance(long enoughWork) {
       for (; row < batch.size() && workDone < enoughWork; row++) {
         long from = Math.max(batch.from(row), answeredThrough + 1);
-        long to = Math.min(batch.to(row), through);
+        long to = Math.min(batch.to(row), endOfStretch);
         if (from <= to) {
           Query.Events query = requireNonNull(queryOf(batch, batch.question(row)));
-          isSilenceDue |= !batch.isDueAtEnd(row) || batch.to(row) <= through;
+          isSilenceDue |= !batch.isDueAtEnd(row) || batch.to(row) <= endOfStretch;
           searchedFrom.merge(batch.question(row), from, Math::min);
           int cost =
-              table.find(
-                  query.index(),
-                  filedOf(batch.question(row)).number,
-                  batch,
-                  row,
-                  from,
-                  to,
-                  (event, epoch, position) -> add(query, event, epoch, position));
+              satisfied.get(row)
+                  ? 0
+                  : table.find(
+                      query.index(),
+                      filedOf(batch.question(row)).number,
+                      batch,
+                      row,
+                      from,
+                      to,
+                      (event, epoch, position) -> add(query, event, epoch, position));
           workDone += cost;
           work += cost;
           if (work > MOST_WORK_FOR_A_BACKLOG && !hasALookBack()) {
@@ -192,19 +210,64 @@ final class EventHistory implements Answerer {
           }
         }
         workDone += row % ROWS_A_UNIT == 0 ? 1 : 0;
+        if (mustShorten()) {
+          beginStretch(Math.ceilDiv(span(), 4));
+          return false;
+        } else if (matches.size() >= MOST_MATCHES) {
+          send(
+              Coverage.of(answeredThrough), List.of()); // One epoch has them all, so they go ahead.
+          row++;
+          return false;
+        }
       }
       if (row < batch.size()) {
         return false;
       }
       List<Gap> gaps = gaps();
+      long nextSpan = matches.size() < MOST_MATCHES / 3 ? 2 * span() : span();
       if (matches.size() > 0 || !gaps.isEmpty() || isSilenceDue) {
-        boolean isLast = through == batch.lastEpoch();
-        reply.send(new Answers(matches, gaps, isLast ? Coverage.EVERYTHING : Coverage.of(through)));
+        send(
+            endOfStretch == batch.lastEpoch() ? Coverage.EVERYTHING : Coverage.of(endOfStretch),
+            gaps);
+      }
+      if (endOfStretch < through) {
+        answeredThrough = endOfStretch;
+        beginStretch(nextSpan);
+        return false;
       }
       if (through < batch.lastEpoch()) {
         passOn(batch, through, reply);
       }
       return true;
+    }
+
+    private void send(Coverage coverage, List<Gap> gaps) {
+      for (int at = 0; at < matches.size(); at++) {
+        satisfied.set(matches.obligation(at), batch.needsAny(matches.obligation(at)));
+      }
+      reply.send(new Answers(matches, gaps, coverage));
+      matches = new Matches();
+    }
+
+    private long beforeStretch() {
+      return Math.max(answeredThrough, batch.firstEpoch() - 1);
+    }
+
+    private long span() {
+      return endOfStretch - beforeStretch();
+    }
+
+    private boolean mustShorten() {
+      return matches.size() >= MOST_MATCHES && span() > 1;
+    }
+
+    private void beginStretch(long epochs) {
+      endOfStretch = Math.min(through, beforeStretch() + epochs);
+      matches = new Matches();
+      searchedFrom.clear();
+      largeReports.clear();
+      row = 0;
+      isSilenceDue = false;
     }
 
     private boolean hasALookBack() {
@@ -240,7 +303,7 @@ final class EventHistory implements Answerer {
       } else {
         matches.add(row, node, epoch, query.reportsEvents() ? position : 1, report);
       }
-      return !batch.needsAny(row);
+      return !batch.needsAny(row) && !mustShorten();
     }
 
     /** Read last, so they cover whatever the sweep has deleted meanwhile. */
@@ -250,9 +313,10 @@ final class EventHistory implements Answerer {
           (question, from) ->
               filedOf(question)
                   .unknown
-                  .in(from, through)
+                  .in(from, endOfStretch)
                   .forEach(
-                      (first, last) -> all.add(Math.max(first, from), Math.min(last, through))));
+                      (first, last) ->
+                          all.add(Math.max(first, from), Math.min(last, endOfStretch))));
       List<Gap> gaps = new ArrayList<>();
       all.in(0, through).forEach((first, last) -> gaps.add(new Gap(context.node(), first, last)));
       return gaps;

@@ -61,7 +61,7 @@ class StoredStepsTest {
     var run =
         new StoringCluster(
             """
-            rule paid on h: auth at a expect some[0,900] p: capture(id == h.id) at b
+            rule paid on h: auth at a expect some[0,30] p: capture(id == h.id) at b
               then from h eventually[0,900] leg(ref == p.ref) at all
             """) {
           @Override

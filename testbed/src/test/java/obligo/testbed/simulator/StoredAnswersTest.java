@@ -1,0 +1,116 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.StoringCluster.A;
+import static obligo.testbed.simulator.StoringCluster.AUTH;
+import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.CAPTURE;
+import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import obligo.backtest.Capacity;
+import obligo.engine.store.Table;
+import obligo.golden.KnownBug;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.transport.Address;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a state store answers, and what it fails to. */
+class StoredAnswersTest {
+  @ParameterizedTest(name = "{0} instances, {1} epochs")
+  @CsvSource({"600, 500", "20000, 2"})
+  void aBusyKeysPastIsAnsweredInPieces(int instances, int epochs) {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect count[-9000,0](capture(id == h.id, ref != h.ref) at b) == "
+                + epochs) {
+          long workBeforeTheFirstPiece;
+
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return Capacity.ONE_CORE;
+          }
+
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            if (from.participant() == B
+                && epoch > epochs + 20
+                && packet.length > 200
+                && workBeforeTheFirstPiece == 0) {
+              workBeforeTheFirstPiece = workOfTheSettler(this);
+            }
+            super.carry(from, to, packet, arriveAfterMs);
+          }
+        };
+    IntStream.range(0, epochs).forEach(_ -> run.seal(B, events(CAPTURE, 0, 1)));
+    run.idle(20);
+    run.seal(
+        A,
+        LongStream.rangeClosed(1, instances)
+            .mapToObj(ref -> new Event(AUTH, new long[] {0, ref}, Event.NO_TEXTS))
+            .toList());
+    run.idle(300);
+
+    assertThat(run.verdicts).hasSize(instances).containsOnly(Verdict.MET);
+    assertThat(run.workBeforeTheFirstPiece).isBetween(1L, 200_000L);
+  }
+
+  @Test
+  @KnownBug("H108")
+  void aGapIsToldToTheRowsOfAStateOverManySteps() {
+    var run =
+        new StoringCluster(
+            """
+            state frozen(id) from leg to capture
+            rule r on h: auth at a expect always[0,9000] not frozen(id == h.id) at b
+            """) {
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return Capacity.ONE_CORE;
+          }
+        };
+    int rows = 20_000;
+    run.seal(A, events(AUTH, 0, rows));
+    run.idle(80);
+    long before = workOfTheSettler(run);
+    run.cluster.save(B, new Batch(run.epoch, 0, List.of(), Batch.End.GAP, run.epoch, false, false));
+    run.cluster.runFor(5);
+
+    assertThat(workOfTheSettler(run) - before).isLessThan(rows);
+  }
+
+  @Test
+  @KnownBug("W124")
+  void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenGetVerdicts() {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect eventually[0,100] capture(id == h.id) at b");
+    run.seal(A, events(AUTH, 0, 5));
+    run.idle(50);
+    byte[] olderLog = run.cluster.partitionOf(HUB).copy();
+    run.cluster.save(B, Batch.sealed(run.epoch, events(CAPTURE, 0, 5)));
+    while (run.cluster.stores().of(A).rows(Table.INSTANCES) > 0) {
+      run.cluster.runFor(1);
+    }
+    run.cluster.tolerateHalts();
+    IntStream.rangeClosed(A, HUB).forEach(run::stop);
+    run.cluster.partitionOf(HUB).restore(olderLog);
+    run.verdicts.clear();
+    IntStream.rangeClosed(A, HUB).forEach(run::restart);
+    run.cluster.runFor(60_000);
+
+    assertThat(run.cluster.whyHalted(0).isPresent() || run.verdicts.size() == 5).isTrue();
+  }
+
+  private static long workOfTheSettler(StoringCluster run) {
+    return run.cluster.leader(B).orElseThrow().monitor().workDone();
+  }
+}
