@@ -155,8 +155,9 @@ paths:
       parameters:
         - {name: since, in: query, description: "Only instances from this time on. The cluster's epochs must be times of day.", schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Only instances before this time., schema: {type: string, format: date-time}}
-        - {name: by, in: query, description: "With `log`, earlier instances count too if they were logged after the first verdict from `since` on, and the order is about that of the log.", schema: {type: string, enum: [event, log], default: event}}
+        - {name: by, in: query, description: "With `log`, earlier instances count too if they may have been logged from `since` on, and the order is about that of the log.", schema: {type: string, enum: [event, log], default: event}}
         - {name: rule, in: query, description: List only this rule's instances. All rules are still counted., schema: {type: string}, example: answered}
+        - {name: before, in: query, description: "Go on after the instance with this `rank,epoch,node,index,rule`. If it has no node, that is empty and the index is 0.", schema: {type: string}}
         - {name: limit, in: query, description: How many instances., schema: {type: integer, minimum: 1, maximum: 200, default: 50}}
       responses:
         "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
@@ -173,8 +174,8 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [partition, rule, from, to, by_log, limit]}
-            example: {partition: 0, rule: "", from: 0, to: 9, by_log: false, limit: 5}
+            schema: {type: object, required: [partition, rule, from, to, by_log, limit, before]}
+            example: {partition: 0, rule: "", from: 0, to: 9, by_log: false, limit: 5, before: {rank: 99, epoch: 0, node: "", index: 0, rule: ""}}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Failures"}}}}
         "429": {$ref: "#/components/responses/Later"}
@@ -989,6 +990,7 @@ components:
               description: {type: string}
               labels: {type: object, additionalProperties: {type: string}}
               removed: {type: boolean}
+              earlier: {type: object, additionalProperties: {type: string}, description: "Its earlier descriptions, each by the last version that had it."}
 
     RuleCounts:
       type: object

@@ -32,7 +32,7 @@ final class FailureLists {
   }
 
   void list(Request request) throws IOException {
-    var query = new Query(request, "since", "until", "by", "rule", "limit");
+    var query = new Query(request, "since", "until", "by", "rule", "limit", "before");
     TimeRange times = query.times();
     Optional<EpochTimes> timetable = cluster.vocabulary().timetable();
     long from = times.firstEpoch(timetable);
@@ -44,10 +44,12 @@ final class FailureLists {
     }
     String rule = query.text("rule").orElse("");
     ruleNames.requireKnown(rule.isEmpty() ? Set.of() : Set.of(rule), request);
+    var before = query.text("before").map(Failures.Place::parse).orElse(Failures.Place.AFTER_ALL);
     List<Inquiry.Unmet> inquiries =
         IntStream.range(0, cluster.layout().partitions())
             .mapToObj(
-                partition -> new Inquiry.Unmet(partition, rule, from, to, by.equals("log"), limit))
+                partition ->
+                    new Inquiry.Unmet(partition, rule, from, to, by.equals("log"), limit, before))
             .toList();
     listing.json(request, () -> ReportJson.write(gather(inquiries, limit, request)));
   }

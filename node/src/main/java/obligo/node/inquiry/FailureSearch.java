@@ -27,14 +27,7 @@ public final class FailureSearch {
   /** After so many it reads only the chunks that could change the list of the newest. */
   private static final long MOST_COUNTED = 2_000_000;
 
-  private record Logged(
-      long rank,
-      long epoch,
-      int node,
-      int index,
-      int rule,
-      Verdict verdict,
-      @Nullable Evidence evidence) {}
+  private record Logged(Failures.Place place, Verdict verdict, @Nullable Evidence evidence) {}
 
   private static final class Count {
     long broken;
@@ -49,13 +42,7 @@ public final class FailureSearch {
   private final Inquiry.Unmet asked;
   private final int limit;
   private final Map<String, Count> counts = new HashMap<>();
-  private final NavigableSet<Logged> newest =
-      new TreeSet<>(
-          Comparator.comparingLong(Logged::rank)
-              .thenComparingLong(Logged::epoch)
-              .thenComparingInt(Logged::node)
-              .thenComparingInt(Logged::index)
-              .thenComparingInt(each -> -each.rule));
+  private final NavigableSet<Logged> newest = new TreeSet<>(Comparator.comparing(Logged::place));
   private long counted;
   private long newestInChunk;
   private boolean hasStoppedCounting;
@@ -70,7 +57,8 @@ public final class FailureSearch {
   }
 
   public Failures run(BooleanSupplier mayGoOn) {
-    long floor = asked.byLog() ? LogScan.firstReaching(log, asked.from(), mayGoOn) : 0;
+    var since = asked.byLog() ? new LoggedSince(log, asked.from(), mayGoOn) : null;
+    long floor = since == null ? 0 : since.floor();
     VerdictBlock.Stretches all =
         (_, epoch, _) -> {
           newestInChunk = Math.max(newestInChunk, epoch);
@@ -78,6 +66,9 @@ public final class FailureSearch {
         };
     long unread =
         new LogScan(log, all, this::keep, mayGoOn).backward(this::probe, Long.MAX_VALUE, floor);
+    if (since != null && unread == 0 && since.oldestInDoubt() < asked.from()) {
+      unread = searchThoseInDoubt(since, mayGoOn);
+    }
     List<String> notes = new ArrayList<>();
     if (unread > 0) {
       notes.add("The search ran out of time, so verdicts may be missing. Choose a shorter time.");
@@ -100,6 +91,20 @@ public final class FailureSearch {
         newest.reversed().stream().map(each -> shown(each, json)).toList(), rules, notes);
   }
 
+  private long searchThoseInDoubt(LoggedSince since, BooleanSupplier mayGoOn) {
+    var probe = new VerdictProbe(VerdictProbe.UNMET, since.oldestInDoubt(), asked.to());
+    VerdictSink ifRecent =
+        (rule, node, epoch, index, verdict, evidence) -> {
+          if (since.mayInclude(versionAt(epoch).ruleSet().rules().get(rule), epoch)) {
+            newestInChunk = epoch;
+            keep(rule, node, epoch, index, verdict, evidence);
+          }
+        };
+    return new LogScan(log, (_, _, _) -> true, ifRecent, mayGoOn).forward(probe, since.floor())
+        ? 0
+        : since.floor();
+  }
+
   private VerdictProbe probe() {
     hasStoppedCounting = counted > MOST_COUNTED;
     newestInChunk = 0;
@@ -107,7 +112,7 @@ public final class FailureSearch {
     long from = asked.byLog() ? 0 : asked.from();
     return new VerdictProbe(
         VerdictProbe.UNMET,
-        isFull ? newest.first().rank : from,
+        isFull ? newest.first().place.rank() : from,
         asked.to(),
         hasStoppedCounting ? keysOfTheRule() : List.of());
   }
@@ -138,8 +143,14 @@ public final class FailureSearch {
     count.rank = Math.max(count.rank, rank);
     counted++;
     if ((asked.rule().isEmpty() || asked.rule().equals(name))
-        && (newest.size() < limit || rank >= newest.first().rank)) {
-      newest.add(new Logged(rank, epoch, node, index, rule, verdict, evidence));
+        && (newest.size() < limit || rank >= newest.first().place.rank())) {
+      var place =
+          node == VerdictSink.NONE
+              ? new Failures.Place(rank, epoch, "", 0, name)
+              : new Failures.Place(rank, epoch, vocabulary.nodeName(node), index, name);
+      if (place.compareTo(asked.before()) < 0) {
+        newest.add(new Logged(place, verdict, evidence));
+      }
       if (newest.size() > limit) {
         newest.pollFirst();
       }
@@ -151,19 +162,19 @@ public final class FailureSearch {
   }
 
   private Failures.Instance shown(Logged logged, EventJson json) {
-    Rulebook.Version version = versionAt(logged.epoch);
-    boolean hasEvent = logged.node != VerdictSink.NONE;
+    Failures.Place at = logged.place;
+    boolean hasEvent = !at.node().isEmpty();
     Event trigger = logged.evidence == null ? null : logged.evidence.trigger();
     return new Failures.Instance(
-        version.ruleSet().rules().get(logged.rule).name(),
-        hasEvent ? vocabulary.nodeName(logged.node) : null,
-        logged.epoch,
-        vocabulary.timeOf(logged.epoch),
-        hasEvent ? logged.index : null,
+        at.rule(),
+        hasEvent ? at.node() : null,
+        at.epoch(),
+        vocabulary.timeOf(at.epoch()),
+        hasEvent ? at.index() : null,
         VerdictJson.word(logged.verdict),
-        version.number(),
+        versionAt(at.epoch()).number(),
         trigger == null ? null : json.members(trigger),
         logged.evidence == null ? null : logged.evidence.reason(),
-        logged.rank);
+        at.rank());
   }
 }

@@ -4,7 +4,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +21,41 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
   public static final Failures NONE = new Failures(List.of(), List.of(), List.of());
 
   private static final Comparator<Instance> NEWEST_FIRST =
-      Comparator.comparingLong(Instance::rank).reversed();
+      Comparator.comparing(Instance::place).reversed();
+
+  /** Where an instance is in the list. One that no event triggers has an empty node and index 0. */
+  public record Place(long rank, long epoch, String node, int index, String rule)
+      implements Comparable<Place> {
+    public static final Place AFTER_ALL = new Place(Long.MAX_VALUE, 0, "", 0, "");
+
+    private static final Pattern TEXT =
+        Pattern.compile("(\\d{1,18}),(\\d{1,18}),([^,]*),(\\d{1,9}),(.+)");
+    private static final Comparator<Place> ORDER =
+        Comparator.comparingLong(Place::rank)
+            .thenComparingLong(Place::epoch)
+            .thenComparing(Place::node)
+            .thenComparingInt(Place::index)
+            .thenComparing(Place::rule, Comparator.reverseOrder());
+
+    /** Reads its five parts, separated by commas. */
+    public static Place parse(String text) {
+      Matcher parts = TEXT.matcher(text);
+      if (!parts.matches()) {
+        throw new BadInput("before must be an instance's rank,epoch,node,index,rule");
+      }
+      return new Place(
+          Long.parseLong(parts.group(1)),
+          Long.parseLong(parts.group(2)),
+          parts.group(3),
+          Integer.parseInt(parts.group(4)),
+          parts.group(5));
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
 
   /**
    * One verdict, with the members that {@code GET /v1/verdicts} gives it.
@@ -35,7 +72,11 @@ public record Failures(List<Instance> newest, List<Rule> rules, List<String> not
       int version,
       @Nullable Map<String, Object> trigger,
       @Nullable String reason,
-      long rank) {}
+      long rank) {
+    Place place() {
+      return new Place(rank, epoch, node == null ? "" : node, index == null ? 0 : index, rule);
+    }
+  }
 
   /** How many one rule has, and the epoch, the time and the rank of its latest. */
   public record Rule(

@@ -75,8 +75,16 @@ public sealed interface Inquiry {
    * @param rule the only one whose instances are listed, unless this is empty
    * @param byLog whether earlier instances count too, if they were logged after the first verdict
    *     of {@code from} or later
+   * @param before only instances before this place are listed
    */
-  record Unmet(int partition, String rule, long from, long to, boolean byLog, int limit) {
+  record Unmet(
+      int partition,
+      String rule,
+      long from,
+      long to,
+      boolean byLog,
+      int limit,
+      Failures.Place before) {
     public static final String PATH = "/v1/inquiries/unmet";
   }
 

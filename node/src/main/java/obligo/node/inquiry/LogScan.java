@@ -25,8 +25,12 @@ record LogScan(
 
   /** Begins with the oldest part. Returns whether it has read them all. */
   boolean forward(VerdictProbe probe) {
+    return forward(probe, log.end());
+  }
+
+  /** The same, up to the block that begins at {@code end}. */
+  boolean forward(VerdictProbe probe, long end) {
     try {
-      long end = log.end();
       for (long next = log.first(); next < end; ) {
         LogRange range = log.nextRange(probe, next, end);
         if (!read(Math.max(next, range.start().count()), Math.min(end, range.end()), probe)) {

@@ -30,7 +30,7 @@ public final class Decidability {
   }
 
   /** The formula reads no epoch after this one. */
-  private static long horizon(Formula formula) {
+  public static long horizon(Formula formula) {
     return switch (formula) {
       case Formula.Atom _, Formula.Nodes _ -> 0;
       case Formula.Count count -> count.window().to();

@@ -5,6 +5,7 @@ const TOKEN = "obligo-token";
 const MISSING_MS = 8000;
 const RETRY_MS = 1000;
 const SILENCE_MS = 15_000;
+const AT_RISK = /[\d.]{16}|0\.0{6}/;
 
 export class Refused extends Error {
   constructor(status, detail) {
@@ -30,14 +31,15 @@ async function request(path, signal) {
   throw new Refused(response.status, problem.detail);
 }
 
-/** An int has 64 bits, and a rounded id would name another payment. */
+/** An int has 64 bits and a decimal 18 digits, and a rounded one would name another payment. */
 function exactly(_, value, context) {
-  const rounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return rounded && context ? context.source : value;
+  const written = typeof value === "number" && context?.source;
+  const changed = written && AT_RISK.test(written) && !/e/i.test(written) && String(value) !== written;
+  return changed ? written : value;
 }
 
 function parse(text) {
-  return /[:,[]\s*-?\d{16}/.test(text) ? JSON.parse(text, exactly) : JSON.parse(text);
+  return AT_RISK.test(text) ? JSON.parse(text, exactly) : JSON.parse(text);
 }
 
 export async function get(path, signal) {
@@ -49,13 +51,15 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** Asks again and again until the signal, but not while the tab is hidden. The path may be a function. */
 export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
+    let answered = false;
     if (!document.hidden) {
       const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
       await get(typeof path === "function" ? path() : path, limited)
         .then(onAnswer)
+        .then(() => (answered = true))
         .catch((error) => signal.aborted || onFailure(error));
     }
-    await sleep(document.hidden ? RETRY_MS : everyMs);
+    await sleep(answered ? everyMs : RETRY_MS);
   }
 }
 

@@ -1,6 +1,6 @@
 // For whoever is on call: what is broken or undecided in some time, newest first and by rule.
 
-import { catalog, get, poll } from "./api.js";
+import { catalog, poll } from "./api.js";
 import { address, card, html, show } from "./dom.js";
 import { verdictRow } from "./feed.js";
 import { counted, when, whole } from "./format.js";
@@ -14,13 +14,14 @@ const MINUTES = { "15 minutes": 15, hour: 60, day: 24 * 60, week: 7 * 24 * 60 };
 const USUAL_MINUTES = "60";
 
 // A view is the page's address: `last` minutes or "all", or else `since` and `until`; and a `rule`.
+// A later page of a list has that list's times and `by`, and goes on `before` its last row.
 const given = (view) => new URLSearchParams(Object.entries(view).filter(([, value]) => value));
 const addressOf = (view) => address("broken", given(view));
 
 /** A deadline of days breaks long after its event, so recent times go by when it was logged. */
-function pathOf({ last, since, until, rule }) {
+function queryOf({ last, since, until, by, rule, before }) {
   const recent = last > 0 && { since: new Date(Date.now() - last * 60_000).toJSON(), by: "log" };
-  return `v1/failures?${given({ since, until, ...recent, rule, limit: LISTED })}`;
+  return { since, until, by, ...recent, rule, before };
 }
 
 function timeInput(name, label, time) {
@@ -57,7 +58,7 @@ function ruleTable(counts, view, rules) {
       each.rule === view.rule ? "tr.chosen" : "tr",
       html(
         "td",
-        html("b", html("a", { href: addressOf({ ...view, rule: each.rule }) }, each.rule)),
+        html("b", html("a", { href: addressOf({ ...view, before: null, rule: each.rule }) }, each.rule)),
         html("p.described", rules.get(each.rule)?.description),
       ),
       html("td.note", when(each)),
@@ -71,7 +72,8 @@ function ruleTable(counts, view, rules) {
   ];
 }
 
-function headline({ rules, notes }) {
+function headline({ rules: all, notes }, chosen) {
+  const rules = all.filter((each) => !chosen || each.rule === chosen);
   const total = (kind) => rules.reduce((sum, each) => sum + each[kind], 0);
   const partial = notes.length > 0;
   if (rules.length === 0) {
@@ -81,12 +83,11 @@ function headline({ rules, notes }) {
   return [html(`span.dot.${total("broken") > 0 ? "broken" : "undecided"}`), html("h1", partial && "At least ", text)];
 }
 
-/** The oldest epoch of a list may have been cut, so it is shown again unless it fills the list. */
-function earlier(newest, view) {
-  const oldest = newest.at(-1);
-  if (newest.length < LISTED || !oldest.time) return null;
-  const until = new Date(Date.parse(oldest.time) + (newest[0].epoch > oldest.epoch ? 1 : 0)).toJSON();
-  return html("li", html("a.explain", { href: addressOf({ rule: view.rule, since: view.since, until }) }, "Earlier ones"));
+function earlier(newest, query) {
+  if (newest.length < LISTED) return null;
+  const { rank, epoch, node, index, rule } = newest.at(-1);
+  const before = [rank, epoch, node, index ?? 0, rule].join();
+  return html("li", html("a.explain", { href: addressOf({ ...query, before }) }, "Earlier ones"));
 }
 
 /** An empty list is no good news while verdicts wait. */
@@ -98,7 +99,7 @@ function health(signal) {
   }
   poll("v1/overview", EVERY_MS, signal, {
     onAnswer: (overview) => say(summary(overview)),
-    onFailure: () => say({ text: "The cluster's health is not known" }),
+    onFailure: () => say({ text: "This process does not answer, so this page may be out of date" }),
   });
   return line;
 }
@@ -107,7 +108,7 @@ export function brokenPage(signal, argument) {
   const view = Object.fromEntries(new URLSearchParams(argument));
   const banner = html("div.banner", { role: "status" }, "Reading the log…");
   const [byRule, list] = [html("div.by-rule"), html("ol.feed", { "data-empty": "None." })];
-  const allRules = view.rule && html("a.explain", { href: addressOf({ ...view, rule: null }) }, "All rules");
+  const allRules = view.rule && html("a.explain", { href: addressOf({ ...view, before: null, rule: null }) }, "All rules");
   const page = html(
     "div.page",
     banner,
@@ -115,14 +116,16 @@ export function brokenPage(signal, argument) {
     html("div.halves", card("By rule", null, byRule), card(view.rule ?? "Newest first", allRules, list)),
   );
 
+  let asked;
+
   async function onAnswer(answer) {
     const rules = await catalog(Math.max(0, ...answer.newest.map((each) => each.version))).catch(() => new Map());
     page.classList.remove("stale");
-    show(banner, headline(answer), answer.notes.map((note) => html("span.complaint", note)));
+    show(banner, headline(answer, view.rule), answer.notes.map((note) => html("span.complaint", note)));
     show(byRule, ruleTable(answer.rules, view, rules));
     // Rows hold still under the pointer, or nobody could click one.
     if (!list.matches(":has(li:hover), :focus-within")) {
-      show(list, answer.newest.map((each) => verdictRow(each, rules)), earlier(answer.newest, view));
+      show(list, answer.newest.map((each) => verdictRow(each, rules)), earlier(answer.newest, asked));
     }
   }
 
@@ -131,12 +134,20 @@ export function brokenPage(signal, argument) {
     show(banner, html("span.dot.absent"), html("h1", "The log was not read"), html("span.complaint", error.message));
   }
 
-  get("v1/schema", signal).then((schema) => {
+  function path() {
+    asked = queryOf(view);
+    return `v1/failures?${given({ ...asked, limit: LISTED })}`;
+  }
+
+  const known = new AbortController();
+  function begin(schema) {
+    known.abort();
     if (schema.epoch_ms) {
-      if (!view.since && !view.until) view.last ??= USUAL_MINUTES;
+      if (!view.since && !view.until) view.last ??= view.before ? "all" : USUAL_MINUTES;
       banner.after(ranges(view));
     }
-    poll(() => pathOf(view), view.last <= 60 ? EVERY_MS : LONGER_EVERY_MS, signal, { onAnswer, onFailure });
-  }, onFailure);
+    poll(path, view.last <= 60 ? EVERY_MS : LONGER_EVERY_MS, signal, { onAnswer, onFailure });
+  }
+  poll("v1/schema", EVERY_MS, AbortSignal.any([signal, known.signal]), { onAnswer: begin, onFailure });
   return page;
 }

@@ -1,6 +1,7 @@
 // Builds elements. Text is only ever added as text, since ledgers write some of it.
 
 const SVG = "http://www.w3.org/2000/svg";
+const CUT = /\.\.\. \[\d+ characters, sha256 [0-9a-f]+]$/;
 
 function fill(element, classes, parts) {
   element.classList.add(...classes.filter(Boolean));
@@ -57,8 +58,9 @@ export function instanceLink({ rule, node, epoch, index }, text) {
   return link("instance", new URLSearchParams(identity), text);
 }
 
-/** An event's fields. Each value leads to the other events that have it. */
+/** An event's fields. Each value leads to the other events that have it, unless it is cut. */
 export function event({ type, ...fields }) {
-  const field = ([name, value]) => html("span.pair", html("i", name), link("find", String(value)));
+  const shown = (text) => (CUT.test(text) ? text : link("find", text));
+  const field = ([name, value]) => html("span.pair", html("i", name), shown(String(value)));
   return html("p.event", html("b", type), Object.entries(fields).map(field));
 }

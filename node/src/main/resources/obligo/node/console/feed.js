@@ -7,6 +7,12 @@ import { when } from "./format.js";
 const SHOWN = 100;
 const DRAW_MS = 500;
 
+function description({ rule, version }, rules) {
+  const known = rules.get(rule);
+  const earlier = Object.entries(known?.earlier ?? {}).find(([through]) => version <= Number(through));
+  return earlier ? earlier[1] : known?.description;
+}
+
 export function verdictRow(verdict, rules) {
   return html(
     `li.${verdict.verdict}`,
@@ -21,7 +27,7 @@ export function verdictRow(verdict, rules) {
       ),
       html("span.explain", instanceLink(verdict, "Explain")),
     ),
-    html("p.described", rules.get(verdict.rule)?.description),
+    html("p.described", description(verdict, rules)),
     html("p.reason", verdict.reason),
     verdict.trigger && event(verdict.trigger),
   );
@@ -34,7 +40,10 @@ export function feed(signal, filter = {}) {
   const pause = html("button", { type: "button", onclick: togglePause }, "Pause");
   const notice = html("p.reason", { role: "alert", hidden: true });
   let paused = false;
-  let fresh = [];
+  let newest = [];
+  let undrawn = 0;
+  // What the partitions had logged before comes in no order. It has come once few arrive at a time.
+  let catchingUp = true;
   let rules = new Map();
 
   function togglePause() {
@@ -43,7 +52,13 @@ export function feed(signal, filter = {}) {
   }
 
   function onVerdict(verdict) {
-    if (fresh.push(verdict) > 2 * SHOWN) fresh = fresh.slice(-SHOWN);
+    undrawn++;
+    if (newest.push(verdict) > 2 * SHOWN) trim();
+  }
+
+  function trim() {
+    if (catchingUp) newest.sort((a, b) => a.epoch - b.epoch);
+    newest = newest.slice(-SHOWN);
   }
 
   function onState(word) {
@@ -53,7 +68,7 @@ export function feed(signal, filter = {}) {
 
   // What is shown may have been undone, so it goes. The notice stays until the page is left.
   function onCursorRefused(why) {
-    fresh = [];
+    [newest, undrawn, catchingUp] = [[], 0, true];
     list.replaceChildren();
     notice.hidden = false;
     notice.textContent = `This list began again at ${new Date().toLocaleTimeString()}: ${why}.`;
@@ -63,12 +78,13 @@ export function feed(signal, filter = {}) {
 
   // Rows hold still under the pointer, or nobody could click one.
   async function draw() {
-    if (paused || fresh.length === 0 || list.matches(":has(li:hover), :focus-within")) return;
-    const verdicts = fresh.slice(-SHOWN).reverse();
-    fresh = [];
-    rules = await catalog(verdicts[0].version).catch(() => rules);
-    list.prepend(...verdicts.map((verdict) => verdictRow(verdict, rules)));
-    while (list.children.length > SHOWN) list.lastChild.remove();
+    trim();
+    if (newest.length > 0 && undrawn < SHOWN) catchingUp = false;
+    if (paused || undrawn === 0 || list.matches(":has(li:hover), :focus-within")) return;
+    undrawn = 0;
+    rules = await catalog(Math.max(...newest.map((each) => each.version))).catch(() => rules);
+    trim();
+    show(list, newest.toReversed().map((verdict) => verdictRow(verdict, rules)));
   }
 
   async function start() {

@@ -99,7 +99,9 @@ function arrive() {
 
 function find(event) {
   event.preventDefault();
-  location.hash = address("find", document.getElementById("key").value.trim());
+  const page = address("find", document.getElementById("key").value.trim());
+  if (location.hash === page) route();
+  else location.hash = page;
 }
 
 nav.querySelector("form").addEventListener("submit", find);

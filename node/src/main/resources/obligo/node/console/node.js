@@ -40,7 +40,10 @@ function waits(node, overview) {
 export function nodePage(signal, name) {
   const banner = html("div.banner", html("h1", name));
   const [tiles, lists] = [html("div.figures"), html("div.page")];
-  const complain = (text) => show(banner, html("h1", name), html("span.complaint", text));
+  function complain(text) {
+    show(banner, html("h1", name), html("span.complaint", text));
+    [tiles, lists].forEach((outdated) => show(outdated));
+  }
 
   poll("v1/overview", EVERY_MS, signal, {
     onAnswer(overview) {
@@ -53,7 +56,7 @@ export function nodePage(signal, name) {
         tiles,
         figure("Events a second", compact(node.events_per_s), source),
         figure("Saved through epoch", whole(node.saved_through), lag(node, overview.epoch_ms)),
-        figure("Open instances", compact(node.open_instances), "that it owns"),
+        figure("Open instances", compact(node.served_by ? node.open_instances : NaN), "that it owns"),
         figure("Waiting on it", compact(node.waiting), "instances, of any owner"),
       );
       show(lists, waits(node, overview));

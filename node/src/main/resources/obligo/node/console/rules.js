@@ -21,7 +21,7 @@ function watchRules(signal, onRules, onFailure) {
       return { ...rule, ...(counts.get(rule.name) ?? NONE), words };
     });
     const without = answer.missing.length > 0 ? `, without ${listed(answer.missing)}` : "";
-    onRules(rules, `counted since the log's processes started${without}`);
+    onRules(rules, `counted since each process of the log last started${without}, so the log may have more`);
   }
   poll("v1/counts", EVERY_MS, signal, { onAnswer, onFailure });
 }
@@ -77,7 +77,10 @@ export function rulesPage(signal) {
 
   more.hidden = true;
   search.addEventListener("input", () => change({ rows: PAGE_ROWS }));
-  const onFailure = (error) => show(facts, html("span.complaint", error.message));
+  const onFailure = (error) => {
+    change({ rules: [] });
+    show(facts, html("span.complaint", error.message));
+  };
   watchRules(signal, (rules, remark) => change({ rules, remark }), onFailure);
   const head = html("thead", html("tr", headings.toSpliced(1, 0, html("th", "labels"))));
   return html(
@@ -90,7 +93,11 @@ export function rulesPage(signal) {
 
 export function rulePage(signal, name) {
   const [banner, tiles] = [html("div.banner", html("h1", name)), html("div.figures")];
-  const complain = ({ message }) => show(banner, html("h1", name), html("span.complaint", message));
+
+  function complain({ message }) {
+    show(banner, html("h1", name), html("span.complaint", message));
+    show(tiles);
+  }
 
   function onRules(rules, remark) {
     const rule = rules.find((each) => each.name === name);

@@ -167,7 +167,7 @@ class LogSearchTest implements Archive.Repairs {
   }
 
   private Failures failures(String rule, long from, long to, boolean byLog) {
-    var asked = new Inquiry.Unmet(0, rule, from, to, byLog, 3);
+    var asked = new Inquiry.Unmet(0, rule, from, to, byLog, 3, Failures.Place.AFTER_ALL);
     return Failures.NONE.plus(
         new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3).run(() -> true), 3);
   }

@@ -1,0 +1,45 @@
+package obligo.node.inquiry;
+
+import java.util.IdentityHashMap;
+import java.util.function.BooleanSupplier;
+import obligo.language.Rule;
+import obligo.node.watch.Decidability;
+import obligo.storage.LogPartition;
+
+/**
+ * Which verdicts of a partition were logged from some epoch on. The log has no times but its
+ * verdicts' epochs. If it has none from just before that epoch, it cannot tell, and each instance
+ * counts whose window reaches that far.
+ */
+final class LoggedSince {
+  private static final long JUST_BEFORE_EPOCHS = 100;
+
+  private final long from;
+  private final long floor;
+  private final IdentityHashMap<Rule, Long> windows = new IdentityHashMap<>();
+
+  LoggedSince(LogPartition log, long from, BooleanSupplier mayGoOn) {
+    this.from = from;
+    floor = LogScan.firstReaching(log, from, mayGoOn);
+    if (LogScan.firstReaching(log, from - JUST_BEFORE_EPOCHS, mayGoOn) >= floor) {
+      log.rulebook().versions().stream()
+          .flatMap(version -> version.ruleSet().rules().stream())
+          .forEach(rule -> windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())));
+    }
+  }
+
+  /** Every verdict from this number on was. */
+  long floor() {
+    return floor;
+  }
+
+  /** The oldest epoch that {@link #mayInclude} accepts. */
+  long oldestInDoubt() {
+    return Math.max(0, from - windows.values().stream().reduce(0L, Math::max));
+  }
+
+  /** Whether a verdict before the floor may have been. */
+  boolean mayInclude(Rule rule, long epoch) {
+    return windows.getOrDefault(rule, 0L) >= from - epoch;
+  }
+}

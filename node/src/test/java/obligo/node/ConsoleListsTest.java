@@ -1,0 +1,147 @@
+package obligo.node;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.formats.Json;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The console's lists against the log, in a real browser. Twenty minutes ago, a had 120 holds,
+ * which broke 16 minutes later, and then 150 sales in one epoch. Then b had one sale.
+ */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleListsTest {
+  private static final String RULES =
+      """
+      event hold(id: int) event sale(id: int) event large(amount: decimal(2)) event paid()
+      rule held on h: hold at a expect eventually[0,16m] paid at here
+      rule sold on s: sale at a expect paid at here
+      rule large on s: large at b expect paid at here
+      """;
+
+  @AutoClose private Browser browser;
+  @AutoClose private LocalServers cluster;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    browser = new Browser();
+    long first = System.currentTimeMillis() / 100 - 12_000;
+    cluster =
+        new LocalServers(
+                folder, Settings.DEFAULT.withTimetable(new Timetable(first, 0, true)), RULES)
+            .startAll();
+    send("a", first, first + 9, events("hold", 0, 120));
+    send("a", first + 10, first + 11_000, events("sale", 120, 270));
+    send("b", first, first + 19, "");
+    send("b", first + 20, first + 11_000, "{'type':'large','amount':90071992547409.93}");
+    Await.until("all have broken", () -> verdicts().size() == 271);
+    URI home = cluster.deployment().process("c").url(cluster.deployment().settings());
+    browser.open(home.resolve("/#token=" + cluster.token));
+    browser.sees("#role", "operator");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last=60", "last=all"})
+  void earlierOnesLeadToEveryVerdictOnce(String view) {
+    List<String> shown = new ArrayList<>();
+    for (Object page = "#/broken/" + view;
+        page != null;
+        page = browser.run("return document.querySelector('.feed li > a.explain')?.hash")) {
+      go(page);
+      browser.sees(".feed li", "broken");
+      shown.addAll(browser.texts(".feed .event .pair a"));
+    }
+
+    assertThat(shown)
+        .containsExactlyInAnyOrderElementsOf(
+            verdicts().stream()
+                .map(
+                    it ->
+                        it.get("trigger")
+                            .find("id")
+                            .map(id -> Long.toString(id.integer()))
+                            .orElse("90071992547409.93"))
+                .toList());
+  }
+
+  @Test
+  void aLongDeadlineThatHasJustPassedIsAmongTheLastMinutes() {
+    go("#/broken/last=15");
+    browser.sees(".banner h1", "120 broken and 0 undecided, in 1 rule");
+  }
+
+  @Test
+  void theHeadlineCountsOnlyTheChosenRule() {
+    go("#/broken/rule=sold");
+    browser.sees(".banner h1", "150 broken");
+  }
+
+  @Test
+  void theOverviewBeginsWithTheNewestOfAnyPartition() {
+    go("#/");
+    browser.sees(".feed li:first-child", "90071992547409.93");
+  }
+
+  @Test
+  void theSameSearchIsMadeAgain() {
+    go("#/find/7");
+    browser.sees(".blame li", "broken");
+    browser.run("document.querySelector('main').replaceChildren()");
+    browser.enter("#key", "7");
+    browser.sees(".blame li", "broken");
+  }
+
+  @Test
+  void aVerdictHasTheDescriptionOfItsOwnVersion() {
+    assertThat(
+            browser.run(
+                """
+                const rules = new Map([["r", { description: "new", earlier: { 1: "first", 3: "second" } }]]);
+                return import("./console/feed.js").then(({ verdictRow }) => [1, 2, 3, 4]
+                  .map((version) => verdictRow({ rule: "r", verdict: "broken", epoch: 0, version }, rules))
+                  .map((row) => row.querySelector(".described").textContent));
+                """))
+        .isEqualTo(List.of("first", "second", "second", "new"));
+  }
+
+  private void go(Object page) {
+    browser.run(
+        "history.replaceState(null, '', arguments[0]); dispatchEvent(new Event('hashchange'))",
+        page);
+  }
+
+  private static String events(String type, int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(id -> "{'type':'%s','id':%d}".formatted(type, id))
+        .collect(joining(","));
+  }
+
+  private void send(String node, long epoch, long through, String events) {
+    var answer =
+        cluster.postToLeader(
+            "{'node':'%s','epoch':%d,'through':%d,'events':[%s]}"
+                .formatted(node, epoch, through, events));
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+  }
+
+  private List<Json> verdicts() {
+    return cluster.get("c", "/v1/verdicts").body().lines().map(Json::parse).toList();
+  }
+}
