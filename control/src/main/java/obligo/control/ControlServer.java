@@ -58,7 +58,18 @@ public final class ControlServer {
   private static final Refusal BUSY =
       new Refusal("the control log has yet to commit a record. See that it has a majority", 0);
 
-  private record Call(PartitionReport report, Consumer<ControlAnswer> answer, long untilMs) {}
+  /**
+   * A call waits only for what had to be confirmed when it came. A hub's later reports raise that,
+   * perhaps faster than the log commits.
+   *
+   * @param reported how many commands its partition was known to have by then
+   */
+  private record Call(
+      PartitionReport report,
+      Consumer<ControlAnswer> answer,
+      long untilMs,
+      long toConfirm,
+      long reported) {}
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
 
@@ -111,8 +122,8 @@ public final class ControlServer {
    */
   public void receive(PartitionReport report, long nowMs, Consumer<ControlAnswer> answer) {
     reports.add(report, nowMs);
+    int partition = report.partition();
     if (report.isFirst()) {
-      int partition = report.partition();
       toConfirm[partition] = Math.max(toConfirm[partition], report.standing().commands());
     }
     if (hasItsRoster() && isAhead(report)) {
@@ -122,7 +133,17 @@ public final class ControlServer {
     if (calls.size() == MOST_CALLS_A_PARTITION * roster.partitions()) {
       calls.removeFirst();
     }
-    calls.add(new Call(report, answer, nowMs + PartitionReport.EVERY_MS));
+    boolean awaitsACommit =
+        report.isFirst()
+            && awaitsConfirmation(partition)
+            && lossFound == null
+            && refusal().isEmpty();
+    long untilMs = nowMs + (awaitsACommit ? PATIENCE_MS : PartitionReport.EVERY_MS);
+    calls.add(new Call(report, answer, untilMs, toConfirm[partition], reportedBy(partition)));
+  }
+
+  private long reportedBy(int partition) {
+    return reports.of(partition).orElseThrow().standing().commands();
   }
 
   /**
@@ -213,7 +234,7 @@ public final class ControlServer {
       }
     }
     calls.removeIf(call -> answerIfDue(call, nowMs));
-    long callMs = calls.isEmpty() ? Long.MAX_VALUE : calls.getFirst().untilMs;
+    long callMs = calls.stream().mapToLong(Call::untilMs).min().orElse(Long.MAX_VALUE);
     return change == null || isAppending ? callMs : Math.min(callMs, change.untilMs);
   }
 
@@ -421,9 +442,13 @@ public final class ControlServer {
             .or(
                 () ->
                     Optional.of(BUSY)
-                        .filter(_ -> lossFound != null || awaitsConfirmation(report.partition())))
+                        .filter(
+                            _ ->
+                                lossFound != null
+                                    || call.toConfirm
+                                        > state.accountOf(report.partition()).confirmed()))
             .<ControlAnswer>map(refusal -> refusal)
-            .orElseGet(() -> termsFor(report, nowMs));
+            .orElseGet(() -> termsFor(call, nowMs));
     boolean isNews =
         switch (answer) {
           case Terms terms ->
@@ -442,9 +467,10 @@ public final class ControlServer {
     return true;
   }
 
-  private Terms termsFor(PartitionReport report, long nowMs) {
+  private Terms termsFor(Call call, long nowMs) {
+    PartitionReport report = call.report;
     int partition = report.partition();
-    long reported = reports.of(partition).orElseThrow().standing().commands();
+    long reported = awaitsConfirmation(partition) ? call.reported : reportedBy(partition);
     PartitionAccount account = state.accountOf(partition);
     long confirmed = Math.max(reported, account.confirmed());
     RuleVersion next =

@@ -144,6 +144,34 @@ class ControlServerTest {
     assertThat(answers).singleElement().isInstanceOf(ControlAnswer.Terms.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500", "1250"})
+  void aHubThatReportsFasterThanTheLogCommitsGetsTermsForWhatIsConfirmed(int commitMs) {
+    List<Runnable> commits = new ArrayList<>();
+    server =
+        new ControlServer(
+            state,
+            Samples.ROSTER,
+            1,
+            nowMs,
+            (command, done) -> commits.add(() -> done.accept(state.apply(command))));
+    List<ControlAnswer> answers = new ArrayList<>();
+    for (int sent = 0; sent < commitMs / 250; sent++) {
+      var standing =
+          new PartitionStanding(50L + sent, 1, state.grantOf(0).mark(), 600, false, 0, false, 0);
+      server.receive(
+          new PartitionReport(0, standing, 600, true, null, Lineage.NONE), nowMs, answers::add);
+      pass(250);
+    }
+    commits.getFirst().run();
+    pass(0);
+
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ControlAnswer.Terms.class, terms -> assertThat(terms.confirmed()).isEqualTo(50));
+  }
+
   @Test
   void aGrantIsKeptBackIfAWitnessIsAheadOfIt() {
     List<Runnable> commits = new ArrayList<>();
