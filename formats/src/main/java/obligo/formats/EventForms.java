@@ -12,7 +12,7 @@ import obligo.model.Field;
  * writer has heard of.
  *
  * <p>A journal holds one of a later form under the type {@link #EXTENDED}. Two more words give its
- * own type and the digest of the form, so a reader that lacks the form still has the first one.
+ * own type and the digest of the form, so a reader that lacks the form still has the earlier ones.
  */
 public final class EventForms {
   /** Above the number of any type, and below the codes of {@link AddedTypes}. */
@@ -108,8 +108,29 @@ public final class EventForms {
   /** A stored event of this type, in its newest form. */
   Event read(Event stored) {
     long[] words = stored.words();
-    int form = stored.type() == EXTENDED ? Math.max(0, withDigest(words[words.length - 1])) : 0;
+    int form = stored.type() == EXTENDED ? newestWithin(stored) : 0;
     return type.fit(forms[form].fit(new Event(type.id(), words, stored.texts())));
+  }
+
+  /**
+   * Fields are only ever added at the end, so a later form begins with the newest that is known
+   * here. An event that is too short for that is of a form that a restore has undone.
+   */
+  private int newestWithin(Event extended) {
+    int form = withDigest(extended.words()[extended.words().length - 1]);
+    if (form >= 0) {
+      return form;
+    }
+    Event event = unwrapped(extended);
+    boolean isLater =
+        event.words().length > type.wordCount()
+            && event.texts().length >= type.textCount()
+            && type.added().stream().allMatch(it -> isAFlag(event.words()[it.absenceSlot()]));
+    return isLater ? forms.length - 1 : 0;
+  }
+
+  private static boolean isAFlag(long word) {
+    return word == 0 || word == 1;
   }
 
   private Field lastFieldOf(int form) {

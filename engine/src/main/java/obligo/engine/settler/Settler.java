@@ -97,6 +97,7 @@ public final class Settler implements Answerer {
   private long keptEpochs = 1;
   private long workDone;
   private int busiest;
+  private int addedFields;
   private Crowd crowd = Crowd.UNKNOWN;
 
   /**
@@ -157,7 +158,9 @@ public final class Settler implements Answerer {
     if (trailing != null) {
       plan.ruleSet().states().forEach(trailing::declare);
     }
-    boolean outdatesIndex = false;
+    // Events that were filed before a field was heard of lack it, though the journal may have it.
+    boolean outdatesIndex = plan.ruleSet().schema().addedFields() > addedFields;
+    addedFields = Math.max(addedFields, plan.ruleSet().schema().addedFields());
     for (Query query : plan.queries()) {
       if (searcher.queries.putIfAbsent(query.name(), query) == null
           && query instanceof Query.Events events) {
