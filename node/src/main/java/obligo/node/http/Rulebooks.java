@@ -184,6 +184,7 @@ final class Rulebooks {
         host.cluster().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
+      refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
       new AddedEvents(host.cluster(), () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
@@ -248,6 +249,16 @@ final class Rulebooks {
   private static Problem unknown() {
     return Problem.unavailable(
         "the change may or may not have been made; send it again to find out");
+  }
+
+  private void refuseAbandonmentAfterALeap(List<String> abandoned, String token) {
+    long leapt = abandoned.isEmpty() ? 0 : LateStart.epochsLeapt(status.glance(token));
+    if (leapt > LateStart.LONG_WAIT_EPOCHS) {
+      throw Problem.badRequest(
+          ("nothing was changed: this change could start only in %d epochs, because a ledger is that far ahead of the others,"
+                  + " and until then every new instance of %s would be undecided; abandon nothing until then")
+              .formatted(leapt, String.join(", ", abandoned)));
+    }
   }
 
   /**

@@ -1,7 +1,11 @@
 package obligo.node.report;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import obligo.language.LookBacks;
+import obligo.model.Position;
 
 /** How long a change of rules waits for the version before it, which may look far back. */
 public final class LateStart {
@@ -10,13 +14,37 @@ public final class LateStart {
 
   private LateStart() {}
 
+  /**
+   * How far the furthest monitor is ahead of at least half of the ledgers that send unhindered. No
+   * change can start sooner. A ledger that is refused does not count: a change may be what frees
+   * it.
+   */
+  public static long epochsLeapt(ClusterStatus status) {
+    Set<String> refused =
+        status.troubles().stream()
+            .filter(trouble -> trouble.has(Trouble.Cause.LEDGER_REFUSED))
+            .map(Trouble::subject)
+            .collect(Collectors.toSet());
+    List<Long> sending =
+        status.nodes().stream()
+            .filter(node -> !node.silent() && !node.closed() && !refused.contains(node.name()))
+            .map(ClusterStatus.Node::position)
+            .filter(Objects::nonNull)
+            .map(Position::epoch)
+            .sorted()
+            .toList();
+    return sending.isEmpty() ? 0 : furthest(0, status) - sending.get((sending.size() - 1) / 2);
+  }
+
   /** How many epochs the furthest monitor has yet to go before a version starts. */
   public static long epochsUntil(long start, long firstEpoch, ClusterStatus status) {
-    long furthest =
-        status.nodes().stream()
-            .map(ClusterStatus.Node::progressedThrough)
-            .filter(Objects::nonNull)
-            .reduce(firstEpoch, Math::max);
-    return Math.max(0, start - furthest);
+    return Math.max(0, start - furthest(firstEpoch, status));
+  }
+
+  private static long furthest(long firstEpoch, ClusterStatus status) {
+    return status.nodes().stream()
+        .map(ClusterStatus.Node::progressedThrough)
+        .filter(Objects::nonNull)
+        .reduce(firstEpoch, Math::max);
   }
 }
