@@ -120,6 +120,7 @@ public final class Ledger implements AutoCloseable {
 
   private final Backlog backlog;
   private volatile Codecs codecs;
+  private volatile OptionalInt fieldsKept = OptionalInt.empty();
   private Position position;
   private volatile @Nullable Encoded lastEmptyRestate;
   private @Nullable RuntimeException failure;
@@ -176,6 +177,15 @@ public final class Ledger implements AutoCloseable {
 
   public Vocabulary vocabulary() {
     return codecs.vocabulary;
+  }
+
+  /**
+   * Says that the caller makes its events from JSON under this vocabulary, and drops their other
+   * members. Once the node knows of a further field, the ledger stops with {@link Refused}, rather
+   * than have events saved without it.
+   */
+  public void dropsMembersUnknownTo(Vocabulary vocabulary) {
+    fieldsKept = OptionalInt.of(vocabulary.schema().addedFields());
   }
 
   /** Where the next new batch begins: after all that the node had, and all that was sent since. */
@@ -334,7 +344,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private Vocabulary newestVocabulary() {
-    Vocabulary told = SchemaJson.fromText(new Operator(endpoints).get("/v1/schema?confirm=true"));
+    Vocabulary told = new Operator(endpoints).confirmedVocabulary();
     if (!told.agreesWith(vocabulary())) {
       // What is encoded already would be read as events of other types.
       var undone =
@@ -391,6 +401,8 @@ public final class Ledger implements AutoCloseable {
             .request()
             .header("Content-Type", BatchRequest.CONTENT_TYPE)
             .POST(BodyPublishers.ofByteArray(body));
+    fieldsKept.ifPresent(
+        count -> request.header(BatchRequest.FIELDS_KEPT, Integer.toString(count)));
     try {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
       seeker.text(

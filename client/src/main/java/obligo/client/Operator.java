@@ -73,6 +73,11 @@ public final class Operator {
     return SchemaJson.fromText(get("/v1/schema"));
   }
 
+  /** The same as the control log has it now, which the process that is asked may not yet. */
+  public Vocabulary confirmedVocabulary() {
+    return SchemaJson.fromText(get("/v1/schema?confirm=true"));
+  }
+
   private String text(Call call) {
     var seeker = new Seeker(endpoints);
     seeker.goTo(next);

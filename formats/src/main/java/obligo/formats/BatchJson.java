@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import obligo.model.BadInput;
@@ -31,8 +32,19 @@ public final class BatchJson {
   private final EventJson events;
 
   public BatchJson(Vocabulary vocabulary) {
+    this(vocabulary, () -> {});
+  }
+
+  private BatchJson(Vocabulary vocabulary, Runnable onPayload) {
     this.vocabulary = vocabulary;
-    this.events = new EventJson(vocabulary);
+    this.events = new EventJson(vocabulary, onPayload);
+  }
+
+  /** Reads a body to see whether a declared event has a member that is not one of its fields. */
+  public boolean hasPayload(byte[] body, LongConsumer memory) {
+    var found = new AtomicBoolean();
+    new BatchJson(vocabulary, () -> found.set(true)).read(body, memory);
+    return found.get();
   }
 
   /** Every batch of a request's body, of which there is at least one. */

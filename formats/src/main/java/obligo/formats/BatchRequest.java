@@ -9,9 +9,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.model.Batch;
 import obligo.model.Deferred;
 import obligo.model.Event;
+import obligo.model.EventType;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
@@ -27,6 +29,12 @@ import obligo.model.Topology;
  */
 public final class BatchRequest {
   public static final String CONTENT_TYPE = "application/x-obligo-batches";
+
+  /**
+   * The header by which a sender says that it made its events from JSON and dropped the other
+   * members, and how many added fields it knew then.
+   */
+  public static final String FIELDS_KEPT = "Obligo-Added-Fields";
 
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
@@ -49,7 +57,7 @@ public final class BatchRequest {
     for (int count = 1; count < addedNodes.length; count++) {
       addedNodes[count] = digest(addedNodes[count - 1] + " " + names.get(first.size() + count - 1));
     }
-    this.fingerprint = fingerprintWith(vocabulary.schema().types().size());
+    this.fingerprint = withAllNodes(fingerprintOf(vocabulary.schema().types()));
   }
 
   /** A digest of the declarations and the nodes. */
@@ -63,7 +71,8 @@ public final class BatchRequest {
   }
 
   /**
-   * The same for batches that have only the first so many types. Later ones then need not agree.
+   * The same for batches that have only the first so many types. Later ones then need not agree,
+   * nor need added fields, since an event that has any names its form.
    */
   public byte[] write(int node, List<byte[]> encodedBatches, int types) {
     return body(
@@ -125,17 +134,29 @@ public final class BatchRequest {
 
   /** A sender that has not heard of the newest events numbers the others as we do. */
   private Set<Long> earlierFingerprints() {
-    return IntStream.rangeClosed(0, vocabulary.schema().types().size())
-        .mapToObj(this::fingerprintOfFirst)
+    return Stream.of(vocabulary.schema().types(), firstForms())
+        .limit(vocabulary.schema().addedFields() == 0 ? 1 : 2)
+        .flatMap(
+            types ->
+                IntStream.rangeClosed(0, types.size())
+                    .mapToObj(count -> fingerprintOf(types.subList(0, count))))
         .collect(Collectors.toSet());
   }
 
   private long fingerprintWith(int types) {
-    return fingerprintOfFirst(types) ^ addedNodes[addedNodes.length - 1];
+    return withAllNodes(fingerprintOf(firstForms().subList(0, types)));
   }
 
-  private long fingerprintOfFirst(int types) {
-    var schema = new Schema(vocabulary.schema().types().subList(0, types));
+  private List<EventType> firstForms() {
+    return vocabulary.schema().types().stream().map(type -> type.form(0)).toList();
+  }
+
+  private long withAllNodes(long ofTypes) {
+    return ofTypes ^ addedNodes[addedNodes.length - 1];
+  }
+
+  private long fingerprintOf(List<EventType> types) {
+    var schema = new Schema(types);
     // The setting for undeclared types changes the meaning of no byte, so it is left out.
     return digest(SchemaJson.toText(new Vocabulary(schema, firstNodes)));
   }

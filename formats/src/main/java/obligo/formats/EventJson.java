@@ -37,8 +37,15 @@ public final class EventJson {
   private final Map<String, EventType> types = new HashMap<>();
   private final List<MemberTree> trees;
   private final MemberTree ofAnyType;
+  private final Runnable onPayload;
 
   public EventJson(Vocabulary vocabulary) {
+    this(vocabulary, () -> {});
+  }
+
+  /** The same, with something to run for each member that it skips as payload. */
+  EventJson(Vocabulary vocabulary, Runnable onPayload) {
+    this.onPayload = onPayload;
     this.vocabulary = vocabulary;
     List<EventType> declared = vocabulary.schema().types();
     declared.forEach(type -> types.put(type.name(), type));
@@ -135,6 +142,8 @@ public final class EventJson {
       Member member = draft.tree.at(early.getKey());
       if (member != null) {
         draft.accept(member, early.getValue());
+      } else {
+        onPayload.run();
       }
     }
     for (String name = nextMember(in); name != null; name = nextMember(in)) {
@@ -272,7 +281,7 @@ public final class EventJson {
     return name;
   }
 
-  private static void readInside(Member object, JsonParser in, BiConsumer<Member, Object> each) {
+  private void readInside(Member object, JsonParser in, BiConsumer<Member, Object> each) {
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       readMember(object, name, in, each);
@@ -280,10 +289,11 @@ public final class EventJson {
   }
 
   /** Hands over the value that has just begun, and those inside it. Payload is skipped. */
-  private static void readMember(
+  private void readMember(
       Member object, String name, JsonParser in, BiConsumer<Member, Object> each) {
     Member member = object.inner().get(name);
     if (member == null) {
+      onPayload.run();
       in.skipChildren();
     } else if (in.currentToken() == JsonToken.START_OBJECT) {
       each.accept(member, Other.OBJECT);

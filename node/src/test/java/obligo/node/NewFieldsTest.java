@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.engine.Core;
 import obligo.formats.Json;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ledger that sends JSON, in which the field is payload until it is declared. */
 @Timeout(180)
@@ -68,6 +72,37 @@ class NewFieldsTest {
           .contains(
               start + ",\"index\":0,\"verdict\":\"met\"",
               (start + 1) + ",\"index\":0,\"verdict\":\"broken\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLocalJournalThatIsLostOrOldDropsNoField(boolean isOld, @TempDir Path folder)
+      throws IOException {
+    Settings settings = Settings.DEFAULT.withCore(Core.NEW).withJournal(Settings.JournalMode.LOCAL);
+    try (var cluster = new LocalServers(folder, settings).startAll()) {
+      String bare = "{'node':'a','epoch':0,'events':[{'type':'reply','id':1}]}";
+      assertThat(cluster.postToLeader(bare).statusCode()).isEqualTo(200);
+      Path journal = Path.of(cluster.deployment().process("a").data(), "journal-0");
+      cluster.stop("a");
+      LocalServers.copy(journal, folder.resolve("old"));
+      cluster.start("a");
+      assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
+      List<String> all = cluster.deployment().processes().stream().map(ProcessSpec::name).toList();
+      cluster.stopAtOnce(all);
+      Files.move(journal, folder.resolve("lost"));
+      if (isOld) {
+        Files.move(folder.resolve("old"), journal);
+      }
+      cluster.start("a");
+      assertThat(cluster.post("a", BATCH.formatted(1, 9, 5)).statusCode()).isEqualTo(503);
+      all.stream().filter(name -> !name.equals("a")).forEach(cluster::start);
+
+      String again = bare + "\n" + BATCH.formatted(1, 9, 5);
+      Await.until("a saves", () -> cluster.post("a", again).statusCode() == 200);
+
+      Await.until("a has heard", () -> cluster.get("a", "/v1/schema").body().contains("fee"));
+      assertThat(cluster.postToLeader(BATCH.formatted(1, 9, 6)).statusCode()).isEqualTo(409);
     }
   }
 

@@ -3,6 +3,7 @@ package obligo.cli.cluster;
 import static obligo.cli.Words.counted;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -63,6 +64,8 @@ public final class Feed {
   private final boolean pace;
   private final boolean close;
   private final LongAdder events = new LongAdder();
+  private @Nullable Vocabulary readUnder;
+  private @Nullable Clock started;
 
   /** With {@code pace}, an epoch is sent every 100 ms. With {@code close}, each node is closed. */
   public Feed(Connection connection, WorkloadFolder folder, boolean pace, boolean close) {
@@ -80,10 +83,36 @@ public final class Feed {
    */
   public void run(List<Integer> nodes, Runnable watchdog, Consumer<Clock> onStart)
       throws IOException, InterruptedException, ExecutionException {
-    Vocabulary vocabulary = new Operator(connection.any()).vocabulary();
+    var operator = new Operator(connection.any());
+    Vocabulary vocabulary = operator.vocabulary();
     if (!vocabulary.topology().nodes().containsAll(folder.topology().nodes())) {
       throw new BadInput("the cluster's nodes are not those of " + folder.path());
     }
+    while (true) {
+      try {
+        feed(vocabulary, nodes, watchdog, onStart);
+        break;
+      } catch (ExecutionException failure) {
+        // A field that was added meanwhile has been read as payload, so the trace is read again.
+        int known = vocabulary.schema().addedFields();
+        if (failure.getCause() instanceof Refused refused
+            && refused.status() == HttpURLConnection.HTTP_BAD_REQUEST) {
+          vocabulary = operator.confirmedVocabulary();
+        }
+        if (vocabulary.schema().addedFields() <= known) {
+          throw failure;
+        }
+        events.reset();
+      }
+    }
+    System.err.println(
+        counted(events.sum(), "event") + " saved at " + counted(nodes.size(), "node"));
+  }
+
+  private void feed(
+      Vocabulary vocabulary, List<Integer> nodes, Runnable watchdog, Consumer<Clock> onStart)
+      throws IOException, InterruptedException, ExecutionException {
+    readUnder = vocabulary;
     try (var files = new TraceFiles(folder, vocabulary)) {
       List<Iterator<Batch>> all = files.ledgers();
       List<Trace> traces = nodes.stream().map(node -> begin(node, all.get(node))).toList();
@@ -92,14 +121,15 @@ public final class Feed {
               .mapToLong(trace -> trace.first() == null ? Long.MAX_VALUE : trace.first().epoch())
               .min()
               .orElse(0);
-      var clock = new Clock(System.nanoTime(), firstEpoch);
-      onStart.accept(clock);
+      if (started == null) {
+        started = new Clock(System.nanoTime(), firstEpoch);
+        onStart.accept(started);
+      }
+      Clock clock = started;
       runAll(
           traces.stream().<Callable<Trace>>map(trace -> () -> send(trace, clock)).toList(),
           watchdog);
     }
-    System.err.println(
-        counted(events.sum(), "event") + " saved at " + counted(nodes.size(), "node"));
   }
 
   private static Trace begin(int node, Iterator<Batch> batches) {
@@ -255,7 +285,9 @@ public final class Feed {
     int node =
         connection.deployment().names().number(folder.topology().name(trace.node())).orElseThrow();
     var replicas = connection.replicasOf(node).withPatience(PATIENCE);
-    return Ledger.open(replicas, nameOf(trace), BUFFERS);
+    Ledger ledger = Ledger.open(replicas, nameOf(trace), BUFFERS);
+    ledger.dropsMembersUnknownTo(Objects.requireNonNull(readUnder));
+    return ledger;
   }
 
   private String nameOf(Trace trace) {

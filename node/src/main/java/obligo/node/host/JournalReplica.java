@@ -209,6 +209,14 @@ public final class JournalReplica extends Replica {
     return journal.knownFields();
   }
 
+  /**
+   * Whether its monitor or its {@link #knownFields} tell of every added field that a rule may read
+   * here. The note alone will not do if the journal may be empty or old.
+   */
+  public boolean knowsItsFields() {
+    return cluster.core() != Core.NEW || knowsTheRules() || (!isLocal() && journal.isChecked());
+  }
+
   /** See {@link FieldsNote#during}. */
   public <T> T whileReading(Supplier<T> request) {
     return fieldsNote.during(request);

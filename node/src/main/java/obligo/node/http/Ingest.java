@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import obligo.formats.BatchRequest;
 import obligo.formats.ClockHeaders;
@@ -27,7 +28,7 @@ final class Ingest {
           + (MAX_BODY_BYTES >> 20)
           + " MiB; split the epoch with \"end\": \"more\"";
 
-  private static final Pattern LEAD = Pattern.compile("-?[0-9]{1,18}");
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,18}");
 
   /** How much of a body is searched for its node before the rest is read. */
   private static final int PREFIX_BYTES = 4096;
@@ -57,7 +58,7 @@ final class Ingest {
     try {
       JournalReplica journal = destination(request, grant);
       refusals = journal.refusals();
-      journal.ledgersClock().note(leadOfClock(request));
+      journal.ledgersClock().note(number(request, ClockHeaders.LEAD).orElse(0));
       byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
       Outcome outcome = journal.whileReading(() -> save(request, bytes, journal));
       answer(request, outcome);
@@ -72,12 +73,12 @@ final class Ingest {
     }
   }
 
-  private static long leadOfClock(Request request) {
-    String lead = request.header(ClockHeaders.LEAD).orElse("0");
-    if (!LEAD.matcher(lead).matches()) {
-      throw Problem.badRequest(ClockHeaders.LEAD + " must be a whole number of milliseconds");
+  private static OptionalLong number(Request request, String header) {
+    Optional<String> text = request.header(header);
+    if (text.isPresent() && !NUMBER.matcher(text.get()).matches()) {
+      throw Problem.badRequest(header + " must be a whole number");
     }
-    return Long.parseLong(lead);
+    return text.stream().mapToLong(Long::parseLong).findAny();
   }
 
   private void noteRefusal(int status, RuntimeException why, @Nullable LedgerRefusals ofItsNode) {
@@ -148,10 +149,7 @@ final class Ingest {
   }
 
   private Outcome save(Request request, byte[] bytes, JournalReplica journal) {
-    if (!isBinary(request)) {
-      schemas.requireFieldsOf(journal, request);
-    }
-    Parsed parsed = parse(request, bytes);
+    Parsed parsed = parseWhole(request, bytes, journal);
     List<NodeBatch> batches = parsed.batches();
     requireOneNode(batches, request.grant());
     Outcome outcome =
@@ -160,6 +158,35 @@ final class Ingest {
       journal.sample(bytes);
     }
     return outcome;
+  }
+
+  /** Parses a request so that it loses no field that a rule may read at the journal, or throws. */
+  private Parsed parseWhole(Request request, byte[] body, JournalReplica journal) {
+    OptionalLong keptBySender = number(request, BatchRequest.FIELDS_KEPT);
+    if (keptBySender.isPresent() || !isBinary(request)) {
+      schemas.requireFieldsOf(
+          journal, request, () -> keptBySender.isPresent() || hasPayload(request, body));
+    }
+    Parsed parsed = parse(request, body);
+    if (keptBySender.orElse(Long.MAX_VALUE) < parsed.schema().addedFields()) {
+      throw Problem.badRequest(
+          "a field has been declared that the sender of these batches drops; see GET /v1/schema");
+    }
+    return parsed;
+  }
+
+  private boolean hasPayload(Request request, byte[] body) {
+    RequestMemory memory = request.memory();
+    long undecoded = memory.reserved();
+    return schemas.read(
+        request,
+        readers -> {
+          try {
+            return readers.json().hasPayload(body, memory::reserve);
+          } finally {
+            memory.shrinkTo(undecoded);
+          }
+        });
   }
 
   private Parsed parse(Request request, byte[] body) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import obligo.formats.AddedTypes;
 import obligo.formats.BatchJson;
@@ -52,6 +53,7 @@ final class Schemas {
   private final Set<Long> fieldsKnown = new CopyOnWriteArraySet<>(Set.of(0L));
 
   private volatile Readers known;
+  private volatile boolean hasBeenTold;
   private volatile long askedMs;
   private volatile long incarnation;
 
@@ -72,8 +74,15 @@ final class Schemas {
     }
   }
 
-  /** Learns of every field that a journal is trusted to hold, lest one be dropped as payload. */
-  void requireFieldsOf(JournalReplica journal, Request request) {
+  /**
+   * Learns of every field that a rule may read at a journal, lest one be dropped as payload. A
+   * journal that may have lost its note of them leaves that to the control log, which is asked
+   * once.
+   */
+  void requireFieldsOf(JournalReplica journal, Request request, BooleanSupplier dropsPayload) {
+    if (!hasBeenTold && !journal.knowsItsFields() && dropsPayload.getAsBoolean()) {
+      var _ = confirmed(request);
+    }
     Schema heard = journal.newestSchema();
     if (heard.addedFields() > known.schema().addedFields()) {
       var _ = learn(new Vocabulary(heard, known.vocabulary().topology()));
@@ -85,6 +94,11 @@ final class Schemas {
       }
       fieldsKnown.add(noted);
     }
+  }
+
+  /** The same for a request that may have any payload. */
+  void requireFieldsOf(JournalReplica journal, Request request) {
+    requireFieldsOf(journal, request, () -> true);
   }
 
   /** Reads a request. It refuses an event as not declared only on the word of the control log. */
@@ -152,11 +166,16 @@ final class Schemas {
   }
 
   private Optional<Readers> askTheControlLog(boolean mayPassOn, String token) {
-    return host.controlLog()
-        .flatMap(ControlReplica::confirmedRules)
-        .map(rules -> vocabularyOf(rules.newest()))
-        .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
-        .map(this::learn);
+    Optional<Readers> told =
+        host.controlLog()
+            .flatMap(ControlReplica::confirmedRules)
+            .map(rules -> vocabularyOf(rules.newest()))
+            .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
+            .map(this::learn);
+    if (told.isPresent()) {
+      hasBeenTold = true;
+    }
+    return told;
   }
 
   private Readers confirmed(Request request) {
@@ -165,7 +184,7 @@ final class Schemas {
             () ->
                 Problem.unavailable(
                     "the control log does not say which events are declared now. Until it does,"
-                        + " only those that this process has heard of are taken"));
+                        + " only those that this process has heard of are taken, perhaps only with no other members than their fields"));
   }
 
   private Optional<Vocabulary> askTheLeader(String token) {
