@@ -31,7 +31,10 @@ class FieldAfterFailoverTest implements Conditions {
   private static final Topology NODES = new Topology(List.of("till", "bank"), Map.of());
   private static final int BANK = 1;
   private static final String EVENTS =
-      "event pay(id: int%s) event up() event down() state lit() from up to down\n";
+      """
+      event pay(id: int, amount: int%s) event up() event down() state lit() from up to down
+      rule paid on p: pay at till expect pay(id == p.id, amount > 0) at bank
+      """;
   private static final String WITH_FEE = EVENTS.formatted(", fee: int?");
 
   private final List<Verdict> logged = new ArrayList<>();
@@ -61,7 +64,7 @@ class FieldAfterFailoverTest implements Conditions {
     cluster.runFor(30_000);
 
     long start = cluster.control().rulebook().version(3).start();
-    assertThat(logged).hasSize((int) (epoch - start)).containsOnly(Verdict.MET);
+    assertThat(logged).hasSize((int) (2 * epoch - start)).containsOnly(Verdict.MET);
   }
 
   private void change(String rules) {
@@ -76,6 +79,7 @@ class FieldAfterFailoverTest implements Conditions {
     for (long end = epoch + epochs; epoch < end; epoch++) {
       Schema schema = cluster.control().rulebook().newest().schema();
       var pay = new EventBuilder(schema.type("pay").orElseThrow(), NODES).set("id", epoch);
+      pay.set("amount", 100);
       if (schema.addedFields() > 0) {
         pay.set("fee", 3);
       }
