@@ -1,22 +1,28 @@
 """Posts events to an Obligo cluster, and reads its verdicts. It needs only the standard library."""
 
+import contextlib
 import datetime
 import decimal
 import http.client
 import json
 import logging
 import ssl
+import threading
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
+from typing import Iterator
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
 
 # Shorter than a source's usual retry, so that a hung process does not make events late.
 _POST_TIMEOUT_S = 4
+
+# A later post would tell the source that its writer has passed the time of one that is held up.
+_HELD_UP_S = 0.5
 
 # A process answers within 6 s, and then reports a read's progress every 2 s.
 _READ_TIMEOUT_S = 10
@@ -45,6 +51,7 @@ class Client:
         self._headers = {"Authorization": "Bearer " + token.strip(), "Content-Type": "application/x-ndjson"}
         self._patience = patience
         self._turn = 0
+        self._under_way = {}
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}),
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
@@ -61,13 +68,28 @@ class Client:
         query = {"writer": writer, "until": None if body else datetime.datetime.now(datetime.timezone.utc)}
         key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
-        while True:
-            turn = self._turn
-            try:
-                with self._open(turn, path, query, body, _POST_TIMEOUT_S, **key) as answer:
-                    return json.load(answer)
-            except (OSError, http.client.HTTPException) as failure:
-                self._move_on(turn, failure, deadline)
+        with self._in_order((node, writer), deadline):
+            while True:
+                turn = self._turn
+                try:
+                    with self._open(turn, path, query, body, _POST_TIMEOUT_S, **key) as answer:
+                        return json.load(answer)
+                except (OSError, http.client.HTTPException) as failure:
+                    self._move_on(turn, failure, deadline)
+
+    @contextlib.contextmanager
+    def _in_order(self, sender: tuple, deadline: float) -> Iterator[None]:
+        """Waits for the sender's earlier posts that are held up."""
+        done, began = threading.Event(), time.monotonic()
+        self._under_way[done] = sender, began
+        try:
+            for earlier, (its_sender, since) in self._under_way.copy().items():
+                if its_sender == sender and began - since > _HELD_UP_S and not earlier.wait(deadline - time.monotonic()):
+                    raise Unavailable("an earlier post of this writer has no answer")
+            yield
+        finally:
+            del self._under_way[done]
+            done.set()
 
     def verdicts(self, follow=False, after=None, **filters):
         """Yields each verdict once, as a dict, whichever processes fail.
@@ -126,6 +148,8 @@ class Client:
 
 
 def _text(value):
+    if isinstance(value, decimal.Decimal):
+        return format(value, "f")
     if isinstance(value, (list, tuple, set)):
         return ",".join(value)
     return value.isoformat() if hasattr(value, "isoformat") else str(value)

@@ -75,6 +75,11 @@ final class Backlog {
     return waiting.isEmpty();
   }
 
+  /** Completes once all that waits now is saved. */
+  CompletableFuture<?> allSaved() {
+    return waiting.isEmpty() ? CompletableFuture.allOf() : waiting.getLast().saved();
+  }
+
   long waitingBytes() {
     return waitingBytes;
   }

@@ -221,8 +221,9 @@ public final class Ledger implements AutoCloseable {
       throw new BadInput("epochs end with a seal or a gap, and the last is " + Epochs.MAX);
     }
     // Under the lock they go in one request, so a leap that is too far is refused as a whole.
-    CompletableFuture<Position> last = CompletableFuture.completedFuture(position());
-    for (Batch batch : empty(position(), through, end)) {
+    Position reached = position();
+    CompletableFuture<Position> last = backlog.allSaved().thenApply(unused -> reached);
+    for (Batch batch : empty(reached, through, end)) {
       last = send(batch);
     }
     return last;

@@ -63,6 +63,20 @@ class LedgerTest {
   }
 
   @Test
+  void endingWhatHasEndedIsConfirmedOnlyOnceThatIsSaved() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      CountDownLatch release = holdBatches(new CountDownLatch(1));
+      send(ledger, 0, 1);
+      var ended = ledger.endThrough(0, Batch.End.SEAL);
+      boolean wasEarly = ended.isDone();
+      release.countDown();
+
+      assertThat(wasEarly).isFalse();
+      assertThat(ended.join()).isEqualTo(new Position(1, 0));
+    }
+  }
+
+  @Test
   void sendsLessAtATimeIfWhatHasQueuedUpIsTooLargeForItsNode() throws InterruptedException {
     journal.takeAtMost(3);
     try (Ledger ledger = open(Options.DEFAULT)) {

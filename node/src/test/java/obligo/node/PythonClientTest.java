@@ -92,6 +92,32 @@ class PythonClientTest {
   }
 
   @Test
+  void noPostOvertakesOneOfItsWriterThatIsHeldUp() throws Exception {
+    String program =
+        """
+        import decimal, http.server, threading, time, obligo
+        arrived = threading.Event()
+        class Process(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"])).decode().strip()
+                arrived.set()
+                time.sleep(3 if body else 0)
+                print(body or "until")
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(b"{}")
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = obligo.Client(f"http://127.0.0.1:{server.server_port}", "token")
+        threading.Thread(target=client.post, args=("a", [{"amount": decimal.Decimal("1E+2")}], "w")).start()
+        arrived.wait()
+        time.sleep(1)
+        client.post("a", writer="w")
+        """;
+    assertThat(outputOf(program)).containsExactly("{\"amount\": \"100\"}", "until");
+  }
+
+  @Test
   void aQuietReadIsToldItsCursorIfItAsks(@TempDir Path folder) throws Exception {
     try (LocalServers cluster = new LocalServers(folder, Settings.DEFAULT).startAll();
         var http = HttpClient.newHttpClient()) {

@@ -1,5 +1,7 @@
 package obligo.cli.alert;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -7,11 +9,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import obligo.formats.Json;
 import obligo.model.BadInput;
@@ -21,6 +25,14 @@ import tools.jackson.core.JsonGenerator;
 final class Alertmanagers implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private final InstantSource clock;
+
+  /**
+   * How far each replica's clock is ahead of ours. It takes an alert that has ended by its own
+   * clock, and tells nobody.
+   */
+  private final Map<URI, Long> leadsMs = new ConcurrentHashMap<>();
+
   private final List<URI> urls;
   private final Map<String, String> commonLabels;
   private final HttpClient http =
@@ -28,20 +40,19 @@ final class Alertmanagers implements AutoCloseable {
 
   /** The common labels go on every alert that has no label of that name. */
   Alertmanagers(List<String> urls, Map<String, String> commonLabels) {
+    this(urls, commonLabels, InstantSource.system());
+  }
+
+  /** The same, with the clock by which alerts are timed. */
+  Alertmanagers(List<String> urls, Map<String, String> commonLabels, InstantSource clock) {
+    this.clock = clock;
     this.urls = urls.stream().map(Alertmanagers::endpoint).toList();
     this.commonLabels = commonLabels;
   }
 
   /** Returns once at least one replica has taken the alerts. */
   void send(List<Alert> alerts) throws IOException {
-    String body =
-        Json.write(
-            out -> {
-              out.writeStartArray();
-              alerts.forEach(alert -> write(alert, out));
-              out.writeEndArray();
-            });
-    var answers = urls.stream().map(url -> post(url, body)).toList();
+    var answers = urls.stream().map(url -> post(url, alerts)).toList();
     List<String> failures = answers.stream().flatMap(answer -> answer.join().stream()).toList();
     if (failures.size() == urls.size()) {
       throw new IOException(String.join("; ", failures));
@@ -49,15 +60,14 @@ final class Alertmanagers implements AutoCloseable {
   }
 
   /** Gives what went wrong, if anything did. */
-  private CompletableFuture<Optional<String>> post(URI url, String body) {
-    HttpRequest request =
-        HttpRequest.newBuilder(url)
-            .timeout(PATIENCE)
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .orTimeout(2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+  private CompletableFuture<Optional<String>> post(URI url, List<Alert> alerts) {
+    long leadMs = leadsMs.getOrDefault(url, 0L);
+    return postOnce(url, alerts)
+        .thenCompose(
+            answer ->
+                leadsMs.getOrDefault(url, 0L) == leadMs
+                    ? CompletableFuture.completedFuture(answer)
+                    : postOnce(url, alerts))
         .thenApply(
             answer ->
                 answer.statusCode() == 200
@@ -68,7 +78,39 @@ final class Alertmanagers implements AutoCloseable {
         .exceptionally(_ -> Optional.of(url + " does not answer"));
   }
 
-  private void write(Alert alert, JsonGenerator out) {
+  private CompletableFuture<HttpResponse<String>> postOnce(URI url, List<Alert> alerts) {
+    long leadMs = leadsMs.getOrDefault(url, 0L);
+    String body =
+        Json.write(
+            out -> {
+              out.writeStartArray();
+              alerts.forEach(alert -> write(alert, leadMs, out));
+              out.writeEndArray();
+            });
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .timeout(PATIENCE)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .orTimeout(2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            answer -> {
+              answer
+                  .headers()
+                  .firstValue("Date")
+                  .map(
+                      date ->
+                          RFC_1123_DATE_TIME.parse(date, Instant::from).toEpochMilli()
+                              - clock.millis())
+                  .filter(seenMs -> Math.abs(seenMs - leadMs) > 2 * PATIENCE.toMillis())
+                  .ifPresent(seenMs -> leadsMs.put(url, seenMs));
+              return answer;
+            });
+  }
+
+  private void write(Alert alert, long leadMs, JsonGenerator out) {
     Map<String, String> labels = renamed(commonLabels);
     labels.putAll(renamed(alert.labels()));
     Map<String, String> annotations = new TreeMap<>(alert.annotations());
@@ -79,8 +121,8 @@ final class Alertmanagers implements AutoCloseable {
     if (alert.annotations().containsKey(Episode.LINK)) {
       out.writeStringProperty("generatorURL", alert.annotations().get(Episode.LINK));
     }
-    out.writeStringProperty("startsAt", Instant.ofEpochMilli(alert.startsMs()).toString());
-    out.writeStringProperty("endsAt", Instant.ofEpochMilli(alert.endsMs()).toString());
+    out.writeStringProperty("startsAt", Instant.ofEpochMilli(alert.startsMs() + leadMs).toString());
+    out.writeStringProperty("endsAt", Instant.ofEpochMilli(alert.endsMs() + leadMs).toString());
     out.writeEndObject();
   }
 

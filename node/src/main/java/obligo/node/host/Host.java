@@ -88,6 +88,7 @@ public final class Host implements AutoCloseable {
   private final IngestLease lease;
   private final ClockCalls clockCalls;
   private final AgreedClock clock;
+  private volatile Optional<ChunkDates> chunkDates = Optional.empty();
   private final SinkReports sinks;
   private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private final AlerterHeartbeat alerter = new AlerterHeartbeat();
@@ -280,6 +281,7 @@ public final class Host implements AutoCloseable {
 
   private Settings storeSettings(Path folder, Deployment deployment) {
     Duration age = Duration.ofDays(deployment.settings().verdictRetentionDays());
+    chunkDates = age.isZero() ? Optional.empty() : Optional.of(new ChunkDates(folder));
     return Settings.defaults(name, folder)
         .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
         .withVerdictExpiry(new VerdictExpiry(age, clock, InstantSource.system()))
@@ -532,6 +534,7 @@ public final class Host implements AutoCloseable {
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       var _ = dialHubs();
     }
+    chunkDates.ifPresent(dates -> dates.tend(System.currentTimeMillis(), clock.laterMs()));
   }
 
   public ProcessReport report(Depth depth) {

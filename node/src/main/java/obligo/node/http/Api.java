@@ -46,7 +46,7 @@ public final class Api {
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
     var ruleNames = new RuleNames(host, overviews);
-    Verdicts verdicts = new Verdicts(host, peers, ruleNames);
+    Verdicts verdicts = new Verdicts(host, peers, ruleNames, directory.deployment().settings());
     var failures = new FailureLists(host.cluster(), leaders, ruleNames);
     Records records = new Records(host, leaders, schemas);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);

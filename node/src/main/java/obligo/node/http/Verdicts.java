@@ -17,6 +17,7 @@ import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Settings;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
 import obligo.node.report.MissingVerdicts;
@@ -37,6 +38,7 @@ final class Verdicts {
   private final Host host;
   private final Cluster cluster;
   private final Peers peers;
+  private final boolean deletesVerdicts;
   private final RuleNames ruleNames;
 
   /** Apart from the memory of other requests, so that subscribers never keep a ledger out. */
@@ -46,7 +48,9 @@ final class Verdicts {
   /** For each partition, the seat that last served it. */
   private final AtomicIntegerArray leaders;
 
-  Verdicts(Host host, Peers peers, RuleNames ruleNames) {
+  Verdicts(Host host, Peers peers, RuleNames ruleNames, Settings settings) {
+    this.deletesVerdicts =
+        settings.verdictRetentionMib() != 0 || settings.verdictRetentionDays() > 0;
     this.ruleNames = ruleNames;
     this.host = host;
     this.cluster = host.cluster();
@@ -136,6 +140,10 @@ final class Verdicts {
     }
     try {
       subscription.awaitOpen(query.follow() && !relayed ? HEAD_START : forever);
+      if (deletesVerdicts) {
+        // A cursor with no place in a partition could not tell later what it has missed there.
+        subscription.requireBegun(query.start(cluster.layout().partitions()));
+      }
       // Those who read frames take silence for failure, and learn of missing partitions from them.
       if (!wantsFrames(request)) {
         subscription.awaitAnyOpen(Subscription.MISSING_AFTER);

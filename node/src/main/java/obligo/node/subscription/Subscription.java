@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import obligo.formats.Cursor;
 import obligo.formats.CursorRefused;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
@@ -93,6 +94,15 @@ public final class Subscription implements AutoCloseable {
   /** Waits until every partition has been opened, or that long; throws if one has failed. */
   public void awaitOpen(Duration atMost) throws IOException, InterruptedException {
     var _ = await(CompletableFuture.allOf(openings()), atMost);
+  }
+
+  /** Throws unless every partition has been opened in which the reader has no place yet. */
+  public void requireBegun(Cursor start) throws IOException {
+    for (Tail tail : tails) {
+      if (!tail.opened().isDone() && !start.position(tail.missing().partition()).hasBegun()) {
+        throw tail.failure(null);
+      }
+    }
   }
 
   /** Waits until some partition has been opened; throws if none has been in that time. */
