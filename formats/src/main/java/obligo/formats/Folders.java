@@ -1,7 +1,6 @@
 package obligo.formats;
 
 import java.io.IOException;
-import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,21 +21,16 @@ public final class Folders {
     }
   }
 
-  /** It may be to another disk. The folder appears there whole, and only then goes from here. */
-  public static void move(Path folder, Path to) throws IOException {
+  /** The copy is on its disk when this returns, with its name. */
+  public static void copy(Path folder, Path to) throws IOException {
     Path parent = PrivateFiles.createFolders(to.toAbsolutePath().resolveSibling(""));
-    try {
-      Files.move(folder, to, StandardCopyOption.ATOMIC_MOVE);
-    } catch (AtomicMoveNotSupportedException e) {
-      // It is another disk. Nothing has moved yet, so the folder is copied instead.
-      Path draft = parent.resolve(to.getFileName() + ".next");
-      for (Path each : walk(folder)) {
-        Path copy = draft.resolve(folder.relativize(each));
-        DurableFiles.sync(Files.copy(each, copy, StandardCopyOption.COPY_ATTRIBUTES));
-      }
-      Files.move(draft, to);
-      delete(folder);
+    for (Path each : walk(folder)) {
+      Files.copy(each, to.resolve(folder.relativize(each)), StandardCopyOption.COPY_ATTRIBUTES);
     }
+    for (Path copy : walk(to)) {
+      DurableFiles.sync(copy);
+    }
+    DurableFiles.sync(parent);
   }
 
   public static void delete(Path folder) throws IOException {

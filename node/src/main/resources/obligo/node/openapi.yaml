@@ -543,6 +543,8 @@ paths:
                   formats: {type: string}
                   groups: {type: array, items: {type: integer}}
                   files: {type: array, items: {type: object, properties: {group: {type: integer}, name: {type: string}, bytes: {type: integer, format: int64}, stamp: {type: string}}}}
+                  revision: {type: integer}
+                  digests: {type: object, additionalProperties: {type: string}}
             application/octet-stream: {}
         4XX: {$ref: "#/components/responses/Refused"}
 

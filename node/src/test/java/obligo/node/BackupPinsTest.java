@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.node.deployment.Settings;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupPinsTest {
   private final AtomicInteger backups = new AtomicInteger();
 
-  private BackupReply lastPinned = new BackupReply("", "", List.of(), List.of());
+  private BackupReply lastPinned = new BackupReply("", "", List.of(), List.of(), 0, Map.of());
 
   @TempDir Path folder;
 

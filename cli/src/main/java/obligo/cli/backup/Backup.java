@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import obligo.cli.backup.Manifest.Entry;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.model.BadInput;
+import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.report.BackupReply;
@@ -67,6 +69,25 @@ final class Backup {
     return copied.sum();
   }
 
+  /**
+   * Deletes what failed backups have left, and the backups beyond those to keep, since a full disk
+   * would never let another succeed. No backup goes unless the newest is whole.
+   */
+  void makeRoom(int keep) throws IOException, InterruptedException {
+    List<String> earlier = folder.names();
+    boolean mayPrune = earlier.size() > keep;
+    if (mayPrune) {
+      Manifest newest = folder.manifest(earlier.getLast());
+      mayPrune =
+          newest.lineage().equals(lineage()) && new BackupCheck(folder, newest).faults().isEmpty();
+    }
+    try {
+      folder.keep(mayPrune ? keep : Integer.MAX_VALUE);
+    } catch (BadInput damaged) {
+      System.err.println("nothing was deleted beforehand: " + damaged.getMessage());
+    }
+  }
+
   /** Returns the manifest once all its files are in the folder. */
   Manifest take() throws IOException, InterruptedException {
     List<String> earlier = folder.names();
@@ -106,6 +127,7 @@ final class Backup {
 
   private Manifest copy(ClusterPin pin) throws IOException, InterruptedException {
     Map<String, BackupReply> pinned = pin.pin(beforeStep);
+    requireCurrentFiles(pinned.values());
     List<Entry> entries = configuration();
     Parallel.map(List.copyOf(pinned.entrySet()), its -> copy(pin, its.getKey(), its.getValue()))
         .forEach(entries::addAll);
@@ -134,6 +156,19 @@ final class Backup {
     Duration due = Duration.ofSeconds(file.bytes()).dividedBy(bytesASecond);
     Thread.sleep(due.minusNanos(System.nanoTime() - beganNanos));
     return sha256;
+  }
+
+  /** One leader that has the same is enough, since a change reaches the machines one by one. */
+  private void requireCurrentFiles(Collection<BackupReply> leaders) throws IOException {
+    ChangingFiles.digests(connection.deployment())
+        .forEach(
+            (name, digest) -> {
+              if (leaders.stream().noneMatch(leader -> digest.equals(leader.digests().get(name)))) {
+                throw new BadInput(
+                    "%s in --data is not what the cluster runs with. Back up from the cluster's present folder, or if this is it, copy that file to the machines"
+                        .formatted(name));
+              }
+            });
   }
 
   /** All that a new cluster needs beside its replicas. It gets no key, since it makes its own. */

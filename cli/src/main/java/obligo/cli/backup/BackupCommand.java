@@ -1,7 +1,6 @@
 package obligo.cli.backup;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +37,7 @@ public final class BackupCommand implements Subcommand {
   @Option(names = "--data", paramLabel = "DIR", description = "The cluster's folder.")
   @Nullable Path data;
 
-  @Option(names = "--keep", paramLabel = "N", description = "Then delete all but the newest N.")
+  @Option(names = "--keep", paramLabel = "N", description = "Delete all but the newest N.")
   int keep = Integer.MAX_VALUE;
 
   @Option(
@@ -76,7 +75,13 @@ public final class BackupCommand implements Subcommand {
       throws IOException, InterruptedException {
     var backup = new Backup(cluster, Connection.to(cluster), folder, (long) rateMib << 20);
     try (var _ = folder.lock()) {
+      backup.makeRoom(keep);
       Manifest manifest = backup.take();
+      if (!showFaults(folder, manifest).isEmpty()) {
+        throw new IOException(
+            "no backup was made, since those files are damaged. Delete any that are in %s, and for the others rebuild their leader from its peers"
+                .formatted(folder.path()));
+      }
       System.out.println(folder.add(manifest));
       System.err.printf(
           "it holds %s, and %s were copied%n", size(manifest.bytes()), size(backup.copiedBytes()));
@@ -88,11 +93,7 @@ public final class BackupCommand implements Subcommand {
       throws IOException, InterruptedException {
     Manifest manifest = folder.manifest(chosen);
     Format.requireReadable(manifest.formats());
-    List<String> faults =
-        Parallel.map(manifest.files(), entry -> faultOf(folder, entry)).stream()
-            .flatMap(Optional::stream)
-            .toList();
-    faults.stream().limit(MOST_FAULTS_SHOWN).forEach(System.err::println);
+    List<String> faults = showFaults(folder, manifest);
     if (!faults.isEmpty()) {
       throw new BadInput(
           ("the backup %s cannot be restored: %d of its files are missing or damaged. Later backups may"
@@ -103,15 +104,11 @@ public final class BackupCommand implements Subcommand {
         "%s is whole: %d files, %s%n", chosen, manifest.files().size(), size(manifest.bytes()));
   }
 
-  private static Optional<String> faultOf(BackupFolder folder, Manifest.Entry entry) {
-    try {
-      folder.copy(entry, OutputStream.nullOutputStream());
-      return Optional.empty();
-    } catch (BadInput e) {
-      return Optional.of(String.valueOf(e.getMessage()));
-    } catch (IOException e) {
-      return Optional.of(folder.pathOf(entry.sha256()) + " cannot be read: " + e);
-    }
+  private static List<String> showFaults(BackupFolder folder, Manifest manifest)
+      throws IOException, InterruptedException {
+    List<String> faults = new BackupCheck(folder, manifest).faults();
+    faults.stream().limit(MOST_FAULTS_SHOWN).forEach(System.err::println);
+    return faults;
   }
 
   private static String size(long bytes) {

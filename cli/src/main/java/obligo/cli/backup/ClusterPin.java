@@ -25,6 +25,7 @@ import obligo.client.Operator;
 import obligo.client.Refused;
 import obligo.client.Unavailable;
 import obligo.model.BadInput;
+import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.report.BackupReply;
@@ -124,6 +125,11 @@ final class ClusterPin implements AutoCloseable {
     if (!reply.cluster().equals(HexFormat.of().formatHex(cluster.digest()))) {
       throw new BadInput(
           "the deployment file or the rules in --data are not those that the cluster runs with");
+    } else if (reply.revision() == null) {
+      throw new BadInput("the cluster runs an earlier release; back it up with that release");
+    } else if (reply.revision() > ChangingFiles.revision(connection.deployment())) {
+      throw new BadInput(
+          "the deployment file in --data is from before a node was added or a process moved; back up from the cluster's present folder");
     }
   }
 
@@ -138,6 +144,7 @@ final class ClusterPin implements AutoCloseable {
                 throw new Interrupted(troubles.getFirst());
               }
             });
+    replies.values().forEach(this::requireSameCluster);
     return replies;
   }
 

@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import obligo.cli.Subcommand;
 import obligo.formats.DurableFiles;
-import obligo.formats.Folders;
 import obligo.model.BadInput;
 import obligo.node.deployment.DeploymentFile;
-import obligo.node.deployment.ProcessSpec;
-import obligo.node.host.FolderOrigin;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo pack}. */
@@ -31,6 +29,11 @@ public final class PackCommand implements Subcommand {
   @Parameters(index = "2", paramLabel = "DIR", description = "A folder that is not there yet.")
   Path target = Path.of("");
 
+  @Option(
+      names = "--without-data",
+      description = "After a restore, leave out the data, as for a machine that has it already.")
+  boolean withoutData;
+
   @Override
   public Integer call() throws IOException {
     Path root = file.toAbsolutePath().normalize().resolveSibling("");
@@ -39,19 +42,13 @@ public final class PackCommand implements Subcommand {
     if (DurableFiles.exists(target)) {
       throw new BadInput(target + " is there already; name a new folder");
     }
-    parcel.unpackInto(target);
-    for (ProcessSpec process : DeploymentFile.read(file).processesOn(machine)) {
-      moveIfRestored(Path.of(process.data()), root);
+    var restored = new RestoredData(root, DeploymentFile.read(file), machine);
+    if (withoutData) {
+      parcel.unpackInto(target);
+    } else {
+      restored.packWith(parcel, target);
     }
     System.out.println(target.resolve(file.getFileName()));
     return 0;
-  }
-
-  /** It is moved, so that no later pack holds data that the cluster has left behind. */
-  private void moveIfRestored(Path data, Path root) throws IOException {
-    if (data.startsWith(root) && FolderOrigin.isUnusedCopy(data)) {
-      Folders.move(data, target.resolve(root.relativize(data)));
-      System.err.println("the restored data of " + data.getFileName() + " has moved to " + target);
-    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -32,10 +33,16 @@ import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
 import obligo.golden.KnownBug;
 import obligo.node.Server;
+import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.report.BackupReply.Step;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,9 +157,145 @@ class BackupTest {
     assertThat(at("new/data/till")).doesNotExist();
     assertThat(at("new/secrets/ca.crt")).content().isNotEqualTo(read("old/secrets/ca.crt"));
 
-    Folders.move(at("old/data/till"), at("new/data/till"));
+    Files.move(at("old/data/till"), at("new/data/till"));
     assertThatThrownBy(() -> Server.start(deployment, "till"))
         .hasMessageContaining("on the other side of a restore");
+  }
+
+  @Test
+  void whatAStartWouldDropIsNotCalledWhole() throws Exception {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT.withCore(Core.NEW))) {
+      shop.sendBefore(BEFORE_THE_BACKUP, 20, () -> true);
+      var _ = shop.awaitVerdictsBefore(BEFORE_THE_BACKUP);
+      Manifest whole;
+      do {
+        whole = backUp(shop, _ -> {}).manifest();
+      } while (whole.files().stream().noneMatch(it -> it.name().matches("journal-0/.*sst")));
+      assertThat(run("backup", at("backups"), "--verify")).isEmpty();
+
+      for (String kind : List.of("/log_", "journal-0/state/MANIFEST-")) {
+        for (boolean isCutShort : List.of(false, true)) {
+          backups().add(withADamagedFile(whole, kind, isCutShort));
+          assertThat(run("backup", at("backups"), "--verify")).as(kind).contains("damaged");
+        }
+      }
+    }
+  }
+
+  /** As if the damage had come before the file was copied. */
+  private Manifest withADamagedFile(Manifest whole, String kind, boolean isCutShort)
+      throws IOException {
+    List<Manifest.Entry> files = new ArrayList<>(whole.files());
+    var old = files.stream().filter(it -> it.name().contains(kind)).findFirst().orElseThrow();
+    byte[] content = Files.readAllBytes(backups().pathOf(old.sha256()));
+    if (isCutShort) {
+      content = Arrays.copyOf(content, content.length - 1);
+    } else {
+      content[0] ^= 1;
+    }
+    String sha256 = backups().put(new ByteArrayInputStream(content), content.length);
+    files.set(
+        files.indexOf(old),
+        new Manifest.Entry(old.group(), old.name(), content.length, "", sha256));
+    return new Manifest(whole.taken(), whole.lineage(), whole.formats(), files);
+  }
+
+  @Test
+  void aStaleCopyOfTheClustersFolderIsRefused() throws Exception {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT.withCore(Core.NEW))) {
+      for (String name : List.of("secrets", "workload")) {
+        Files.createDirectories(at("stale/" + name));
+        for (Path file : Folders.walk(at("old/" + name))) {
+          if (Files.isRegularFile(file)) {
+            Path copy = at("stale").resolve(at("old").relativize(file));
+            Files.createDirectories(copy.resolveSibling(""));
+            Files.copy(file, copy);
+          }
+        }
+      }
+      Files.copy(at("old/token"), at("stale/token"));
+      Files.copy(at("old/deployment.json"), at("stale/deployment.json"));
+      assertThat(run("backup", at("backups"), "--data", at("stale"))).isEmpty();
+
+      var _ = Secrets.of(shop.connection.deployment()).tokens().issue(new Grant.Operator());
+      assertThat(run("backup", at("backups"), "--data", at("stale"))).contains("secrets/tokens");
+
+      Path file = shop.data.deploymentFile();
+      Deployment first = DeploymentFile.readAsWritten(file);
+      DeploymentFile.write(AddedNodes.place("added", "local", first), file);
+      assertThat(run("backup", at("backups"), "--data", at("stale"))).contains("a node was added");
+    }
+  }
+
+  @Test
+  void aLowerKeepFreesTheDiskThoughNoBackupSucceeds() throws Exception {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
+      var _ = backUp(shop, _ -> {});
+      Manifest newest = backUp(shop, _ -> {}).manifest();
+      Path leftover = backups().pathOf(backups().put(new ByteArrayInputStream(new byte[9]), 9));
+      shop.data.writeToken("refused");
+      Path needed = backups().pathOf(newest.files().getLast().sha256());
+
+      Files.move(needed, at("aside"));
+      assertThat(run("backup", at("backups"), "--data", at("old"), "--keep", 1)).isNotEmpty();
+      assertThat(backups().names()).as("while the newest is damaged").hasSize(2);
+      assertThat(leftover).doesNotExist();
+
+      Files.move(at("aside"), needed);
+      assertThat(run("backup", at("backups"), "--data", at("old"), "--keep", 1)).isNotEmpty();
+      assertThat(backups().names()).hasSize(1);
+      assertThat(run("backup", at("backups"), "--verify")).isEmpty();
+    }
+  }
+
+  @Test
+  void noPackLacksRestoredDataInSilence() throws Exception {
+    try (var _ = Shop.create(at("old"), Settings.DEFAULT)) {
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+    Path file = at("new/deployment.json");
+
+    // A file in the last folder that cannot be read stops a pack half-way.
+    Path unreadable = Files.createSymbolicLink(at("new/data/log-2/link"), at("nowhere"));
+    assertThat(run("pack", file, "local", at("cut-short"))).isNotEmpty();
+    Files.delete(unreadable);
+
+    assertThat(run("pack", file, "local", at("first"))).isEmpty();
+    assertThat(at("first/data/till/journal-0")).isNotEmptyDirectory();
+    assertThat(at("cut-short/deployment.json")).doesNotExist();
+    assertThat(run("pack", file, "local", at("second"))).contains(at("first").toString());
+    assertThat(run("pack", file, "local", at("second"), "--without-data")).isEmpty();
+
+    Files.copy(at("new/token"), at("first/token"));
+    try (var _ = new Shop(at("first"))) {
+      assertThat(run("pack", file, "local", at("third"))).isEmpty();
+    }
+    assertThat(run("pack", file, "local", at("fourth"))).isEmpty();
+    assertThat(at("fourth/data")).doesNotExist();
+  }
+
+  @Test
+  void aClusterThatHadLostASiteIsRestoredWithoutIt() throws Exception {
+    List<Machine> machines =
+        Stream.of("east", "north", "west")
+            .map(site -> Machine.parse(site + "," + site + ",127.0.0.1"))
+            .toList();
+    try (var old =
+        Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.SITES), machines)) {
+      old.sendBefore(200, 20, () -> true);
+      old.connection.deployment().processesOn("west").forEach(it -> old.stop(it.name()));
+      assertThat(run("lose-site", "west", "--data", at("old"), "--yes")).isEmpty();
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+
+    try (var restored = new Shop(at("new"), process -> !process.site().equals("west"))) {
+      assertThat(restored.position("till")).isEqualTo(200);
+      restored.sendBefore(400, 20, () -> true);
+      assertThat(restored.awaitVerdictsBefore(400).stream().map(Shop::outcome))
+          .isSubsetOf(Shop.expected());
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -20,7 +21,10 @@ import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
 import obligo.node.Server;
 import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Machine;
 import obligo.node.deployment.Placement;
+import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,13 +55,23 @@ final class Shop implements AutoCloseable {
   private final Map<String, Server> servers = new ConcurrentHashMap<>();
 
   Shop(Path folder) throws IOException {
+    this(folder, _ -> true);
+  }
+
+  Shop(Path folder, Predicate<ProcessSpec> runs) throws IOException {
     data = new DataFolder(folder);
     connection = Connection.to(data);
     operator = new Operator(connection.any().withPatience(Duration.ofMinutes(1)));
-    connection.deployment().processes().forEach(process -> start(process.name()));
+    connection.deployment().processes().stream()
+        .filter(runs)
+        .forEach(process -> start(process.name()));
   }
 
   static Shop create(Path folder, Settings settings) throws IOException {
+    return create(folder, settings, List.of(Machine.LOCAL));
+  }
+
+  static Shop create(Path folder, Settings settings, List<Machine> machines) throws IOException {
     Path rules = Files.createDirectories(folder.resolve("rules"));
     Files.writeString(
         rules.resolve("topology.json"), "{\"nodes\": [\"till\", \"bank\", \"idle\"]}");
@@ -66,7 +80,12 @@ final class Shop implements AutoCloseable {
     Deployment deployment =
         data.create(
             WorkloadFolder.load(rules),
-            Placement.onThisMachine(DataFolder.WORKLOAD, NODES, Set.of(), settings));
+            Placement.plan(
+                DataFolder.WORKLOAD,
+                Placement.spread(NODES, Set.of(), machines),
+                machines,
+                settings,
+                PortPlan.free()));
     data.writeToken(data.operatorToken(deployment));
     var root = (ObjectNode) JsonMapper.shared().readTree(data.deploymentFile());
     root.withObject("/settings").put("journal_retention_epochs", 8);

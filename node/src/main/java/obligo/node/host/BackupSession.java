@@ -6,12 +6,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntPredicate;
 import obligo.formats.Format;
 import obligo.formats.Sha256;
+import obligo.node.deployment.ChangingFiles;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.report.BackupReply;
 import obligo.node.report.BackupReply.Step;
 import obligo.storage.ControlLog;
@@ -62,12 +66,15 @@ final class BackupSession {
     return reply(listed);
   }
 
-  BackupReply reply(List<BackupReply.File> listed) {
+  BackupReply reply(List<BackupReply.File> listed) throws IOException {
+    Deployment deployment = host.followDeployment();
     return new BackupReply(
         HexFormat.of().formatHex(host.cluster().digest()),
         Format.manifest(Format.Scope.STORED),
         groups.stream().map(GroupPin::participant).toList(),
-        listed);
+        listed,
+        ChangingFiles.revision(deployment),
+        listed.isEmpty() ? Map.of() : ChangingFiles.digests(deployment));
   }
 
   Optional<PinnedFile> file(int number) {
@@ -109,7 +116,7 @@ final class BackupSession {
   private void pin(List<BackupReply.File> listed) throws IOException, InterruptedException {
     List<PinnedFile> all = new ArrayList<>();
     for (GroupPin group : groups) {
-      for (PinnedFile file : group.pin()) {
+      for (PinnedFile file : filesOf(group)) {
         all.add(file);
         listed.add(
             new BackupReply.File(group.participant(), file.name(), file.bytes(), stamp(file)));
@@ -117,6 +124,18 @@ final class BackupSession {
     }
     requireSound();
     files = all;
+  }
+
+  /** Without the marks, a restored control log would wait for ever for its lost replica. */
+  private List<PinnedFile> filesOf(GroupPin group) throws IOException, InterruptedException {
+    List<PinnedFile> pinned = new ArrayList<>(group.pin());
+    if (group.participant() == ControlLog.GROUP) {
+      ProcessSpec own = host.followDeployment().process(host.name());
+      for (Path mark : Replacements.lostMarksOf(own)) {
+        pinned.add(PinnedFile.of(Path.of(own.data()), mark, _ -> {}));
+      }
+    }
+    return pinned;
   }
 
   private String stamp(PinnedFile file) {

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import obligo.control.LostProcess;
 import obligo.formats.DurableFiles;
+import obligo.formats.Folders;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replacements implements Generations, IngestLease.Predecessors {
   private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
+  private static final String LOST = ".lost";
 
   private final String name;
   private final int own;
@@ -47,6 +50,13 @@ public final class Replacements implements Generations, IngestLease.Predecessors
   /** Whether a process on this machine has learnt that it must never run again. */
   public static boolean hasStoppedForGood(ProcessSpec process) {
     return Files.exists(marksOf(process).resolve(process.name() + "." + process.generation()));
+  }
+
+  /** The files by which a process remembers those that were lost with a site. */
+  static List<Path> lostMarksOf(ProcessSpec process) throws IOException {
+    return Folders.walk(marksOf(process)).stream()
+        .filter(mark -> mark.toString().endsWith(LOST))
+        .toList();
   }
 
   private static Path marksOf(ProcessSpec process) {
@@ -116,7 +126,7 @@ public final class Replacements implements Generations, IngestLease.Predecessors
   }
 
   private Path lostMark(LostProcess process) {
-    return marks.resolve(process.name() + "." + process.generation() + ".lost");
+    return marks.resolve(process.name() + "." + process.generation() + LOST);
   }
 
   private Path outlastedMark() {

@@ -1,6 +1,8 @@
 package obligo.node.report;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process's answer to one step of a backup.
@@ -9,9 +11,16 @@ import java.util.List;
  * @param formats those in which it stores data
  * @param groups the participants that it leads in this backup
  * @param files only in the answer to {@link Step#PIN}. They are fetched by their places in the list
+ * @param revision of its deployment file. See {@link obligo.node.deployment.ChangingFiles}
+ * @param digests of its tokens and its sources.json, only in the answer to {@link Step#PIN}
  */
 public record BackupReply(
-    String cluster, String formats, List<Integer> groups, List<BackupReply.File> files) {
+    String cluster,
+    String formats,
+    List<Integer> groups,
+    List<BackupReply.File> files,
+    @Nullable Integer revision,
+    Map<String, String> digests) {
   /** Every process takes each of the first six before any takes the next. */
   public enum Step {
     BEGIN,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import obligo.formats.DurableFiles;
+import obligo.formats.Folders;
 import obligo.storage.PinnedFile;
 import obligo.verdicts.shelf.ShelfFile;
 
@@ -41,14 +42,34 @@ public final class DiskImage {
     return image.files;
   }
 
+  /**
+   * Reads the snapshot and the log of an image, and changes nothing. Throws if a start would drop
+   * any of it. The archive's and shelves' files match the snapshot's checksums when they are sent.
+   */
+  public static void verify(Path image) throws IOException {
+    Path file = image.resolve("snapshot");
+    long next =
+        (DurableFiles.exists(file) ? read(file, file) : Snapshot.NONE).last().getIndex() + 1;
+    for (Path segment : Salvage.segmentsAmong(Folders.walk(image))) {
+      if (Salvage.firstIn(segment) > next) {
+        throw new IOException(image + " lacks entry " + next);
+      }
+      next = new SealedFile(segment).last().getIndex() + 1;
+    }
+  }
+
+  private static Snapshot read(Path copy, Path original) throws IOException {
+    return Snapshot.decode(Files.readAllBytes(copy))
+        .orElseThrow(() -> new IOException(original + " is damaged"));
+  }
+
   private Snapshot pinSnapshot() throws IOException {
     if (!DurableFiles.exists(disk.snapshotFile())) {
       return Snapshot.NONE;
     }
     Path link = link(disk.snapshotFile());
     files.add(PinnedFile.of(pins, link, _ -> {}));
-    return Snapshot.decode(Files.readAllBytes(link))
-        .orElseThrow(() -> new IOException(disk.snapshotFile() + " is damaged"));
+    return read(link, disk.snapshotFile());
   }
 
   private List<ArchiveFile> pinArchived(ArchiveFile file) throws IOException {

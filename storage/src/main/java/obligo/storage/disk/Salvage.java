@@ -14,8 +14,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
 import obligo.formats.DurableFiles;
 import obligo.formats.UnreadableData;
@@ -23,7 +21,6 @@ import obligo.model.BadInput;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * Before Ratis starts, cuts its log back to the entries that follow on from the snapshot and match
@@ -32,7 +29,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  */
 final class Salvage {
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
-  private static final int CHECKSUM_BYTES = 4;
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
   private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
 
@@ -43,7 +39,8 @@ final class Salvage {
   private final FileSyncs syncs;
   private long next;
   private long term;
-  private int intactBytes;
+  private final SegmentReader reader =
+      new SegmentReader((entry, _) -> term = Math.max(term, entry.getTerm()));
 
   Salvage(
       Path directory,
@@ -61,7 +58,11 @@ final class Salvage {
 
   /** The log's files, oldest first. */
   static List<Path> segments(Path directory) throws IOException {
-    return ReplicaFolder.list(directory).stream()
+    return segmentsAmong(ReplicaFolder.list(directory));
+  }
+
+  static List<Path> segmentsAmong(List<Path> files) {
+    return files.stream()
         .filter(file -> SEGMENT.matcher(file.getFileName().toString()).matches())
         .sorted(Comparator.comparingLong(Salvage::firstIn))
         .toList();
@@ -106,7 +107,8 @@ final class Salvage {
   /** Ratis begins such a file even after it has failed to cut the one before. */
   private static boolean isOpenAndEmpty(Path segment) throws IOException {
     return lastIn(segment) == Long.MAX_VALUE
-        && isPaddingFrom(Files.readAllBytes(segment), SegmentedRaftLogFormat.getHeaderLength());
+        && SegmentReader.isPaddingFrom(
+            Files.readAllBytes(segment), SegmentedRaftLogFormat.getHeaderLength());
   }
 
   /**
@@ -143,7 +145,8 @@ final class Salvage {
   private boolean keepIntactPart(Path segment) throws IOException {
     long first = firstIn(segment);
     byte[] file = Files.readAllBytes(segment);
-    boolean readable = read(segment, file);
+    boolean readable = reader.read(segment, file);
+    next = reader.next();
     if (next <= snapshot.getIndex()) {
       Optional<Path> rest = keepWhatFollowsSnapshot(segment, file);
       if (rest.isPresent()) {
@@ -163,7 +166,7 @@ final class Salvage {
     } else {
       // Its last sync may have failed, even in another process. Its last entries are then only in
       // the page cache, and marked clean, so nothing but a new write gets them to the disk.
-      DurableFiles.replace(segment, Arrays.copyOf(file, intactBytes));
+      DurableFiles.replace(segment, Arrays.copyOf(file, reader.intactBytes()));
       // Ratis would delete or overwrite an open file whose length it fails to learn.
       Files.move(segment, directory.resolve("log_" + first + "-" + (next - 1)));
     }
@@ -176,10 +179,11 @@ final class Salvage {
    * it.
    */
   private Optional<Path> keepWhatFollowsSnapshot(Path segment, byte[] file) throws IOException {
-    long stuckAt = next;
     long wanted = snapshot.getIndex() + 1;
     for (int at = 0; at < file.length; at++) {
-      if (mayBegin(wanted, file, at) && readEntries(segment, file, wanted, at) && next > wanted) {
+      if (mayBegin(wanted, file, at)
+          && reader.readEntries(segment, file, wanted, at)
+          && reader.next() > wanted) {
         damaged.keepCopyOf(segment);
         int header = SegmentedRaftLogFormat.getHeaderLength();
         var rest = ByteBuffer.allocate(header + file.length - at);
@@ -190,7 +194,6 @@ final class Salvage {
         return Optional.of(Files.move(segment, segment.resolveSibling(name)));
       }
     }
-    next = stuckAt;
     return Optional.empty();
   }
 
@@ -206,76 +209,6 @@ final class Salvage {
     } catch (BadInput _) {
       // The file ends first, or these are no numbers.
       return false;
-    }
-  }
-
-  /**
-   * Returns false if it comes to damage. Ratis's own reader does not tell that from a file that
-   * cannot be read.
-   *
-   * <pre>
-   * file = header (length entry checksum)* zeros       the checksum covers the length too
-   * </pre>
-   */
-  private boolean read(Path segment, byte[] file) {
-    next = firstIn(segment);
-    intactBytes = Math.min(SegmentedRaftLogFormat.getHeaderLength(), file.length);
-    int differs =
-        ByteBuffer.wrap(file, 0, intactBytes)
-            .mismatch(SegmentedRaftLogFormat.getHeaderBytebuffer());
-    if (differs >= 0) {
-      return isPaddingFrom(file, differs);
-    }
-    return readEntries(segment, file, next, intactBytes);
-  }
-
-  private boolean readEntries(Path segment, byte[] file, long first, int at) {
-    next = first;
-    intactBytes = at;
-    while (next <= lastIn(segment) && !isPaddingFrom(file, intactBytes)) {
-      var in = new ByteReader(file, intactBytes, file.length - intactBytes);
-      int length;
-      try {
-        length = in.readBelow(Pieces.ENTRY_BYTES);
-      } catch (BadInput _) {
-        // No entry has such a length, so this is damage, which the caller reports.
-        return false;
-      }
-      if (length + CHECKSUM_BYTES > in.remaining()) {
-        return true; // The process stopped in the middle of this write.
-      }
-      int end = in.position() + length;
-      CRC32C checksum = new CRC32C();
-      checksum.update(file, intactBytes, end - intactBytes);
-      if ((int) checksum.getValue() != ByteBuffer.wrap(file).getInt(end)) {
-        return false;
-      }
-      LogEntryProto entry = parse(segment, ByteBuffer.wrap(file, in.position(), length));
-      if (entry.getIndex() != next) {
-        return false;
-      }
-      term = Math.max(term, entry.getTerm());
-      intactBytes = end + CHECKSUM_BYTES;
-      next++;
-    }
-    return true;
-  }
-
-  private static boolean isPaddingFrom(byte[] file, int from) {
-    return IntStream.range(from, file.length).allMatch(at -> file[at] == 0);
-  }
-
-  private LogEntryProto parse(Path segment, ByteBuffer intact) {
-    try {
-      return LogEntryProto.parseFrom(intact);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UnreadableData(
-          "entry "
-              + next
-              + " of "
-              + segment.getFileName()
-              + " is intact, but cannot be read: "
-              + e.getMessage());
     }
   }
 

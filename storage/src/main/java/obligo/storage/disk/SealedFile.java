@@ -5,11 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
-import obligo.model.BadInput;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 
 /** A closed file of the log, read whole, whose every entry has matched its checksum. */
 final class SealedFile {
@@ -24,25 +21,14 @@ final class SealedFile {
     bytes = Files.readAllBytes(file);
     first = Salvage.firstIn(file);
     offsets = new int[Math.toIntExact(Salvage.lastIn(file) - first + 1)];
-    int at = SegmentedRaftLogFormat.getHeaderLength();
-    for (int i = 0; i < offsets.length; i++) {
-      offsets[i] = at;
-      at = endOfEntry(file, at);
+    var reader = new SegmentReader(this::note);
+    if (!reader.read(file, bytes) || reader.next() != first + offsets.length) {
+      throw new IOException(file + " is damaged or torn");
     }
   }
 
-  private int endOfEntry(Path file, int start) throws IOException {
-    try {
-      ByteBuffer entry = entryAt(start);
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes, start, entry.limit() - start);
-      if ((int) checksum.getValue() == ByteBuffer.wrap(bytes).getInt(entry.limit())) {
-        return entry.limit() + Integer.BYTES;
-      }
-    } catch (BadInput | IndexOutOfBoundsException e) {
-      throw new IOException(file + " is damaged or torn", e);
-    }
-    throw new IOException(file + " is damaged");
+  private void note(LogEntryProto entry, int offset) {
+    offsets[(int) (entry.getIndex() - first)] = offset;
   }
 
   private ByteBuffer entryAt(int offset) {
@@ -52,11 +38,7 @@ final class SealedFile {
   }
 
   LogEntryProto get(long index) throws IOException {
-    LogEntryProto entry = LogEntryProto.parseFrom(entryAt(offsets[(int) (index - first)]));
-    if (entry.getIndex() != index) {
-      throw new IOException("entry " + entry.getIndex() + " lies in the place of entry " + index);
-    }
-    return entry;
+    return LogEntryProto.parseFrom(entryAt(offsets[(int) (index - first)]));
   }
 
   /** Its bytes up to the end of the last entry that its name says. */

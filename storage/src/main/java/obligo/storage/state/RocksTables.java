@@ -73,6 +73,10 @@ final class RocksTables implements AutoCloseable {
   private final WriteOptions unlogged;
 
   RocksTables(Path folder) throws RocksDBException, IOException {
+    this(folder, RocksDB::open);
+  }
+
+  RocksTables(Path folder, Opener opener) throws RocksDBException, IOException {
     RocksLibrary.load(folder.resolveSibling("."));
     Cache cache = Shared.CACHE;
     try {
@@ -94,7 +98,7 @@ final class RocksTables implements AutoCloseable {
               .setMaxOpenFiles(MOST_OPEN_FILES)
               .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
               .setKeepLogFileNum(2);
-      db = own(RocksDB.open(options, folder.toString(), descriptors, families));
+      db = own(opener.open(options, folder.toString(), descriptors, families));
       owned.addAll(families);
       unlogged = own(new WriteOptions()).setDisableWAL(true);
       unlogged.setMemtableInsertHintPerBatch(true);
@@ -222,6 +226,20 @@ final class RocksTables implements AutoCloseable {
 
   void verify() throws RocksDBException {
     db.verifyChecksum();
+  }
+
+  int files() {
+    return db.getLiveFilesMetaData().size();
+  }
+
+  @FunctionalInterface
+  interface Opener {
+    RocksDB open(
+        DBOptions options,
+        String folder,
+        List<ColumnFamilyDescriptor> descriptors,
+        List<ColumnFamilyHandle> families)
+        throws RocksDBException;
   }
 
   @Override

@@ -5,10 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.storage.JournalStore;
 import obligo.storage.PinnedFile;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -31,9 +33,31 @@ public final class StoreImage {
     return files;
   }
 
-  /** The others are small, and were written for this pin. */
+  /** Opens and reads the store of a journal's image, if it has one, and changes nothing. */
+  public static void verify(Path image) throws IOException {
+    Path store = image.resolve(FOLDER);
+    if (!DurableFiles.exists(store)) {
+      return;
+    }
+    long files = Folders.walk(store).stream().filter(StoreImage::isTable).count();
+    try (var tables = new RocksTables(store, RocksDB::openReadOnly)) {
+      tables.verify();
+      // RocksDB takes damage at the end of that list for a crash, and opens an earlier state.
+      if (tables.files() != files) {
+        throw new IOException(store + " is damaged: its MANIFEST does not list all its tables");
+      }
+    } catch (RocksDBException e) {
+      throw new IOException(store + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  /** The others can only be checked together, by {@link #verify}. */
   private static void check(Path file) throws IOException {
-    if (file.toString().endsWith(".sst")) {
+    if (isTable(file)) {
       try (var options = new Options();
           var table = new SstFileReader(options)) {
         table.open(file.toString());
