@@ -1,16 +1,27 @@
 # late-event: a late event is judged in an epoch that is not its own
 
-**Open.** Found by a model that compared the manual with the promises at e2d2d397. A late event is saved in the first open epoch, so its own instances, and matches with it, can be falsely `met` or `broken`.
+**Fixed for triggers, open for matches.** Found by a model that compared the manual with the promises at e2d2d397.
 
-No change to the source alone mends that. These were weighed, and none was built:
+**Cause.** A late event is saved in the first open epoch, and monitors took it to have happened there.
+
+**Fix.** A stored batch says how many of its first events are late. `LateTriggers` ends their instances as `undecided` as they are declared, on both cores.
+
+**Cost.** Version 6 of the journal. Such an instance is `undecided` even where its true windows would decide: an owner cannot declare an instance in an epoch that it has reported.
+
+**Test.** `EventPostsTest`, which had expected `broken` for a trigger that was an hour late.
+
+## What is open
+
+Other instances still match the event in its new epoch. None of these was built:
 
 | way | why not |
 | --- | --- |
 | end its new epoch as a gap | the events of a gap still count as present |
-| keep it from the rules | an acknowledged event would get no verdict, and long sums would miss it |
+| keep it from the rules | a payment that is a second late would break a week's deadline, and long sums would miss it |
+| both | sound, but every open instance that needs the node's silence would be `undecided`, and all its states unknown |
 | refuse its post | a shipper would send it for ever, or drop the records beside it |
-| flag it in the batch, so that its instances are `undecided` and a match with it is unknown | this is the fix. It changes the batch, both cores, the state store and the oracle |
+| match it by its own epoch | this is the fix. Answers, indexes, hubs' feeds and the state store of both cores all take matches in the order of their epochs |
 
 Verdicts that were logged before it came cannot be mended by any design.
 
-**Test.** `CoverageTest.aLateEventIsShownToRulesInNoEpochButItsOwn`, which is expected to fail.
+`CoverageTest.aLateEventIsAMatchInNoEpochButItsOwn` is expected to fail.

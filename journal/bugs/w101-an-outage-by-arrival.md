@@ -6,6 +6,6 @@
 
 **Fix.** `Outages` ends a failover, a refusal, and a stall or save of over a second as a gap, with the time that writers need to return. That covers a leap of the clocks between two leaders too. Waiting cannot help, since the events have no time of their own.
 
-**Cost and limits.** Such gaps make states unknown. A trigger that the outage delayed is still judged at its arrival, which no process can tell from one that was sent then. So the README and the tutorial now use times and a named writer.
+**Cost and limits.** Such gaps make states unknown. No process can tell an event that the outage delayed from one that was sent then, so all triggers in the gap are `undecided`, as [late ones](late-event.md) are. As matches they still count at their arrival. So the README and the tutorial now use times and a named writer.
 
 **Test.** `CoverageTest`.

@@ -28,7 +28,8 @@ final class PackedEvents extends AbstractList<Event> {
         b.end(),
         b.through(),
         b.restate(),
-        b.close());
+        b.close(),
+        b.lateEvents());
   }
 
   @Override

@@ -140,6 +140,7 @@ public final class AddedTypes {
         batch.end(),
         batch.through(),
         batch.restate(),
-        batch.close());
+        batch.close(),
+        batch.lateEvents());
   }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * instance may be shared by threads.
  *
  * <pre>
- * batch = flags epoch offset (through - epoch) count event*      all varints
- * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3
+ * batch = flags epoch offset (through - epoch) count late? event*      all varints
+ * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4     the last only if stored
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  *       | 2^24 type form field*       one that has added fields: see {@link EventForms}
  * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
@@ -35,6 +35,7 @@ public final class BatchBytes {
   private static final int END_BITS = 3;
   private static final int RESTATE = 4;
   private static final int CLOSE = 8;
+  private static final int HAS_LATE = 16;
   private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
@@ -46,15 +47,15 @@ public final class BatchBytes {
 
   private final int nodes;
   private final BitSet numbersOfHubs = new BitSet();
-  private final boolean takesLaterTypes;
+  private final boolean isStored;
 
   /** For a topology of that many nodes. */
   public BatchBytes(Schema schema, int nodes) {
     this(schema, nodes, false);
   }
 
-  private BatchBytes(Schema schema, int nodes, boolean takesLaterTypes) {
-    this.takesLaterTypes = takesLaterTypes;
+  private BatchBytes(Schema schema, int nodes, boolean isStored) {
+    this.isStored = isStored;
     this.types = schema.types().toArray(EventType[]::new);
     this.fieldsOfType =
         Arrays.stream(types)
@@ -94,11 +95,17 @@ public final class BatchBytes {
 
   public void write(Batch batch, ByteWriter out) {
     out.writeVarint(
-        ENDS.indexOf(batch.end()) | (batch.restate() ? RESTATE : 0) | (batch.close() ? CLOSE : 0));
+        ENDS.indexOf(batch.end())
+            | (batch.restate() ? RESTATE : 0)
+            | (batch.close() ? CLOSE : 0)
+            | (batch.lateEvents() > 0 ? HAS_LATE : 0));
     out.writeVarint(batch.epoch());
     out.writeVarint(batch.offset());
     out.writeVarint(batch.through() - batch.epoch());
     out.writeVarint(batch.events().size());
+    if (batch.lateEvents() > 0) {
+      out.writeVarint(batch.lateEvents());
+    }
     for (Event event : batch.events()) {
       writeEvent(event, out);
     }
@@ -110,7 +117,7 @@ public final class BatchBytes {
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
   Batch read(ByteReader in, LongConsumer memory) {
-    int flags = in.readBelow(2 * CLOSE);
+    int flags = in.readBelow(2 * (isStored ? HAS_LATE : CLOSE));
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
     }
@@ -118,6 +125,7 @@ public final class BatchBytes {
     int offset = in.readInt();
     long through = epoch + in.readAtMost(BatchLimits.MAX_THROUGH_EPOCHS);
     int count = in.readCount();
+    int late = (flags & HAS_LATE) == 0 ? 0 : in.readBelow(count + 1);
     memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
     Event[] events = new Event[count];
     @Nullable String[] recentTexts =
@@ -134,7 +142,8 @@ public final class BatchBytes {
             ENDS.get(flags & END_BITS),
             through,
             (flags & RESTATE) != 0,
-            (flags & CLOSE) != 0));
+            (flags & CLOSE) != 0,
+            late));
   }
 
   public void writeEvent(Event event, ByteWriter out) {
@@ -151,7 +160,7 @@ public final class BatchBytes {
     if (event.type() < 0) {
       return;
     }
-    if (takesLaterTypes && event.type() >= types.length) {
+    if (isStored && event.type() >= types.length) {
       writeWithLengths(event, out);
       return;
     }
@@ -253,7 +262,7 @@ public final class BatchBytes {
       return Event.UNDECLARED;
     }
     if (id >= types.length) {
-      return takesLaterTypes ? readWithLengths(id, in) : readLaterForm(id, in, recentTexts);
+      return isStored ? readWithLengths(id, in) : readLaterForm(id, in, recentTexts);
     }
     EventForms own = forms[id];
     return own == null

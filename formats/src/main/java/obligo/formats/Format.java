@@ -30,7 +30,7 @@ public enum Format {
    * A journal's commands, the batches in them, and its state in a snapshot. Version 3 adds the
    * posts and seals of sources, and version 4 what it remembers of a loss, and the commits of the
    * state store. Version 5 adds the writers' clock to a source's position, and version 6 when a
-   * source began to watch, and the order of a post's changes of states.
+   * source began to watch, a batch's late events, and the order of a post's changes of states.
    */
   JOURNAL(Scope.STORED, 'J', 2, 6),
 

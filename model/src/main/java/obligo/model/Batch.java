@@ -6,6 +6,8 @@ import java.util.List;
  * Consecutive events of one node in one epoch.
  *
  * @param through the last epoch that this batch ends; {@code epoch} unless empty ones follow
+ * @param lateEvents how many of its first events may have happened before its epoch. Only a source
+ *     has any, and its batches hold whole epochs
  */
 public record Batch(
     long epoch,
@@ -14,7 +16,8 @@ public record Batch(
     End end,
     long through,
     boolean restate,
-    boolean close) {
+    boolean close,
+    int lateEvents) {
   /** What a node says of a batch for an epoch that it no longer keeps. */
   public static final String EXPIRED = "older than the journal's retention";
 
@@ -23,6 +26,18 @@ public record Batch(
     SEAL,
     MORE,
     GAP
+  }
+
+  /** One whose events all happened in its epoch. */
+  public Batch(
+      long epoch,
+      int offset,
+      List<Event> events,
+      End end,
+      long through,
+      boolean restate,
+      boolean close) {
+    this(epoch, offset, events, end, through, restate, close, 0);
   }
 
   /** A whole, complete epoch. */

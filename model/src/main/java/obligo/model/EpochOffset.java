@@ -91,7 +91,8 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
           saved.end(),
           offset.internal(saved.through()),
           saved.restate(),
-          saved.close());
+          saved.close(),
+          saved.lateEvents());
     }
 
     @Override

@@ -68,7 +68,9 @@ class EventPostsTest {
         () ->
             post("a", "a/events?writer=w&until=" + Instant.now(), "").statusCode() == 200
                 && verdicts().count() == 2);
-    assertThat(verdicts()).allMatch(line -> line.contains("\"broken\""));
+    assertThat(verdicts())
+        .map(line -> Json.parse(line).get("verdict").text())
+        .containsExactly("broken", "undecided");
     Instant start = Instant.ofEpochMilli(time.toEpochMilli() / 100 * 100);
     assertThat(
             cluster
@@ -100,7 +102,7 @@ class EventPostsTest {
         .contains("\"outcome\":\"broken\"");
     assertThat(cluster.get("c", explain.getLast()).body())
         .containsOnlyOnce("was late")
-        .contains("The trigger was late");
+        .contains("The trigger was late", "\"outcome\":\"undecided\"");
     ClusterStatus status = cluster.status("c");
     assertThat(Objects.requireNonNull(status.nodes().getFirst().source()).records().saved())
         .isEqualTo(2);

@@ -39,6 +39,9 @@ public final class Batcher {
 
   private static final int ENOUGH_BYTES = 1 << 20;
 
+  /** Posts that were read before a type was declared may still bring records so much newer. */
+  private static final long POSTS_UNDER_WAY_MS = 1000;
+
   /**
    * Some records that have been given their epochs.
    *
@@ -53,6 +56,8 @@ public final class Batcher {
   private final OpenEpochs open;
   private final RecentIds ids;
   private final SpilledIds spilled;
+  private final KnownTypes knownTypes;
+  private boolean hasNotedTypes;
   private long nextEpoch;
   private List<LateEvent> lateInLastBatches = new ArrayList<>();
 
@@ -64,12 +69,28 @@ public final class Batcher {
     this.open = new OpenEpochs(context.journal(), context::roomForEvents);
     this.ids = new RecentIds(context.source().timing().repeatsWithinMs());
     this.spilled = new SpilledIds(context.journal());
+    this.knownTypes = new KnownTypes(context.first().types().size());
     this.nextEpoch = nextEpoch;
   }
 
   /** The first open epoch. */
   public long nextEpoch() {
     return nextEpoch;
+  }
+
+  KnownTypes knownTypes() {
+    return knownTypes;
+  }
+
+  /**
+   * Vouches for a new type only after the open epochs, which so need not be gaps if they have
+   * passed it over. But an earlier leader may have vouched for the types that this one begins with.
+   */
+  void noteDeclaredTypes(boolean hasPassedOver) {
+    long afterOpen = Math.max(nextEpoch, open.end() + POSTS_UNDER_WAY_MS / times.epochMs());
+    long from = hasNotedTypes ? afterOpen : nextEpoch;
+    knownTypes.note(context.newest().get().types().size(), hasPassedOver ? from : 0);
+    hasNotedTypes = true;
   }
 
   long unsealedEvents() {
@@ -263,7 +284,7 @@ public final class Batcher {
    * @param gapsBefore the epochs before this one may lack events, and end as gaps
    */
   public List<Batch> batchesBefore(long before, long gapsBefore) {
-    return batchesBefore(before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE));
+    return batchesBefore(before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0));
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -293,12 +314,13 @@ public final class Batcher {
     // The sort is stable, so ties stay in the order of arrival.
     content.events.sort(
         Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
-    for (int i = 0; i < content.events.size() && content.events.get(i).sinceStartNs() < 0; i++) {
-      long timeNs = startNs(epoch) + content.events.get(i).sinceStartNs();
-      lateInLastBatches.add(new LateEvent(epoch, i, Timestamps.toMs(timeNs)));
+    int late = 0;
+    for (; late < content.events.size() && content.events.get(late).sinceStartNs() < 0; late++) {
+      long timeNs = startNs(epoch) + content.events.get(late).sinceStartNs();
+      lateInLastBatches.add(new LateEvent(epoch, late, Timestamps.toMs(timeNs)));
     }
     boolean isFlawed =
-        content.isGap || content.wouldMisstate() || isAnyDeclaredNow(content.passedOver);
+        content.isGap || content.wouldMisstate() || mayRulesLookFor(content.passedOver, epoch);
     boolean isGap = isFlawed || !seen.covers(epoch);
     long alikeBefore = isFlawed ? epoch + 1 : seen.nextChangeAfter(epoch);
     return new Batch(
@@ -308,14 +330,16 @@ public final class Batcher {
         isGap ? Batch.End.GAP : Batch.End.SEAL,
         Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
         content.restates || (epoch == seen.firstWatched() && context.source().statesBeginOff()),
-        false);
+        false,
+        epoch < seen.delayedBefore() ? content.events.size() : late);
   }
 
   /** A seal would then prove the absence of events that were only passed over. */
-  private boolean isAnyDeclaredNow(Set<Integer> passedOver) {
+  private boolean mayRulesLookFor(Set<Integer> passedOver, long epoch) {
     return !passedOver.isEmpty()
         && context.newest().get().types().stream()
             .skip(context.first().types().size())
+            .filter(type -> knownTypes.vouchesFor(type.id(), epoch))
             .anyMatch(type -> passedOver.contains(type.name().hashCode()));
   }
 

@@ -7,8 +7,9 @@ import java.util.stream.LongStream;
  * end as gaps.
  *
  * @param firstWatched the first epoch that the source ever watched whole, where states begin off
+ * @param delayedBefore an outage may have put off the events of the epochs before this one
  */
-record Coverage(long firstWatched, long from, long before) {
+record Coverage(long firstWatched, long from, long before, long delayedBefore) {
   boolean covers(long epoch) {
     return epoch >= Math.max(firstWatched, from) && epoch < before;
   }

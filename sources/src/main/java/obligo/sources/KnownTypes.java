@@ -28,6 +28,11 @@ public final class KnownTypes {
     }
   }
 
+  /** Whether rules may take a seal of that epoch for the absence of an added type. */
+  boolean vouchesFor(int type, long epoch) {
+    return steps.stream().anyMatch(step -> type < step.types && epoch >= step.fromEpoch);
+  }
+
   List<Step> steps() {
     return List.copyOf(steps);
   }

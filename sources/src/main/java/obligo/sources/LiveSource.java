@@ -124,7 +124,7 @@ public final class LiveSource {
     firstWatch = new FirstWatch(context);
     writersClock = new WritersClock(source);
     steady = new SteadyWriters(source.timing());
-    knownTypes = new KnownTypes(context.first().types().size());
+    knownTypes = batcher.knownTypes();
   }
 
   public void restore(byte[] entry) {
@@ -418,8 +418,7 @@ public final class LiveSource {
     if (hold.reason().isEmpty()) {
       steady.advanceTo(writersTimeMs(nowMs));
     }
-    knownTypes.note(
-        context.newest().get().types().size(), counts.passedOver() == 0 ? 0 : batcher.nextEpoch());
+    batcher.noteDeclaredTypes(counts.passedOver() > 0);
     long clockMs = writersTimeMs(Math.min(takenUntilMs, nowMs));
     long reachedMs =
         frontiers.reachedByAll(
@@ -433,12 +432,12 @@ public final class LiveSource {
 
   private Coverage coverage() {
     OptionalLong vouchedMs = steady.vouchedByAll();
+    long lostBefore = times.epochAt(lostUntilMs - 1) + 1;
     return new Coverage(
         firstWatch.firstWholeEpoch(),
-        times.epochAt(lostUntilMs - 1) + 1,
-        vouchedMs.isEmpty()
-            ? Long.MAX_VALUE
-            : times.epochAt(vouchedMs.getAsLong() - lateness.ms()));
+        lostBefore,
+        vouchedMs.isEmpty() ? Long.MAX_VALUE : times.epochAt(vouchedMs.getAsLong() - lateness.ms()),
+        source.isByArrival() ? lostBefore : 0);
   }
 
   /**

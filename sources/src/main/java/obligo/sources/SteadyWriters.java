@@ -50,13 +50,9 @@ final class SteadyWriters {
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
     if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs), reachedMs));
-    } else if (run != null && arrivedMs - run.lastMs <= patienceMs) {
+    } else if (run != null && (run.isSteady() || arrivedMs - run.lastMs <= patienceMs)) {
       long lengthMs = run.lastMs - run.firstMs + CREDIT_OF_A_SELDOM_POST_MS;
       runs.put(writer, new Run(arrivedMs - lengthMs, arrivedMs, reachedMs));
-    } else if (run != null && run.isSteady()) {
-      // A fresh post shows that it was idle, and only its next one makes it steady again.
-      long steadyForMs = reachedMs < arrivedMs ? STEADY_AFTER_MS : STEADY_AFTER_MS - 1;
-      runs.put(writer, new Run(arrivedMs - steadyForMs, arrivedMs, reachedMs));
     } else if (run != null || runs.size() < MOST_WRITERS) {
       runs.put(writer, new Run(arrivedMs, arrivedMs, reachedMs));
     }

@@ -60,7 +60,29 @@ class CoverageTest {
     assertThat(node.post("w", sale(-1, 84_000) + sale(-2, 145_000)).late()).isZero();
     node.runUntil(146_000);
     assertThat(node.gaps()).hasSize(250).startsWith(58_000L).endsWith(82_900L);
-    assertThat(node.sealedUntilMs()).isEqualTo(144_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(143_000);
+  }
+
+  @Test
+  void aWriterThatIsBackForOnePostIsStillKnown() {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    node.runUntil(145_000);
+    node.post("w", sale(-1, 145_000));
+    node.runUntil(175_000);
+    assertThat(node.post("w", sale(-2, 146_000)).late()).isZero();
+  }
+
+  @Test
+  void byArrivalTheEventsThatAnOutageMayHavePutOffAreLate() {
+    var node = new TestNode(ARRIVAL);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.failOverFor(8_000);
+    node.post("", sale(2, 0));
+    node.runUntil(60_000);
+    node.post("", sale(3, 0));
+    assertThat(node.stepToClose()).isFalse();
+    assertThat(node.startsOf(batch -> batch.lateEvents() > 0)).containsExactly(28_000L);
   }
 
   @Test
@@ -130,7 +152,7 @@ class CoverageTest {
 
   @Test
   @KnownBug("late-event")
-  void aLateEventIsShownToRulesInNoEpochButItsOwn() {
+  void aLateEventIsAMatchInNoEpochButItsOwn() {
     var node = new TestNode(ANY);
     node.runUntil(20_000);
     node.deliverEmptyPost("", 20_000);

@@ -401,15 +401,34 @@ class LiveSourceTest {
   }
 
   @Test
-  void anEpochIsAGapIfATypeThatItPassedOverHasBeenDeclaredSince() {
+  void aNewTypeIsVouchedForOnlyAfterTheEpochsThatPassedItOver() {
+    var node = new TestNode(ANY);
+    node.runUntil(500);
+    node.post("", record("refund", 1, 300));
+    declareRefunds(node);
+    node.runUntil(1_000);
+    assertThat(node.status().knownTypes())
+        .extracting(KnownTypes.Step::fromEpoch)
+        .containsExactly(TestNode.FIRST_EPOCH + 14);
+    assertThat(node.post("", record("refund", 2, 1_400)).passedOver()).isOne();
+    node.runUntil(20_000);
+    assertThat(node.gaps()).containsExactly(1_400L);
+  }
+
+  @Test
+  void anEpochIsAGapIfATypeThatItPassedOverWasDeclaredBeforeItsLeaderBeganToSeal() {
     var node = new TestNode(ANY);
     assertThat(node.post("", record("refund", 1, 300) + record("noise", 2, 400)).passedOver())
         .isEqualTo(2);
+    declareRefunds(node);
+    node.runUntil(20_000);
+    assertThat(node.gaps()).containsExactly(300L);
+  }
+
+  private static void declareRefunds(TestNode node) {
     List<EventType> types = new ArrayList<>(node.newest.types());
     types.add(EventType.of(types.size(), "refund", new LinkedHashMap<>()));
     node.newest = new Schema(types);
-    node.runUntil(20_000);
-    assertThat(node.gaps()).containsExactly(300L);
   }
 
   static LongStream seeds() {

@@ -30,6 +30,7 @@ import obligo.protocol.Peers;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.LateTriggers;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import obligo.verdicts.shelf.ShelfSizes;
@@ -276,9 +277,8 @@ public final class EventOwner {
     if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
       producer.writeNews(nowMs);
     }
-    owe(
-        epoch,
-        () -> pending.declare(epoch.epoch(), epoch.events(), paths.instancesASlice(), selection));
+    int most = LateTriggers.limitSlice(epoch, pending.restFrom(), paths.instancesASlice());
+    owe(epoch, () -> pending.declare(epoch.epoch(), epoch.events(), most, selection));
     present = epoch.epoch() + 1;
     long through = Math.min(epoch.through(), end - 1);
     if (pending.restFrom() == 0 && through > epoch.epoch()) {
@@ -324,7 +324,9 @@ public final class EventOwner {
 
   private long resumePostponed(Batch epoch, long nowMs) {
     producer.writeNews(nowMs);
-    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), paths.instancesASlice()));
+    int most =
+        LateTriggers.limitSlice(epoch, pending.postponed().restFrom(), paths.instancesASlice());
+    owe(epoch, () -> pending.resume(epoch.events(), epoch.through(), most));
     if (pending.postponed().restFrom() > 0) {
       paths.outdateTheCountOfEndless(); // Or the next slices would take the room of new epochs.
     }
@@ -335,7 +337,9 @@ public final class EventOwner {
     EpochInstances earlier = pending.epochInstances(epoch.epoch());
     int firstEntry = earlier == null ? 0 : earlier.size();
     EpochInstances all = declaration.get();
-    declared = all == null ? null : new Owed(all, epoch.events(), firstEntry);
+    int firstOpen = all == null ? 0 : LateTriggers.giveUp(pending, epoch, all, firstEntry);
+    declared =
+        all == null || firstOpen == all.size() ? null : new Owed(all, epoch.events(), firstOpen);
   }
 
   /** Reads only epochs that have something open, so it costs by what is owed. */

@@ -36,6 +36,7 @@ import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.LateTriggers;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
@@ -232,17 +233,21 @@ public final class EventOwner {
   public long declare(Batch epoch, long end, int mostInstances, Selection selection) {
     int firstEntry = prepareForEntries(epoch.epoch());
     long openBefore = pending.openInstances();
-    EpochInstances epochInstances =
-        pending.declare(epoch.epoch(), epoch.events(), mostInstances, selection);
+    int most = LateTriggers.limitSlice(epoch, pending.restFrom(), mostInstances);
+    EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events(), most, selection);
     long started = pending.openInstances() - openBefore;
+    int firstOpen =
+        epochInstances == null
+            ? 0
+            : LateTriggers.giveUp(pending, epoch, epochInstances, firstEntry);
     long through = pending.restFrom() > 0 ? epoch.epoch() : Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
       pending.declare(through, List.of(), mostInstances, selection);
     }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
-    if (epochInstances != null) {
-      openNew(epochInstances, firstEntry, epoch);
+    if (epochInstances != null && firstOpen < epochInstances.size()) {
+      openNew(epochInstances, firstOpen, epoch);
     }
     evaluator.advanceTo(through);
     return started;
@@ -262,10 +267,15 @@ public final class EventOwner {
     EpochInstances earlier = pending.epochInstances(epoch);
     BitSet renumbered = earlier == null ? new BitSet() : closePartlyDecided(earlier);
     int firstEntry = prepareForEntries(epoch);
-    EpochInstances epochInstances = pending.resume(batch.events(), batch.through(), mostInstances);
+    int most = LateTriggers.limitSlice(batch, pending.postponed().restFrom(), mostInstances);
+    EpochInstances epochInstances = pending.resume(batch.events(), batch.through(), most);
+    int firstOpen =
+        epochInstances == null
+            ? 0
+            : LateTriggers.giveUp(pending, batch, epochInstances, firstEntry);
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
-    if (epochInstances != null) {
-      endless.add(epoch, firstEntry, epochInstances.size());
+    if (epochInstances != null && firstOpen < epochInstances.size()) {
+      endless.add(epoch, firstOpen, epochInstances.size());
       sweepIfAbandoned(epoch);
     }
     // Those had room, and their deadlines may be near, so they do not queue with the unopened.

@@ -31,7 +31,9 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
+import obligo.model.Verdict;
 import obligo.monitor.explain.SingleRulePlan;
+import obligo.verdicts.pending.LateTriggers;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the explanation of one instance. */
@@ -211,7 +213,11 @@ public final class Investigation {
       List<String> caveats) {
     List<String> notes = new ArrayList<>(caveats);
     notes.addAll(story.notes());
-    if (logged == null && mayNotExist(story)) {
+    Evidence evidence = logged == null ? null : logged.evidence();
+    boolean isLate = evidence != null && evidence.reason().equals(LateTriggers.REASON);
+    if (isLate) {
+      notes.add("It was not judged. The steps count from the epoch in which its trigger is saved.");
+    } else if (logged == null && mayNotExist(story)) {
       notes.add("No node that it reads has ended this epoch, so the instance may not exist.");
     } else if (logged == null && !story.outcome().equals("open")) {
       notes.add(
@@ -230,8 +236,8 @@ public final class Investigation {
         rule.triggerText(),
         members(trigger),
         rule.formulaText(),
-        story.outcome(),
-        story.decidedAt(),
+        isLate ? VerdictJson.word(Verdict.UNDECIDED) : story.outcome(),
+        isLate ? Long.valueOf(epoch) : story.decidedAt(),
         logged == null ? null : shown(logged),
         travel.known() ? travel.subformulas() : null,
         story.obligations(),

@@ -59,7 +59,7 @@ public record LateSearch(
         "happened at %s, in epoch %d, but reached %s after that was sealed, and is saved in epoch %d"
             .formatted(Instant.ofEpochMilli(late.timeMs()), ownEpoch, asked.node(), late.epoch());
     if (late.epoch() == asked.epoch() && late.index() == asked.index()) {
-      return Optional.of("The trigger was late. It " + story + ", from which its windows count.");
+      return Optional.of("The trigger was late. It " + story + ".");
     }
     return query
         .quoteIfMatches(event, cluster.offset().internal(ownEpoch))

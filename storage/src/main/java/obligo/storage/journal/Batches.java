@@ -47,12 +47,14 @@ public final class Batches {
     }
     List<Event> events = new ArrayList<>();
     boolean restate = false;
+    int late = 0;
     for (Batch batch : batches) {
       if (batch.epoch() == epoch) {
         events.addAll(batch.events());
         restate |= batch.restate();
+        late += batch.lateEvents();
       }
     }
-    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close());
+    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close(), late);
   }
 }
