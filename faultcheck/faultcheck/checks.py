@@ -212,9 +212,10 @@ def check_logs(deployment, record, violations):
 
 
 def check_secrets(deployment, violations):
+    secrets = ["PRIVATE KEY", *deployment.tokens.values(), *re.findall(r'"digest_secret"\s*:\s*"(\w+)"', deployment.file.read_text())]
     for log in deployment.folder.glob("**/logs/*"):
         text = log.read_text(errors="replace")
-        if "PRIVATE KEY" in text or any(token in text for token in deployment.tokens.values()):
+        if any(secret in text for secret in secrets):
             violations.add("secrets-stay-out-of-logs", str(log))
 
 

@@ -307,8 +307,9 @@ def feed(folder):
         return sorted((v["rule"], v.get("node", ""), v["epoch"], v.get("index", 0), v["verdict"]) for v in lines)
 
     shop = Shop(folder)
-    shutil.copytree(PROJECT / "examples/chain", shop.workload, dirs_exist_ok=True)
+    shutil.copytree(PROJECT / "examples/response", shop.workload, dirs_exist_ok=True)
     owed = verdicts(map(json.loads, obligo("backtest", shop.workload).splitlines()))
+    expect({"met", "broken"} <= {each[-1] for each in owed}, f"the trace gives only {owed}")
     for _ in range(2):
         with shop:
             obligo("feed", shop.workload, "--data", shop.data)

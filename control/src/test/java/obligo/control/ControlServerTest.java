@@ -38,7 +38,7 @@ class ControlServerTest {
   }
 
   @Test
-  @KnownBug("W53")
+  @KnownBug(value = "W53", fails = "to be less than: 700L")
   void aChangeNeedNotWaitForAVersionThatTheFirstReleasePutFarAhead() {
     var far = new RuleVersion(2, 600, 78_000_000, Samples.changeTo("second"));
     state = state.apply(state.command(List.of(new ControlRecord.RulesChanged(far))));

@@ -2,9 +2,7 @@ package obligo.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import obligo.golden.Installed;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +25,8 @@ class ModelsTest {
 
   @BeforeAll
   static void requireSpin() {
-    assumeTrue(isInstalled("spin") && isInstalled("gcc"), "spin and gcc are not both installed");
+    var _ = Installed.program("spin", "spin");
+    var _ = Installed.program("gcc", "gcc");
   }
 
   static List<String> models() {
@@ -71,11 +71,5 @@ class ModelsTest {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
     return output;
-  }
-
-  private static boolean isInstalled(String program) {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getenv().getOrDefault("PATH", ""))
-        .anyMatch(each -> Files.isExecutable(Path.of(each, program)));
   }
 }

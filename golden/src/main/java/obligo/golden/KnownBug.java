@@ -4,16 +4,21 @@ import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 
 /**
- * Marks a test that shows a bug of the README's known issues. The test runs, and a failed assertion
- * is reported as a skip. It may also pass, since some of these bugs are races. Any other exception
- * means that the test itself is broken, and fails the build.
+ * Marks a test that shows a bug of the README's known issues. The test runs, and the one failure
+ * that it names is reported as a skip. Any other failure fails the build, and so does a pass.
  */
+@Tag("known-bug")
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.ExpectedFailure.class)
@@ -24,17 +29,54 @@ public @interface KnownBug {
   /** "old" or "new" if only that core has the bug, so that the test must pass on the other. */
   String core() default "";
 
-  /** Turns the failure into a skip. */
-  final class ExpectedFailure implements TestExecutionExceptionHandler {
+  /**
+   * The assertion that is expected to fail. This pattern must be found in the name of the project's
+   * method that made it, a colon, and its message on one line.
+   */
+  String fails() default "";
+
+  /** Whether the test may also pass. */
+  boolean race() default false;
+
+  /** Turns that failure into a skip, and a pass into a failure. */
+  final class ExpectedFailure implements TestExecutionExceptionHandler, AfterTestExecutionCallback {
     @Override
     public void handleTestExecutionException(ExtensionContext context, Throwable thrown)
         throws Throwable {
-      KnownBug bug = context.getRequiredTestMethod().getAnnotation(KnownBug.class);
-      String core = System.getProperty("obligo.core", "old");
-      if (thrown instanceof AssertionError && (bug.core().isEmpty() || bug.core().equals(core))) {
-        Assumptions.abort("known bug " + bug.value() + ": " + thrown.getMessage());
+      KnownBug bug = bugOf(context).orElse(null);
+      if (bug == null || !(thrown instanceof AssertionError)) {
+        throw thrown;
       }
-      throw thrown;
+      String failure = describe(thrown);
+      if (Pattern.compile(bug.fails()).matcher(failure).find()) {
+        Assumptions.abort("known bug " + bug.value() + ": " + failure);
+      }
+      throw new AssertionError("not the known bug " + bug.value() + ", but " + failure, thrown);
+    }
+
+    @Override
+    public void afterTestExecution(ExtensionContext context) {
+      if (context.getExecutionException().isEmpty()
+          && bugOf(context).filter(bug -> !bug.race()).isPresent()) {
+        throw new AssertionError(
+            "this test passes, so take away its @KnownBug and the README's line");
+      }
+    }
+
+    private static Optional<KnownBug> bugOf(ExtensionContext context) {
+      String core = System.getProperty("obligo.core", "old");
+      return Optional.of(context.getRequiredTestMethod().getAnnotation(KnownBug.class))
+          .filter(bug -> bug.core().isEmpty() || bug.core().equals(core));
+    }
+
+    private static String describe(Throwable failure) {
+      String method =
+          Arrays.stream(failure.getStackTrace())
+              .filter(frame -> frame.getClassName().startsWith("obligo."))
+              .map(StackTraceElement::getMethodName)
+              .findFirst()
+              .orElse("");
+      return method + ": " + String.valueOf(failure.getMessage()).strip().replaceAll("\\s+", " ");
     }
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import obligo.client.Ledger;
 import obligo.formats.Format;
+import obligo.golden.Installed;
 import obligo.model.Event;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;

@@ -87,7 +87,7 @@ class LostSiteTest {
   }
 
   @Test
-  @KnownBug("sites")
+  @KnownBug(value = "sites", fails = "Expected size: 2 but was: 1")
   void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
     try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
       OTHERS.forEach(cluster::start);

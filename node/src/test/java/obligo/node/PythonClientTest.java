@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.golden.Installed;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;

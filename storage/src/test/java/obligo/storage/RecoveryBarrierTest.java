@@ -98,7 +98,7 @@ class RecoveryBarrierTest {
   }
 
   @Test
-  @KnownBug("P6")
+  @KnownBug(value = "P6", fails = "it has passed the gate")
   void withOneDeadARestartOfASecondDoesNotHaltTheGroup() {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 3);

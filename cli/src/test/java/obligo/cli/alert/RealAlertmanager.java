@@ -1,27 +1,20 @@
 package obligo.cli.alert;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.golden.Installed;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import org.jspecify.annotations.Nullable;
 
 /** Alertmanager itself, with the configuration in ops/. */
 final class RealAlertmanager implements AutoCloseable {
-  private static final String MISSING =
-      "Skipping a test that needs Alertmanager: apt-get install prometheus-alertmanager";
-
-  private final Path program = find();
+  private final Path program = Installed.program("alertmanager", "prometheus-alertmanager");
   private final Path folder;
   private final String address;
   private @Nullable Process process;
@@ -31,19 +24,6 @@ final class RealAlertmanager implements AutoCloseable {
     this.folder = folder;
     // A port from the kernel's own range could go to an outgoing connection before it starts.
     address = "127.0.0.1:" + PortPlan.free().next(Machine.LOCAL).http();
-  }
-
-  private static Path find() {
-    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .flatMap(
-            at -> Stream.of(Path.of(at, "prometheus-alertmanager"), Path.of(at, "alertmanager")))
-        .filter(Files::isExecutable)
-        .findFirst()
-        .orElseGet(
-            () -> {
-              System.err.println(MISSING);
-              return abort(MISSING);
-            });
   }
 
   String url() {

@@ -446,7 +446,7 @@ class BackupTest {
   private record Taken(Manifest manifest, long copiedBytes) {}
 
   @Test
-  @KnownBug("backup")
+  @KnownBug(value = "backup", fails = "no one process can give idle")
   void aBackupIsMadeWhileAJournalIsAway() throws IOException {
     Settings local = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
     try (Shop shop = Shop.create(at("first"), local);

@@ -58,7 +58,7 @@ class MovesTest {
   }
 
   @Test
-  @KnownBug("W52")
+  @KnownBug(value = "W52", fails = "cannot be shared among the sites")
   void fourPartitionsThatShareFourProcessesAreSpreadOverThreeSites() {
     assertThatCode(() -> LogSpread.over(machines(3), ofTheFirstRelease(1, 4, 4)))
         .doesNotThrowAnyException();

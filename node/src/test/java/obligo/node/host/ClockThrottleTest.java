@@ -82,7 +82,7 @@ class ClockThrottleTest {
 
   /** A change of rules begins after the last epoch that any owner has started. */
   @Test
-  @KnownBug("U8")
+  @KnownBug(value = "U8", fails = "to be less than: 420L")
   void aLeapDuringASilenceDoesNotLeaveItsOwnerFarAheadOnceTheOthersSendAgain() {
     ClockThrottle throttle = throttle(0);
     others = () -> open(5);

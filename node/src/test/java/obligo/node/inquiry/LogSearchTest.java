@@ -98,14 +98,14 @@ class LogSearchTest implements Archive.Repairs {
   }
 
   @Test
-  @KnownBug("U6")
+  @KnownBug(value = "U6", fails = "expected: null but")
   void anOpenInstanceIsKnownToBeOpenThoughTheLogHasDroppedOldVerdicts() throws IOException {
     archive.seal(10_000);
     assertThat(verdictOfLate(190, 0, () -> true)).isNull();
   }
 
   @Test
-  @KnownBug("U6")
+  @KnownBug(value = "U6", fails = "expected: .met. but was: .unknown")
   void aMetVerdictIsFoundAfterFewReadsThoughManyChunksHaveItsEpoch() throws IOException {
     for (int index = 2; index <= 100; index++) {
       var block = new VerdictBlock.Builder();

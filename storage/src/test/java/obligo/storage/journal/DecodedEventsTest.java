@@ -38,7 +38,7 @@ class DecodedEventsTest {
 
   /** That is a replica's part of a heap of 256 MiB. The rest of its buffers go with its files. */
   @Test
-  @KnownBug("U9")
+  @KnownBug(value = "U9", fails = "to be less than or equal to: 1048576L")
   void theyKeepToThatPartOfATinyShareToo() throws IOException {
     long buffers = 4 << 20;
 

@@ -33,7 +33,7 @@ class DelayAndTrafficTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("P8")
+  @KnownBug(value = "P8", fails = "expected: 0L but")
   void verdictsAreOnTimeThroughABurstThatFillsANodesThread() throws IOException {
     Capacity slow = new Capacity(800_000, 30_000, 100, 200, 8 << 20);
     var burst = new Disturbance(Disturbance.Kind.SURGE, 5, 2, List.of());
@@ -43,7 +43,7 @@ class DelayAndTrafficTest {
   }
 
   @Test
-  @KnownBug("P9")
+  @KnownBug(value = "P9", fails = "assertOnTimeWithATenthOfTheMessages:.*to be less than: 0.1")
   void messagesStayBelowATenthWhereNodesAreNotBusy() throws IOException {
     writeMeridian(NODES, 250, 14);
 

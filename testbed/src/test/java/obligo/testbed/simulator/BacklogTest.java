@@ -103,7 +103,7 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug("H6")
+  @KnownBug(value = "H6", core = "old", fails = "to be less than: 1048576L")
   void norDoesAHubWithWhatItTookMeanwhile() {
     assertThat(relayWhileItIsPaused().heaviest).isLessThan(SMALL_HEAP_BYTES / 2);
   }

@@ -68,7 +68,7 @@ class BackpressureTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "H65", core = "old")
+  @KnownBug(value = "H65", core = "old", fails = "expected: 200L but")
   void instancesWithADeadlineOfADayDoNotStopTheirLedger() {
     SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
 

@@ -50,7 +50,7 @@ class ChainTest {
   }
 
   @Test
-  @KnownBug("U7")
+  @KnownBug(value = "U7", core = "old", fails = "actual: .. to contain exactly")
   void aChainThatHasTravelledIsFinishedByItsSecondNode() {
     run(Choice.ALWAYS);
 

@@ -77,7 +77,7 @@ class ChangeAsLedgersBeginTest {
 
   /** The node is past the version's first epoch when it hears of it, and has to start again. */
   @Test
-  @KnownBug("P8")
+  @KnownBug(value = "P8", fails = "size of: .[MET, ]*. to be greater than")
   void soIsItIfALedgerLeapsDuringTheChange() {
     int leapsAt = 20;
     for (int changeLeadsByMs : leads().toArray()) {

@@ -48,7 +48,7 @@ class DayLongHoldsTest {
   }
 
   @Test
-  @KnownBug("H66")
+  @KnownBug(value = "H66", fails = "run:.*to be greater than or equal to: 3995L")
   void soItDoesUnderTheOldCoreWithATinyHeap() {
     run(Core.OLD, LOG_HEAP_BYTES / 300, 4_000);
   }

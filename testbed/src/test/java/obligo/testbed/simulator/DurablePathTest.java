@@ -465,7 +465,7 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug("backlog of states")
+  @KnownBug(value = "backlog of states", fails = "checkABacklog:.*to be less than: 4000000L")
   void norDoesOneThatAsksAboutAState() {
     checkABacklog(
         """
@@ -831,7 +831,7 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug("journals held back")
+  @KnownBug(value = "journals held back", fails = "to be greater than: 130L")
   void aLongLookBackHoldsBackOnlyTheJournalThatItReads() {
     VirtualCluster cluster =
         start("rule r on h: hold at a expect not once[1,9000] hold(id == h.id) at here", 0);
@@ -842,7 +842,7 @@ class DurablePathTest {
   }
 
   @Test
-  @KnownBug("journals held back")
+  @KnownBug(value = "journals held back", fails = "to be greater than: 130L")
   void anOpenInstanceHoldsBackOnlyTheLocalJournalsThatItReads() {
     hasLocalJournals = true;
     VirtualCluster cluster =

@@ -207,7 +207,7 @@ class EpochRunsTest {
   }
 
   @Test
-  @KnownBug("P40")
+  @KnownBug(value = "P40", core = "old", fails = "expected: 20000 but")
   void andHoldUpNoRuleThatDoesNotReadIt() {
     var cluster =
         new SmallCluster(
@@ -233,7 +233,7 @@ class EpochRunsTest {
   }
 
   @Test
-  @KnownBug("H56")
+  @KnownBug(value = "H56", fails = "assertThatPromptIsOnTime:.*actual: .. to contain exactly")
   void aRuleWithScatteredOpenInstancesDoesNotStopTheOthers() {
     assertThatPromptIsOnTime(afterScatteredRequests());
   }

@@ -77,7 +77,7 @@ class FailoverTest {
 
   @Test
   @OnBothCores
-  @KnownBug(value = "P2", core = "old")
+  @KnownBug(value = "P2", core = "old", fails = "failOver:.*actual: .700, .*. to contain exactly")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
     failOver(A);
@@ -122,7 +122,7 @@ class FailoverTest {
   /** The holds are asked of a group, and so through the hub. */
   @Test
   @OnBothCores
-  @KnownBug(value = "hub change", core = "new")
+  @KnownBug(value = "hub change", core = "new", fails = "expected: 200 but")
   void openInstancesAreJudgedSoonAfterTheirHubFailsOver() {
     VirtualCluster cluster =
         start(RULES.replace("h.id) at s", "h.id) at all"), List.of("a", "s", "t", "u", "v"));

@@ -146,7 +146,7 @@ class HeavyGroupsTest {
    * instances are judged by the first answer, before their block is found to be too large.
    */
   @Test
-  @KnownBug("H3")
+  @KnownBug(value = "H3", core = "old", fails = "expected: 1000 but")
   void aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged() {
     int window = 140_000;
     var cluster =

@@ -44,7 +44,7 @@ class HostileInputTest {
   }
 
   @Test
-  @KnownBug("hot keys")
+  @KnownBug(value = "hot keys", fails = "but was: .VERDICTS_ARE_ON_TIME: [^:]*:[^:]*$")
   void aHotKeyAtHomeOrAtAGroupDelaysNoCanaryOnTheNewCore() {
     for (Attack attack : List.of(Attack.HOT_KEY_AT_HOME, Attack.HOT_KEY_AT_A_GROUP)) {
       assertThat(new HostileRun(attack.ordinal()).on(Core.NEW).run().violations()).isEmpty();

@@ -67,7 +67,7 @@ class HotKeyAtAHubTest {
   }
 
   @Test
-  @KnownBug("H53")
+  @KnownBug(value = "H53", core = "old", fails = "to be between: .0L, 13421772L.")
   void theCountsOfNodesWithLargerHeapsDoNotFillTheHubs() {
     assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::hubBytes)).isBetween(0L, HEAP / 5);
   }
@@ -89,7 +89,7 @@ class HotKeyAtAHubTest {
   }
 
   @Test
-  @KnownBug("P48")
+  @KnownBug(value = "P48", core = "old", fails = "expected: 200 but")
   void theOldestOfThemAreAnsweredWhileItLasts() {
     SmallCluster cluster = overloadATinyHubFor(50);
 

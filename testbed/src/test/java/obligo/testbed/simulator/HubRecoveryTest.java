@@ -96,7 +96,7 @@ class HubRecoveryTest {
   /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
   @OnBothCores
-  @KnownBug(value = "ported tests", core = "new")
+  @KnownBug(value = "ported tests", core = "new", fails = "to be less than: 38400L")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;
     start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);
@@ -127,7 +127,7 @@ class HubRecoveryTest {
 
   /** The hub is a fifth busy, and must first be asked again about 90 s of open instances. */
   @Test
-  @KnownBug("H1")
+  @KnownBug(value = "H1", fails = "to be greater than or equal to: 945")
   void onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything() {
     capacity = new Capacity(300_000, 30_000, 100, 200, 8 << 20);
     start("always[0,1000] not recall", Tuning.DEFAULT, 3L << 30);

@@ -223,7 +223,7 @@ class InstanceHeapTest {
 
   @Test
   @NewCoreOnly
-  @KnownBug("H81")
+  @KnownBug(value = "H81", fails = "Expecting value to be false but was true")
   void soDoesItThoseOfAStateThatWasAdded() {
     var cluster =
         new SmallCluster(

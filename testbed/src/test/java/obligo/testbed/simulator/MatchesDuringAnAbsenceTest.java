@@ -109,7 +109,7 @@ class MatchesDuringAnAbsenceTest {
 
   /** Each has too few counts for slices to take less, and would have ended but for the node. */
   @Test
-  @KnownBug("P47")
+  @KnownBug(value = "P47", core = "old", fails = "actual: .. to contain exactly")
   void soDoVeryManyWithFewCountsEach() {
     int keys = 400;
     var cluster =

@@ -81,7 +81,7 @@ class OldVersionsTest {
   }
 
   @Test
-  @KnownBug("H63")
+  @KnownBug(value = "H63", fails = "bytes for each rule and version")
   void rulesThatWereChangedAreNotKeptForEver() throws Exception {
     runAlone(Case.ALL_RULES_CHANGE);
   }

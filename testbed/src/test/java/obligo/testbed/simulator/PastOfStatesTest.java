@@ -125,7 +125,7 @@ class PastOfStatesTest {
   }
 
   @Test
-  @KnownBug("P8")
+  @KnownBug(value = "P8", fails = "to be less than: 10000L")
   void aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork() {
     var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
 

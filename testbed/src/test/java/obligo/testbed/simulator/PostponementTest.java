@@ -222,7 +222,7 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug("U11")
+  @KnownBug(value = "U11", fails = "actual: .. to contain exactly")
   void oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen() {
     SmallCluster cluster = overfilled(SmallHeap.BOTH);
 
@@ -233,7 +233,7 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug("U11")
+  @KnownBug(value = "U11", core = "old", fails = "to be greater than or equal to: 280")
   void theOtherRulesKeepUpThoughAPeerIsFilled() {
     var cluster = new SmallCluster(List.of("a", "b"), PROMPT + LONG, Budget.DEFAULT);
     cluster.failOver(B, SMALL);
@@ -246,7 +246,7 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug("U11")
+  @KnownBug(value = "U11", fails = "expected: 18000 but")
   void thoseWhoseEventsAreLostWithALocalJournalEndUndecided() {
     SmallCluster cluster = overfilled(SmallHeap.BOTH);
 

@@ -413,7 +413,7 @@ class RestoreTest {
 
   /** To the partition and its till, that is the same as being put back with their memory. */
   @Test
-  @KnownBug("undone")
+  @KnownBug(value = "undone", fails = "actual size is: 129 while expected size is: 90")
   void allButOnePartitionAndItsNodeWhichCannotReachTheControlLog() {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();

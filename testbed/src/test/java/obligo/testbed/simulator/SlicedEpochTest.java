@@ -120,7 +120,7 @@ class SlicedEpochTest {
   /** Only a whole epoch can leave the heap, and this one's slices never all fit there. */
   @Test
   @OnBothCores
-  @KnownBug("large epoch")
+  @KnownBug(value = "large epoch", fails = "actual: .. to contain exactly")
   void oneWithTooManyDistantDeadlinesHoldsUpNoLaterEpoch() {
     SmallCluster cluster =
         withALargeEpoch(
@@ -133,7 +133,7 @@ class SlicedEpochTest {
 
   /** Both epochs are postponed. The first is resumed in part, and none of that ever ends. */
   @Test
-  @KnownBug("U11")
+  @KnownBug(value = "U11", fails = "expected: 5000 but")
   void aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen() {
     SmallCluster cluster =
         withALargeEpoch(copies(20, "open", "on r: req at a expect eventually req(k == r.k) at s"));

@@ -83,7 +83,7 @@ class SlicedInstancesTest {
 
   @Test
   @NewCoreOnly
-  @KnownBug("H89")
+  @KnownBug(value = "H89", fails = "to be less than: 1048576L")
   void norDoesItIfTheyAreSummed() {
     SmallCluster cluster =
         afterADensePast(

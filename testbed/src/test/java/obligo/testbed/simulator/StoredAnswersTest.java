@@ -64,7 +64,7 @@ class StoredAnswersTest {
   }
 
   @Test
-  @KnownBug("H108")
+  @KnownBug(value = "H108", fails = "to be less than: 20000L")
   void aGapIsToldToTheRowsOfAStateOverManySteps() {
     var run =
         new StoringCluster(
@@ -88,7 +88,7 @@ class StoredAnswersTest {
   }
 
   @Test
-  @KnownBug("W124")
+  @KnownBug(value = "W124", fails = "Expecting value to be true but was false")
   void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenGetVerdicts() {
     var run =
         new StoringCluster(

@@ -37,7 +37,7 @@ class WholeLanguageTest {
         "nodes(ack(after p) at all) < 1"
       })
   @NewCoreOnly
-  @KnownBug("order")
+  @KnownBug(value = "order", fails = "actual: .. to contain exactly")
   void anEpochThatOrderRulesOutIsNotAwaitedFromASilentNode(String formula) {
     var cluster =
         new ScriptedCluster(
