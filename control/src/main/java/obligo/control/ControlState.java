@@ -182,7 +182,7 @@ public final class ControlState {
     return accounts.isEmpty() ? PartitionAccount.NEW : accounts.get(partition);
   }
 
-  EpochGrant grantOf(int partition) {
+  public EpochGrant grantOf(int partition) {
     return accountOf(partition).grant();
   }
 

@@ -116,6 +116,22 @@ public record Rulebook(List<Version> versions) {
     return versions.getLast().ruleSet();
   }
 
+  /**
+   * Whether any version lists the node. One whose adding was interrupted may have a number all the
+   * same, because a later one was added.
+   */
+  private boolean hasListed(String node) {
+    return versions.reversed().stream()
+        .map(version -> version.ruleSet().topology())
+        .takeWhile(topology -> topology.number(node).isPresent())
+        .anyMatch(topology -> topology.members(node).isPresent());
+  }
+
+  /** Whether an earlier version lists the node, and the newest does not. */
+  public boolean hasRetired(String node) {
+    return newest().topology().members(node).isEmpty() && hasListed(node);
+  }
+
   /** The first epoch of each state that the first version lacks, by its name. */
   public Map<String, Long> addedStates() {
     Map<String, Long> starts = new HashMap<>();

@@ -65,6 +65,11 @@ class NewFieldsTest {
       }
       assertThat(cluster.postToLeader(BATCH.formatted(start, start, 6)).statusCode())
           .isEqualTo(409);
+      String bare = BATCH.formatted(start + 2, start + 2, 0).replace("'ask'", "'reply'");
+      assertThat(cluster.postToLeader(bare.replace(",'fee':0", "")).statusCode()).isEqualTo(200);
+      assertThat(cluster.postToLeader(bare).statusCode())
+          .as("a repeat that has gained a field which its epoch holds")
+          .isEqualTo(409);
       Await.until(
           "both are judged",
           () -> cluster.get("c", "/v1/verdicts?rule=paid").body().lines().count() == 2);
@@ -72,6 +77,22 @@ class NewFieldsTest {
           .contains(
               start + ",\"index\":0,\"verdict\":\"met\"",
               (start + 1) + ",\"index\":0,\"verdict\":\"broken\"");
+    }
+  }
+
+  @Test
+  void aNewFieldHoldsUpNoRuleThatReadsAnOlderOne(@TempDir Path folder) throws IOException {
+    String both = DECLARED.replace("fee: int?", "fee: int?, tip: int?");
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+      assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
+      assertThat(apply(cluster, 2, DECLARED + RULE.formatted(300)).statusCode()).isEqualTo(200);
+      assertThat(cluster.postToLeader(BATCH.formatted(0, 99, 5)).statusCode()).isEqualTo(200);
+
+      assertThat(apply(cluster, 3, both + RULE.formatted(299)).statusCode()).isEqualTo(200);
+      assertThat(apply(cluster, 4, both + RULE.formatted(298).replace("fee", "tip")).body())
+          .contains("before epoch 100");
+      cluster.whileAllAreStopped(_ -> {});
+      assertThat(apply(cluster, 4, both + RULE.formatted(298)).statusCode()).isEqualTo(200);
     }
   }
 
@@ -110,7 +131,7 @@ class NewFieldsTest {
     return post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
   }
 
-  private static HttpResponse<String> post(
+  static HttpResponse<String> post(
       LocalServers cluster, int base, String rules, String nodes, boolean isDryRun) {
     String body =
         Json.write(

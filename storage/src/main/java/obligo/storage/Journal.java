@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
+import obligo.storage.journal.Admission;
 import obligo.storage.journal.Frontier;
 
 /** One replica of a node's journal. Any thread may call it, and no future ever fails. */
@@ -15,7 +16,12 @@ public interface Journal {
    * Saves all of the batches or none. Calls are judged in the order made, so a ledger may send its
    * next batch before the last is acknowledged. Does not block.
    */
-  CompletableFuture<Outcome> append(List<Batch> batches);
+  CompletableFuture<Outcome> append(List<Batch> batches, Admission.AddedFields fields);
+
+  /** The same, where no field has been added. */
+  default CompletableFuture<Outcome> append(List<Batch> batches) {
+    return append(batches, Admission.AddedFields.NONE);
+  }
 
   /** Where the next batch begins, as {@link Outcome.Saved}, or why this replica cannot say. */
   CompletableFuture<Outcome> position();
@@ -51,7 +57,7 @@ public interface Journal {
   KnownFields knownFields();
 
   /** Completes with whether that is committed. */
-  CompletableFuture<Boolean> save(KnownFields fields);
+  CompletableFuture<Boolean> save(KnownFields.Step fields);
 
   /**
    * Whether a witness outside the group has shown, since this replica started, that the group lacks

@@ -51,7 +51,7 @@ final class FieldsNote {
                 outcome ->
                     outcome instanceof Outcome.Saved(Position next)
                         ? journal.save(
-                            new KnownFields(
+                            new KnownFields.Step(
                                 digest,
                                 Math.max(
                                     next.epoch() + Math.min(1, next.offset()),

@@ -27,7 +27,6 @@ import obligo.model.Position;
 import obligo.model.Reclaimable;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
-import obligo.model.Topology;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
@@ -187,7 +186,9 @@ public final class JournalReplica extends Replica {
     long arrivedMs = System.currentTimeMillis();
     Schema first = cluster.vocabulary().schema();
     return journal
-        .append(more.stream().map(batch -> AddedTypes.coded(batch, first, schema)).toList())
+        .append(
+            more.stream().map(batch -> AddedTypes.coded(batch, first, schema)).toList(),
+            new HeldFields(knownFields(), rulebook(), schema))
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Saved(Position next)) {
@@ -279,7 +280,7 @@ public final class JournalReplica extends Replica {
     boolean silenceCounts =
         !saved.closed()
             && leading()
-            && isRetired()
+            && rulebook().hasRetired(name())
             && whyUnsound().isEmpty()
             && !refusals.takeAskedToRetry()
             && (source.isEmpty() || sourceStatus().filter(SourceStatus::stalled).isPresent());
@@ -291,12 +292,6 @@ public final class JournalReplica extends Replica {
             var _ = journal.append(List.of(Batch.closing(saved.next())));
           });
     }
-  }
-
-  /** A node that is still being added is in no group either, but no version knows its name. */
-  private boolean isRetired() {
-    Topology newest = rulebook().newest().topology();
-    return newest.number(name()).isPresent() && newest.members(name()).isEmpty();
   }
 
   /** Why its ledger is refused, if it is. */

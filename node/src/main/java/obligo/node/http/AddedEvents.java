@@ -2,8 +2,8 @@ package obligo.node.http;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.language.Amendment;
 import obligo.language.Formula;
@@ -20,7 +20,7 @@ import obligo.sources.SourceStatus;
  * Refuses a rule that would take an event for absent in epochs in which a source passed its records
  * over, because it was not declared yet.
  */
-record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
+record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<ClusterStatus> status) {
   /** Throws a {@link Problem} unless every new or changed rule can trust all that it reads. */
   void requireSavedSinceRead(RuleSet base, Amendment change) {
     Set<String> fresh = new HashSet<>(change.difference().added());
@@ -33,7 +33,7 @@ record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
     }
     long[] lookBacks = cluster.lookBacksOf(change.next());
     List<ClusterStatus.Node> nodes = status.get().nodes();
-    long start = earliestStart(nodes, cluster);
+    long start = earliestStart.getAsLong();
     for (Rule rule : doubtful) {
       long firstRead = Math.max(0, start - lookBacks[rules.indexOf(rule)]);
       for (Read read : readsOf(rule)) {
@@ -45,13 +45,6 @@ record AddedEvents(Cluster cluster, Supplier<ClusterStatus> status) {
         requireSavedFrom(firstRead, rule, read.type, nodes.get(read.node));
       }
     }
-  }
-
-  /** A change cannot start at an epoch whose instances a node has begun under other rules. */
-  static long earliestStart(List<ClusterStatus.Node> nodes, Cluster cluster) {
-    return nodes.stream()
-        .mapToLong(node -> Objects.requireNonNullElse(node.progressedThrough(), 0L) + 1)
-        .reduce(cluster.offset().firstEpoch(), Math::max);
   }
 
   /** An added event, at a node with a source. */

@@ -4,21 +4,30 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import obligo.formats.AddedTypes;
 import obligo.language.Amendment;
 import obligo.language.FieldsRead;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.node.deployment.Cluster;
-import obligo.node.host.Depth;
 import obligo.node.report.ProcessReport;
+import obligo.storage.KnownFields;
 
 /**
  * Refuses a rule that would take a field for absent in epochs in which a node dropped it as
  * payload, because it had not heard of its declaration.
  */
-record AddedFields(Cluster cluster, Status status, String token) {
+record AddedFields(
+    Cluster cluster,
+    Rulebook rulebook,
+    LongSupplier earliestStart,
+    Supplier<List<ProcessReport>> reports) {
   /**
    * Throws a {@link Problem} unless every node has saved all that the new and changed rules read.
    */
@@ -28,19 +37,26 @@ record AddedFields(Cluster cluster, Status status, String token) {
     List<Rule> rules = change.next().rules();
     List<Rule> readers =
         rules.stream()
-            .filter(it -> fresh.contains(it.name()) && FieldsRead.includeAnAddedOne(it))
+            .filter(
+                it ->
+                    fresh.contains(it.name())
+                        && FieldsRead.includeOneAddedAfter(rulebook.firstSchema(), it))
             .toList();
     if (readers.isEmpty()) {
       return;
-    } else if (!change.difference().fields().isEmpty()) {
-      throw Problem.badRequest(
-          "nothing was changed: nodes take '%s' for payload until they have heard of it, and the rule %s reads added fields. Apply the declaration first, and then the rule"
-              .formatted(change.difference().fields().getFirst(), readers.getFirst().name()));
     }
-    long savedFrom = savedEverywhereFrom(change.next());
-    long earliest = AddedEvents.earliestStart(status.glance(token).nodes(), cluster);
+    for (Rule rule : readers) {
+      if (FieldsRead.includeOneAddedAfter(rulebook.newest().schema(), rule)) {
+        throw Problem.badRequest(
+            "nothing was changed: the rule %s reads a new field, which nodes take for payload until they have heard of it. Apply the declaration first, and then the rule"
+                .formatted(rule.name()));
+      }
+    }
+    Map<Integer, KnownFields> notes = notesOfLeaders();
+    long earliest = earliestStart.getAsLong();
     long[] lookBacks = cluster.lookBacksOf(change.next());
     for (Rule rule : readers) {
+      long savedFrom = savedEverywhereFrom(rule, change.next(), notes);
       long firstRead =
           Math.max(cluster.offset().firstEpoch(), earliest - lookBacks[rules.indexOf(rule)]);
       if (firstRead < savedFrom) {
@@ -51,29 +67,41 @@ record AddedFields(Cluster cluster, Status status, String token) {
     }
   }
 
-  private long savedEverywhereFrom(RuleSet rules) {
-    long digest = AddedTypes.digestOfFields(rules.schema());
-    Map<Integer, Long> byNode = new HashMap<>();
-    for (ProcessReport report : status.reports(cluster.seats().deployment(), Depth.GLANCE, token)) {
+  private Map<Integer, KnownFields> notesOfLeaders() {
+    Map<Integer, KnownFields> byNode = new HashMap<>();
+    for (ProcessReport report : reports.get()) {
       for (ProcessReport.Replica replica : report.replicas()) {
         ProcessReport.Lead lead = replica.lead();
-        if (lead != null && lead.knownFields().digest() == digest) {
-          byNode.merge(replica.participant(), lead.knownFields().fromEpoch(), Math::max);
+        if (lead != null) {
+          byNode.merge(
+              replica.participant(),
+              lead.knownFields(),
+              (one, other) -> one.steps().size() > other.steps().size() ? one : other);
         }
       }
     }
+    return byNode;
+  }
+
+  private long savedEverywhereFrom(Rule rule, RuleSet rules, Map<Integer, KnownFields> notes) {
+    Set<Long> enough =
+        rulebook.versions().stream()
+            .map(version -> version.ruleSet().schema())
+            .filter(schema -> !FieldsRead.includeOneAddedAfter(schema, rule))
+            .map(AddedTypes::digestOfFields)
+            .collect(Collectors.toSet());
     long savedFrom = 0;
     // Only a dry run has nodes without seats. They get their processes once it has passed.
     for (int node :
         rules.topology().numbers().filter(it -> !cluster.seats().of(it).isEmpty()).toArray()) {
-      Long epoch = byNode.get(node);
-      if (epoch == null) {
+      OptionalLong epoch = notes.getOrDefault(node, KnownFields.NONE).heldFrom(enough::contains);
+      if (epoch.isEmpty()) {
         throw Problem.unavailable(
             "nothing was changed: "
                 + cluster.nameOf(node)
                 + " has not said that it saves the added fields");
       }
-      savedFrom = Math.max(savedFrom, epoch);
+      savedFrom = Math.max(savedFrom, epoch.getAsLong());
     }
     return savedFrom;
   }

@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import obligo.control.ControlState;
 import obligo.control.Proposal;
 import obligo.formats.AddedTypes;
 import obligo.formats.Json;
@@ -18,6 +21,7 @@ import obligo.model.Topology;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
 import obligo.node.host.ControlReplica;
+import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.LateStart;
@@ -186,9 +190,15 @@ final class Rulebooks {
     if (base.number() == rulebook.version()) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
       refuseClosedNodes(base.ruleSet().topology(), amendment.next().topology(), token);
-      new AddedEvents(host.cluster(), () -> status.glance(token))
+      LongSupplier earliest = () -> earliestStart(token);
+      new AddedEvents(host.cluster(), earliest, () -> status.glance(token))
           .requireSavedSinceRead(base.ruleSet(), amendment);
-      new AddedFields(host.cluster(), status, token).requireSavedSinceRead(amendment);
+      new AddedFields(
+              host.cluster(),
+              rulebook,
+              earliest,
+              () -> status.reports(host.cluster().seats().deployment(), Depth.GLANCE, token))
+          .requireSavedSinceRead(amendment);
     }
     if (difference.changesNothing() || isDryRun) {
       if (base.number() != rulebook.version()) {
@@ -224,6 +234,21 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  private long earliestStart(String token) {
+    ControlState state =
+        host.controlLog()
+            .orElseThrow(
+                () ->
+                    Problem.unavailable("nothing was changed: the control log has another leader"))
+            .state();
+    long granted =
+        IntStream.range(0, host.cluster().layout().partitions())
+            .mapToLong(partition -> state.grantOf(partition).limit())
+            .reduce(0, Math::max);
+    EpochOffset offset = host.cluster().offset();
+    return LateStart.earliest(offset.external(granted), offset.firstEpoch(), status.glance(token));
   }
 
   /** A dry run comes before new nodes have their processes, so it supposes some. */

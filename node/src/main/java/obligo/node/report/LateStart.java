@@ -36,6 +36,16 @@ public final class LateStart {
     return sending.isEmpty() ? 0 : furthest(0, status) - sending.get((sending.size() - 1) / 2);
   }
 
+  /**
+   * An epoch before which the next version cannot start. Nodes can be beyond every grant while the
+   * log is away, and a version that starts behind them makes them judge those epochs again.
+   *
+   * @param granted the first epoch that the control log has granted to no partition
+   */
+  public static long earliest(long granted, long firstEpoch, ClusterStatus status) {
+    return Math.min(granted, furthest(firstEpoch - 1, status) + 1);
+  }
+
   /** How many epochs the furthest monitor has yet to go before a version starts. */
   public static long epochsUntil(long start, long firstEpoch, ClusterStatus status) {
     return Math.max(0, start - furthest(firstEpoch, status));

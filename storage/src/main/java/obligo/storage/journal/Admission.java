@@ -32,6 +32,15 @@ public final class Admission {
     List<Batch> batchesOf(long epoch) throws IOException;
   }
 
+  /** The added fields that the journal is sure to hold, epoch by epoch. */
+  @FunctionalInterface
+  public interface AddedFields {
+    AddedFields NONE = (_, _, _) -> false;
+
+    /** Whether two stored events differ in one of those that are held in an epoch. */
+    boolean tellApart(long epoch, Event one, Event other);
+  }
+
   /** A batch is out of order, too old, or contradicts the journal. */
   public static final class Refusal extends Exception {
     Refusal(String reason) {
@@ -43,6 +52,7 @@ public final class Admission {
   private record Repeat(Batch batch, boolean hadEnded) {}
 
   private final Saved saved;
+  private final AddedFields fields;
   private final List<Batch> admitted = new ArrayList<>();
   private Frontier frontier;
 
@@ -53,6 +63,11 @@ public final class Admission {
   private long restated = -1;
 
   public Admission(Frontier frontier, Saved saved) {
+    this(frontier, saved, AddedFields.NONE);
+  }
+
+  Admission(Frontier frontier, Saved saved, AddedFields fields) {
+    this.fields = fields;
     this.frontier = frontier;
     this.saved = saved;
   }
@@ -155,7 +170,10 @@ public final class Admission {
   private void compareEvents(Batch batch, Batch whole) throws Refusal {
     int overlap = Math.min(batch.events().size(), whole.events().size() - batch.offset());
     for (int i = 0; i < overlap; i++) {
-      if (!EventForms.agree(batch.events().get(i), whole.events().get(batch.offset() + i))) {
+      Event sent = batch.events().get(i);
+      Event held = whole.events().get(batch.offset() + i);
+      if (!sent.equals(held)
+          && (!EventForms.agree(sent, held) || fields.tellApart(batch.epoch(), sent, held))) {
         throw contradiction(batch, "event " + (batch.offset() + i) + " differs");
       }
     }

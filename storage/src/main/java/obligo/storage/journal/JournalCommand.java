@@ -152,7 +152,7 @@ final class JournalCommand {
     return out.toByteArray();
   }
 
-  static byte[] fields(long released, KnownFields fields) {
+  static byte[] fields(long released, KnownFields.Step fields) {
     ByteWriter out = begin(released, Kind.FIELDS);
     fields.write(out);
     return out.toByteArray();

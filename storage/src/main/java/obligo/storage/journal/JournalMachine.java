@@ -154,7 +154,9 @@ final class JournalMachine implements Machine {
       if (version >= 4) {
         recovery = Recovery.read(in);
         base = CommitId.read(in);
-        knownFields = in.hasMore() ? KnownFields.read(in) : KnownFields.NONE;
+        while (in.hasMore()) {
+          knownFields = knownFields.then(KnownFields.Step.read(in));
+        }
       }
     }
     commits =
@@ -284,7 +286,7 @@ final class JournalMachine implements Machine {
       case POST ->
           posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
       case SEAL -> takeSeal(span, in);
-      case FIELDS -> knownFields = KnownFields.read(in);
+      case FIELDS -> knownFields = knownFields.then(KnownFields.Step.read(in));
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));
       case CHANGES -> {
         if (commits.add(CommitPart.read(in), span, frontier.next().epoch())) {
@@ -378,9 +380,7 @@ final class JournalMachine implements Machine {
     checkpoint().ifPresent(state::writeBytes);
     recovery.write(state);
     commits.base().write(state);
-    if (!knownFields.equals(KnownFields.NONE)) {
-      knownFields.write(state);
-    }
+    knownFields.steps().forEach(step -> step.write(state));
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
     return Optional.of(
         new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));

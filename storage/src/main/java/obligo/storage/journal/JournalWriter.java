@@ -47,14 +47,18 @@ final class JournalWriter {
   }
 
   CompletableFuture<Outcome> append(
-      List<Batch> batches, long released, boolean roomy, BooleanSupplier isAbandoned)
+      List<Batch> batches,
+      Admission.AddedFields fields,
+      long released,
+      boolean roomy,
+      BooleanSupplier isAbandoned)
       throws IOException {
     // A source saves its batches past this writer, which then only gives the position.
     if (machine.frontier().next().isAfter(submitted.next())) {
       submitted = machine.frontier();
     }
     Admission.Saved journal = new Submitted(isAbandoned);
-    Admission admission = new Admission(submitted, journal);
+    Admission admission = new Admission(submitted, journal, fields);
     try {
       requireWanted(isAbandoned);
       admission.admit(batches);

@@ -110,7 +110,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   @Override
-  public CompletableFuture<Outcome> append(List<Batch> batches) {
+  public CompletableFuture<Outcome> append(List<Batch> batches, Admission.AddedFields fields) {
     Optional<LeaderTerm> leaderTerm = replica.leaderTerm();
     if (leaderTerm.isEmpty()) {
       return CompletableFuture.completedFuture(notLeading());
@@ -126,7 +126,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     var answer = new CompletableFuture<Outcome>();
     var _ =
         CompletableFuture.completedFuture(leaderTerm.get())
-            .thenComposeAsync(held -> write(held, batches, answer::isDone), replica.writer())
+            .thenComposeAsync(
+                held -> write(held, batches, fields, answer::isDone), replica.writer())
             .exceptionally(ReplicatedJournal::unavailable)
             .whenComplete((_, _) -> waitingEvents.addAndGet(-weight))
             .thenAccept(answer::complete);
@@ -145,13 +146,17 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   private CompletableFuture<Outcome> write(
-      LeaderTerm leaderTerm, List<Batch> batches, BooleanSupplier isAbandoned) {
+      LeaderTerm leaderTerm,
+      List<Batch> batches,
+      Admission.AddedFields fields,
+      BooleanSupplier isAbandoned) {
     if (writer == null || writer.leaderTerm() != leaderTerm) {
       // If the machine is no longer this term's, the term is over and confirms nothing.
       writer = new JournalWriter(leaderTerm, machine, codec, quotas.get());
     }
     try {
-      return writer.append(batches, releasedIn(leaderTerm), replica.isMajorityRoomy(), isAbandoned);
+      return writer.append(
+          batches, fields, releasedIn(leaderTerm), replica.isMajorityRoomy(), isAbandoned);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -218,7 +223,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   @Override
-  public CompletableFuture<Boolean> save(KnownFields fields) {
+  public CompletableFuture<Boolean> save(KnownFields.Step fields) {
     return save(released -> JournalCommand.fields(released, fields));
   }
 

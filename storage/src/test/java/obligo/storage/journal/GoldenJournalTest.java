@@ -21,6 +21,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Topology;
+import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.Settings;
 import obligo.storage.SourceJournal;
@@ -88,6 +89,18 @@ class GoldenJournalTest {
 
     Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     assertThat(replay(snapshot).recovery()).isEqualTo(new Recovery(9, 300));
+  }
+
+  @Test
+  void soDoesEveryNoteOfAddedFields() {
+    var steps = List.of(new KnownFields.Step(77, 5), new KnownFields.Step(99, 41));
+    commands = new ArrayList<>(commands);
+    commands.addFirst(JournalCommand.fields(0, steps.getFirst()));
+    commands.addLast(JournalCommand.fields(41, steps.getLast()));
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot-with-fields", snapshot.state().toByteArray());
+    assertThat(replay(snapshot).knownFields().steps()).isEqualTo(steps);
   }
 
   @ParameterizedTest
