@@ -75,7 +75,7 @@ public final class HubMonitor implements Hub {
         new VerdictLogServer(
             layout,
             layout.partitionOf(self),
-            context.epochMs(),
+            Tuning.epochMsUnder(context.rulebook().newest(), context.epochMs()),
             PROPOSAL_BYTES,
             partition,
             control,
@@ -94,7 +94,7 @@ public final class HubMonitor implements Hub {
             context.planCache(),
             (version, plan) -> {
               int[] nodes = layout.nodesOf(self, plan.ruleSet().topology());
-              membership.admit(nodes);
+              membership.admit(nodes, plan.ruleSet().topology().members("all").orElseThrow());
               IntStream.of(nodes).forEach(logServer::admit);
               router.addPlan(plan);
               sessions.addPlan(plan);

@@ -1,5 +1,7 @@
 package obligo.engine;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ final class Membership {
   private final Sessions sessions;
   private final int[] otherHubs;
   private int[] ownNodes;
+  private final BitSet listed = new BitSet();
   private final Map<Integer, Lease> leases = new TreeMap<>();
 
   /** By participant. One that has not been heard from may need everything. */
@@ -47,9 +50,11 @@ final class Membership {
   }
 
   /**
-   * Takes the nodes of a version. No journal is trimmed until each new one has said what it needs.
+   * Takes the nodes of a version. No journal is trimmed until each that it lists has said what it
+   * needs. One that no version has listed has no instances, and so needs nothing.
    */
-  void admit(int[] nodes) {
+  void admit(int[] nodes, List<Integer> listedNow) {
+    listedNow.forEach(listed::set);
     if (nodes.length > ownNodes.length) {
       int known = ownNodes.length;
       ownNodes = nodes;
@@ -158,6 +163,7 @@ final class Membership {
 
   private long lowest(int[] participants) {
     return IntStream.of(participants)
+        .filter(each -> each < layout.participants() || listed.get(each))
         .mapToLong(each -> lowWatermarks[each])
         .reduce(Epochs.FOREVER, Math::min);
   }

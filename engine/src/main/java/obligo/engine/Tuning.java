@@ -1,5 +1,7 @@
 package obligo.engine;
 
+import obligo.language.RuleSet;
+
 /**
  * Settings that trade bytes, memory and delay. None of them can change a verdict.
  *
@@ -69,6 +71,13 @@ public record Tuning(
         lagEpochs,
         checkpointEpochs,
         threads);
+  }
+
+  /** How long an epoch lasts. Rules can make that longer than the one that timers go by. */
+  public static int epochMsUnder(RuleSet rules, int ofTimersMs) {
+    return rules.epochMillis() > RuleSet.DEFAULT_EPOCH_MILLIS
+        ? (int) Math.min(rules.epochMillis(), Integer.MAX_VALUE)
+        : ofTimersMs;
   }
 
   /** With timers that are quick enough for epochs of this length. Quicker ones do no harm. */

@@ -98,7 +98,7 @@ public final class HubMonitor implements Hub {
         new VerdictLogServer(
             layout,
             layout.partitionOf(self),
-            tuning.epochMs(),
+            Tuning.epochMsUnder(context.rulebook().newest(), tuning.epochMs()),
             context.budget().proposalBytes(),
             partition,
             control,

@@ -1258,7 +1258,7 @@ components:
         recovered: {type: boolean}
         progressed_through: {type: integer, format: int64}
         logged_through: {type: integer, format: int64, description: The last epoch whose instances the log has acknowledged.}
-        known_fields: {type: object, description: From which epoch on its journal holds the fields that were added., properties: {digest: {type: integer, format: int64}, from_epoch: {type: integer, format: int64}}}
+        known_fields: {type: object, description: From which epoch on its journal holds the fields that were added., properties: {digest: {type: integer, format: int64}, from_epoch: {type: integer, format: int64}, earlier: {type: array, description: The same for each earlier set of fields., items: {type: object, properties: {digest: {type: integer, format: int64}, from_epoch: {type: integer, format: int64}}}}}}
         unlogged_ms: {type: integer, format: int64, description: How long its oldest record has waited for the log's acknowledgement.}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}

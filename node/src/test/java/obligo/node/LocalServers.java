@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -91,6 +92,15 @@ final class LocalServers implements AutoCloseable {
     root.withObject("/settings/tuning").put("checkpoint_epochs", 5).put("lag_epochs", 4);
     JsonMapper.shared().writeValue(file, root);
     return this;
+  }
+
+  /** Places a node's process and starts it, as {@code apply} does before it changes the rules. */
+  void addProcessOf(String node) throws IOException {
+    Deployment before = DeploymentFile.readAsWritten(file);
+    Deployment after = AddedNodes.place(node, before.process("a").machine(), before);
+    secrets.certify(List.of(after.process(node)));
+    DeploymentFile.write(after, file);
+    start(node);
   }
 
   /** Starts everything, and waits until the lead is where it should be. */

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import obligo.formats.DecodedSize;
 import obligo.formats.Json;
 import obligo.formats.JsonLines;
+import obligo.formats.NotDeclared;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
@@ -129,6 +130,8 @@ public final class RecordJson {
         return beginRecord() ? readRecord() : null;
       } catch (JacksonException e) {
         throw new BadInput(where() + Json.describe(e), e);
+      } catch (NotDeclared e) {
+        throw new NotDeclared(where() + e.getMessage());
       } catch (BadInput e) {
         throw new BadInput(where() + e.getMessage(), e);
       }

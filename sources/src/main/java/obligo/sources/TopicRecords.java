@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import obligo.formats.NotDeclared;
 import obligo.model.BadInput;
 
 /**
@@ -11,14 +12,20 @@ import obligo.model.BadInput;
  *
  * @param records one for each of the first messages
  * @param flaw what is wrong with the message after those, if there is one
+ * @param namesAnUnknownNode whether that is the flaw, which it may be only here
  */
-public record TopicRecords(TopicPost.Part part, List<SourceRecord> records, Optional<String> flaw) {
+public record TopicRecords(
+    TopicPost.Part part,
+    List<SourceRecord> records,
+    Optional<String> flaw,
+    boolean namesAnUnknownNode) {
   /** {@code memory} is told of the heap that they take, and may throw. */
   public static TopicRecords read(
       TopicPost.Part part, RecordJson json, long nowMs, LongConsumer memory) {
     List<SourceRecord> records = new ArrayList<>(part.messages().size());
     long bytes = 0;
     Optional<String> flaw = Optional.empty();
+    boolean namesAnUnknownNode = false;
     try {
       for (TopicPost.Message message : part.messages()) {
         records.add(json.read(message, nowMs));
@@ -26,9 +33,10 @@ public record TopicRecords(TopicPost.Part part, List<SourceRecord> records, Opti
       }
     } catch (BadInput e) {
       flaw = Optional.of(String.valueOf(e.getMessage()));
+      namesAnUnknownNode = e instanceof NotDeclared;
     }
     memory.accept(bytes);
-    return new TopicRecords(part, records, flaw);
+    return new TopicRecords(part, records, flaw, namesAnUnknownNode);
   }
 
   /** Where the partition goes on once so many of the records are saved. */

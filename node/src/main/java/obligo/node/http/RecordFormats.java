@@ -16,10 +16,15 @@ import obligo.sources.RecordMaker;
 import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 
-/** Reads sources' records. One is passed over only on the control log's recent word. */
+/**
+ * Reads sources' records. One is passed over, or refused for an unknown node, only on the control
+ * log's recent word.
+ */
 final class RecordFormats {
   /** The means to read a node's records, and what they were made from. */
   private record Format(Vocabulary known, List<State> states, RecordJson json) {}
+
+  private record Read<T>(T records, Vocabulary under) {}
 
   private final Host host;
   private final Schemas schemas;
@@ -45,19 +50,24 @@ final class RecordFormats {
     RequestMemory memory = request.memory();
     long undecoded = memory.reserved();
     host.journal(node).ifPresent(journal -> schemas.requireFieldsOf(journal, request));
-    Vocabulary known = schemas.heardOf().vocabulary();
+    var _ = schemas.heardOf();
     while (true) {
-      T records = reading.apply(format(node, known));
-      if (!passesOver.test(records)) {
-        return records;
+      Read<T> read =
+          schemas.read(
+              request,
+              readers -> {
+                memory.shrinkTo(undecoded);
+                Vocabulary known = readers.vocabulary();
+                return new Read<>(reading.apply(format(node, known)), known);
+              });
+      if (!passesOver.test(read.records)) {
+        return read.records;
       }
       Vocabulary confirmed = schemas.lately(request.token()).vocabulary();
       host.journal(node).orElseThrow().noteDeclared(confirmed.schema());
-      if (confirmed.schema().types().size() == known.schema().types().size()) {
-        return records;
+      if (!read.under.lacksAnyOf(confirmed.schema(), confirmed.topology())) {
+        return read.records;
       }
-      known = confirmed;
-      memory.shrinkTo(undecoded);
     }
   }
 

@@ -49,7 +49,12 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
                 post.parts().stream()
                     .map(part -> TopicRecords.read(part, json, nowMs, request.memory()::reserve))
                     .toList(),
-            all -> all.stream().anyMatch(it -> RecordFormats.anyIsPassedOver(it.records())));
+            all ->
+                all.stream()
+                    .anyMatch(
+                        it ->
+                            it.namesAnUnknownNode()
+                                || RecordFormats.anyIsPassedOver(it.records())));
     answer(request, source.feed(post, parts));
   }
 

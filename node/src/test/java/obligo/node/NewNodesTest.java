@@ -1,0 +1,86 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.engine.Core;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class NewNodesTest {
+  private static final Settings NEW_CORE = Settings.DEFAULT.withCore(Core.NEW);
+  private static final String RULES = "event ask(of: node)";
+
+  @Test
+  void oneThatNoVersionHasListedIsNotRetired(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, NEW_CORE, RULES).trimSoon().startAll()) {
+      cluster.addProcessOf("east");
+      cluster.addProcessOf("west");
+      list(cluster, 1, "'a', 'b', 'c', 'west'");
+      Await.until(
+          "east has heard", () -> cluster.get("east", "/v1/schema").body().contains("west"));
+      list(cluster, 2, "'a', 'b', 'c'");
+      Await.until(
+          "west closes",
+          () ->
+              cluster.status("a").nodes().stream()
+                  .anyMatch(it -> it.closed() && it.name().equals("west")));
+
+      list(cluster, 3, "'a', 'b', 'c', 'east'");
+    }
+  }
+
+  @Test
+  void aSourceRefusesANodesNameOnlyOnTheWordOfTheControlLog(@TempDir Path folder)
+      throws IOException {
+    Files.writeString(
+        folder.resolve("sources.json"),
+        "{'sources': [{'from': 'http', 'at': 'a', 'time': 'arrival'}]}".replace('\'', '"'));
+    Settings settings =
+        NEW_CORE.withTimetable(new Timetable(System.currentTimeMillis() / 100, 0, true));
+    try (var cluster = new LocalServers(folder, settings, RULES).startAll()) {
+      cluster.addProcessOf("east");
+      list(cluster, 1, "'a', 'b', 'c', 'east'");
+      Await.until("a saves", () -> ask(cluster, "east") == 200);
+      List<String> log =
+          cluster.deployment().processes().stream()
+              .map(ProcessSpec::name)
+              .filter(it -> it.startsWith("log"))
+              .toList();
+      cluster.stopAtOnce(log);
+      cluster.stop("a");
+      cluster.start("a");
+      Await.until("a leads", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+
+      assertThat(ask(cluster, "east")).isEqualTo(503);
+
+      log.forEach(cluster::start);
+      Await.until("a saves again", () -> ask(cluster, "east") == 200);
+      Await.until("a refuses another name", () -> ask(cluster, "north") == 400);
+    }
+  }
+
+  private static int ask(LocalServers cluster, String node) {
+    String record = "{\"type\": \"ask\", \"of\": \"%s\"}".formatted(node);
+    return cluster
+        .send(
+            cluster
+                .request("a", "/v1/nodes/a/events", cluster.token)
+                .POST(BodyPublishers.ofString(record)))
+        .statusCode();
+  }
+
+  private static void list(LocalServers cluster, int base, String nodes) {
+    assertThat(NewFieldsTest.post(cluster, base, RULES, nodes, /* isDryRun= */ false).body())
+        .contains("\"version\":" + (base + 1));
+  }
+}
