@@ -54,9 +54,14 @@ class Spoiling(unittest.TestCase):
 
     def assert_caught(self, *names, at=100):
         self.subscribe("last", at)
-        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, business=Business(SHAPE["groups"]),
+        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, digest_secrets=["00c0ffee00c0ffee"], business=Business(SHAPE["groups"]),
                                      partition_of=dict.fromkeys(SHAPE["nodes"], 0))
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
+
+    def test_the_secret_of_the_digests_in_a_log(self) -> None:
+        (self.folder / "logs").mkdir(exist_ok=True)
+        (self.folder / "logs/a.log").write_text("the settings are 00c0ffee00c0ffee")
+        self.assert_caught("secrets-stay-out-of-logs")
 
 
 class ChecksTest(Spoiling):
