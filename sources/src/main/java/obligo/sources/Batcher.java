@@ -145,10 +145,16 @@ public final class Batcher {
     long repeated = 0;
     long passedOver = 0;
     for (SourceRecord record : records) {
-      SourceRecord.Id id = record.id();
-      if (id != null && (isRepeat(id) || inJournal.contains(id) || !freshIds.add(id))) {
+      boolean isSaved = false;
+      for (SourceRecord.Id id : record.idsOfOriginals()) {
+        isSaved |= isRepeat(id) || inJournal.contains(id) || freshIds.contains(id);
+      }
+      if (isSaved) {
         repeated++;
         continue;
+      } else if (record.id() != null) {
+        freshIds.add(record.id());
+        freshIds.addAll(record.earlierIds().toSave());
       }
       if (record.matters()) {
         onFresh.accept(record);

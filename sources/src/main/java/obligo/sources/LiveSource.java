@@ -327,7 +327,9 @@ public final class LiveSource {
         times.epochAt(Math.min(claimedMs, oldestMs) - lateness.ms()) <= batcher.nextEpoch();
     boolean mayFill =
         frontiers.before(claimedMs).isEmpty()
-            || post.records.stream().anyMatch(it -> batcher.isRepeat(it.id()));
+            || post.records.stream()
+                .flatMap(it -> it.idsOfOriginals().stream())
+                .anyMatch(batcher::isRepeat);
     if (isAwaited || (mayFill && batcher.percentOfOpenEpochs() < 100)) {
       return;
     }

@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import obligo.formats.AddedTypes;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteWriter;
@@ -38,10 +40,7 @@ public final class RecordMaker {
       @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
 
   private record Declared(
-      EventType type,
-      UnaryOperator<Event> stored,
-      UnaryOperator<Event> inFirstForm,
-      List<State> states) {}
+      EventType type, List<UnaryOperator<Event>> inEachForm, List<State> states) {}
 
   private final Source source;
   private final Topology topology;
@@ -49,6 +48,7 @@ public final class RecordMaker {
   private final Timestamps timestamps;
   private final BatchBytes codec;
   private final Hasher128 hasher;
+  private final boolean areFieldsNoted;
   private final Map<String, Declared> declared = new HashMap<>();
   private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
@@ -60,6 +60,18 @@ public final class RecordMaker {
    */
   public RecordMaker(
       Source source, Vocabulary vocabulary, List<State> states, Schema first, long secret) {
+    this(source, vocabulary, states, first, secret, /* areFieldsNoted= */ true);
+  }
+
+  /** The same, where the journal may not yet bind every later leader to the added fields. */
+  public RecordMaker(
+      Source source,
+      Vocabulary vocabulary,
+      List<State> states,
+      Schema first,
+      long secret,
+      boolean areFieldsNoted) {
+    this.areFieldsNoted = areFieldsNoted;
     this.source = source;
     this.topology = vocabulary.topology();
     this.events = new EventJson(vocabulary);
@@ -71,8 +83,9 @@ public final class RecordMaker {
           type.name(),
           new Declared(
               type,
-              AddedTypes.storing(type, first),
-              AddedTypes.storing(type.form(0), first),
+              IntStream.rangeClosed(0, type.added().size())
+                  .mapToObj(form -> AddedTypes.storing(type.form(form), first))
+                  .toList(),
               states.stream()
                   .filter(it -> List.of(it.from().name(), it.to().name()).contains(type.name()))
                   .toList()));
@@ -108,22 +121,38 @@ public final class RecordMaker {
               timeNs(parts, nowMs),
               type,
               null,
-              id(parts, Event.UNDECLARED),
+              id(parts, Event.UNDECLARED, 0),
+              EarlierIds.NONE,
               List.of(),
               true,
               node(parts))
           : passedOver(type, parts, nowMs);
     }
     Event event = fields.apply(known.type);
+    Event stored = known.inEachForm.getLast().apply(event);
     return new SourceRecord(
         timeNs(parts, nowMs),
         known.type.name(),
-        known.stored.apply(event),
-        // A record that is sent again after a field was declared is still the same.
-        id(parts, known.inFirstForm.apply(event)),
+        stored,
+        id(parts, stored, known.inEachForm.size() - 1),
+        earlierIds(parts, known, event),
         changes(known, event),
         restates,
         node(parts));
+  }
+
+  private EarlierIds earlierIds(Parts parts, Declared known, Event event) {
+    if (known.inEachForm.size() == 1 || shape().id() == null) {
+      return EarlierIds.NONE;
+    }
+    return new EarlierIds(
+        IntStream.range(0, known.inEachForm.size() - 1)
+            .mapToObj(
+                form ->
+                    Objects.requireNonNull(
+                        id(parts, known.inEachForm.get(form).apply(event), form)))
+            .toList(),
+        !areFieldsNoted);
   }
 
   private List<StateChange> changes(Declared known, Event event) {
@@ -160,7 +189,8 @@ public final class RecordMaker {
       // No rule reads it, so it is no reason to refuse the records beside it.
       timeNs = SourceRecord.NO_TIME;
     }
-    return new SourceRecord(timeNs, type, null, null, List.of(), false, SourceRecord.NO_NODE);
+    return new SourceRecord(
+        timeNs, type, null, null, EarlierIds.NONE, List.of(), false, SourceRecord.NO_NODE);
   }
 
   private long timeNs(Parts parts, long nowMs) {
@@ -202,9 +232,10 @@ public final class RecordMaker {
 
   /**
    * The event is part of the digest. So an id that is not unique, such as an order's or a count
-   * that each writer keeps, never makes a different event pass for a repeat.
+   * that each writer keeps, never makes a different event pass for a repeat. So is the number of
+   * added fields that were looked for, since to lack one is not the same as to have had it dropped.
    */
-  private SourceRecord.@Nullable Id id(Parts parts, Event event) {
+  private SourceRecord.@Nullable Id id(Parts parts, Event event, int addedFields) {
     JsonPointer pointer = shape().id();
     if (pointer == null) {
       return null;
@@ -212,6 +243,9 @@ public final class RecordMaker {
     var bytes = new ByteWriter(96);
     bytes.writeText(require("id", pointer, parts.id));
     codec.writeEvent(event, bytes);
+    if (addedFields > 0) {
+      bytes.writeVarint(addedFields);
+    }
     return SourceRecord.Id.of(hasher.hashBytesTo128Bits(bytes.toByteArray()));
   }
 

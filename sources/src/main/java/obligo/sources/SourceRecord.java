@@ -2,6 +2,7 @@ package obligo.sources;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public record SourceRecord(
     String type,
     @Nullable Event event,
     @Nullable Id id,
+    EarlierIds earlierIds,
     List<StateChange> changes,
     boolean restates,
     int node) {
@@ -33,6 +35,11 @@ public record SourceRecord(
       return of(Hashing.xxh3_128(secret).hashStream().putString(key).putByteArray(body).get());
     }
 
+    /** Stands for any record that has this one's values, and further added fields. */
+    Id ofAFullerRecord() {
+      return new Id(high, ~low);
+    }
+
     static Id of(HashValue128 digest) {
       return new Id(digest.getMostSignificantBits(), (int) digest.getLeastSignificantBits());
     }
@@ -40,7 +47,18 @@ public record SourceRecord(
 
   /** One that is passed over, whatever is declared later. */
   static SourceRecord nothingAt(long timeNs) {
-    return new SourceRecord(timeNs, "", null, null, List.of(), false, NO_NODE);
+    return new SourceRecord(timeNs, "", null, null, EarlierIds.NONE, List.of(), false, NO_NODE);
+  }
+
+  /** It is a repeat if any of these has been saved. */
+  List<Id> idsOfOriginals() {
+    if (id == null) {
+      return List.of();
+    }
+    List<Id> all = new ArrayList<>(earlierIds.ids());
+    all.add(id);
+    all.add(id.ofAFullerRecord());
+    return all;
   }
 
   public long timeMs() {
@@ -57,6 +75,6 @@ public record SourceRecord(
   }
 
   SourceRecord at(long otherTimeNs) {
-    return new SourceRecord(otherTimeNs, type, event, id, changes, restates, node);
+    return new SourceRecord(otherTimeNs, type, event, id, earlierIds, changes, restates, node);
   }
 }

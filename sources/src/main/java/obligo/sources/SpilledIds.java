@@ -3,7 +3,6 @@ package obligo.sources;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
@@ -39,7 +38,7 @@ final class SpilledIds {
       return Set.of();
     }
     Set<SourceRecord.Id> wanted = new HashSet<>();
-    records.forEach(record -> Optional.ofNullable(record.id()).ifPresent(wanted::add));
+    records.forEach(record -> wanted.addAll(record.idsOfOriginals()));
     Epochs all = bySecond.values().stream().reduce(Epochs::and).orElseThrow();
     Set<SourceRecord.Id> found = new HashSet<>();
     journal.read(

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import obligo.formats.AddedTypes;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.State;
@@ -22,7 +23,7 @@ import obligo.sources.SourceRecord;
  */
 final class RecordFormats {
   /** The means to read a node's records, and what they were made from. */
-  private record Format(Vocabulary known, List<State> states, RecordJson json) {}
+  private record Format(Vocabulary known, List<State> states, long notedFields, RecordJson json) {}
 
   private record Read<T>(T records, Vocabulary under) {}
 
@@ -74,12 +75,17 @@ final class RecordFormats {
   @SuppressWarnings("ReferenceEquality") // To compare them is to read every declaration.
   private RecordJson format(int node, Vocabulary known) {
     RuleSet rules = host.newestRules();
+    long noted = host.journal(node).map(journal -> journal.knownFields().digest()).orElse(0L);
     Format format = formats.get(node);
-    if (format == null || format.known != known || format.states != rules.states()) {
+    if (format == null
+        || format.known != known
+        || format.states != rules.states()
+        || format.notedFields != noted) {
       Source source = host.cluster().sources().at(node).orElseThrow();
       Vocabulary first = host.cluster().vocabulary();
-      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret);
-      format = new Format(known, rules.states(), new RecordJson(maker));
+      boolean areNoted = noted == AddedTypes.digestOfFields(known.schema());
+      var maker = new RecordMaker(source, known, rules.states(), first.schema(), secret, areNoted);
+      format = new Format(known, rules.states(), noted, new RecordJson(maker));
       formats.put(node, format);
     }
     return format.json;
