@@ -1,19 +1,27 @@
 package obligo.kafka;
 
+import static org.apache.kafka.clients.producer.ProducerConfig.TRANSACTIONAL_ID_CONFIG;
+
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import obligo.model.BadInput;
 import obligo.sources.Topic;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -31,20 +39,35 @@ record Clients(Topic topic, Path folder) {
   private static final Map<String, String> IMPATIENT =
       Map.of("default.api.timeout.ms", "8000", "request.timeout.ms", "5000");
 
+  /** Another setting that has run into a value, or a login before a host. */
+  private static final Pattern SECRET =
+      Pattern.compile(
+          "(?i)(password|secret)\\s*=|\\.(password|secret|jaas\\.config|keystore\\.key)[\\s=:]+\\S|:(?!//).+@");
+
   Admin admin() {
     return Admin.create(settings(IMPATIENT, Map.of()));
   }
 
   Consumer<byte[], byte[]> consumer() {
+    return consumerWith("read_committed");
+  }
+
+  /** One that no open transaction holds up. */
+  Consumer<byte[], byte[]> consumerOfUncommitted() {
+    return consumerWith("read_uncommitted");
+  }
+
+  /** A poll unpacks all the records that it returns, whatever their size, so it returns few. */
+  private Consumer<byte[], byte[]> consumerWith(String isolation) {
     Properties settings =
         settings(
             Map.of(
-                "max.poll.records", "20000",
+                "max.poll.records", "100",
                 "fetch.max.wait.ms", "50",
                 "fetch.max.bytes", "8388608",
                 "receive.buffer.bytes", "-1"),
             Map.of(
-                "isolation.level", "read_committed",
+                "isolation.level", isolation,
                 "auto.offset.reset", "none",
                 "enable.auto.commit", "false",
                 "allow.auto.create.topics", "false"));
@@ -53,23 +76,57 @@ record Clients(Topic topic, Path folder) {
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  Producer<byte[], byte[]> producer() {
+  /** {@code sinks} are the topics of all the cluster's sinks. */
+  Producer<byte[], byte[]> producer(List<Topic> sinks) {
     Properties settings =
         settings(
+            Map.of("max.block.ms", "15000", "batch.size", "262144"),
             Map.of(
-                "transactional.id", "obligo-" + topic.name(),
-                "max.block.ms", "15000",
-                "batch.size", "262144"),
-            Map.of("enable.idempotence", "true", "acks", "all"));
+                "enable.idempotence",
+                "true",
+                "acks",
+                "all",
+                TRANSACTIONAL_ID_CONFIG,
+                transactionalId(sinks)));
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** Producers with one id fence each other, so an id that several sinks state is only a prefix. */
+  String transactionalId(List<Topic> sinks) {
+    String id = statedId(topic);
+    boolean isShared = sinks.stream().anyMatch(it -> !it.equals(topic) && statedId(it).equals(id));
+    return isShared ? id + "-" + topic.name() : id;
+  }
+
+  private String statedId(Topic sink) {
+    return sink.settingsIn(folder).getProperty(TRANSACTIONAL_ID_CONFIG, "obligo-" + sink.name());
   }
 
   private Properties settings(Map<String, String> defaults, Map<String, String> fixed) {
     Properties settings = topic.settingsIn(folder);
+    settings
+        .stringPropertyNames()
+        .forEach(name -> requireNoSecret(name, settings.getProperty(name)));
     defaults.forEach(settings::putIfAbsent);
     settings.putIfAbsent("enable.metrics.push", "false");
     settings.putAll(fixed);
     return settings;
+  }
+
+  /** Kafka's complaints quote the value of any setting that it does not know to be secret. */
+  private void requireNoSecret(String name, String value) {
+    boolean isQuoted =
+        Stream.of(
+                ConsumerConfig.configDef(),
+                ProducerConfig.configDef(),
+                AdminClientConfig.configDef())
+            .flatMap(it -> Stream.ofNullable(it.configKeys().get(name)))
+            .anyMatch(it -> !it.type().isSensitive());
+    if (isQuoted && SECRET.matcher(value).find()) {
+      throw new BadInput(
+          "%s in %s seems to hold a password, which Kafka's errors would show. Put each setting on a line of its own, with no \\ at its end, and the login in sasl.jaas.config"
+              .formatted(name, topic.properties()));
+    }
   }
 
   /** Throws what the call failed with. */
@@ -88,9 +145,9 @@ record Clients(Topic topic, Path folder) {
             .map(it -> Objects.requireNonNullElse(it.getMessage(), it.getClass().getSimpleName()))
             .distinct()
             .collect(Collectors.joining(": "));
-    if (said.contains("JAAS config")) {
+    if (said.contains("JAAS config") || said.contains("No LoginModule found")) {
       // Kafka quotes the word that it did not expect, which may be part of a password.
-      return "sasl.jaas.config in %s does not parse. Write it as MODULE required NAME=\"VALUE\" ...;"
+      return "sasl.jaas.config in %s does not parse, or names no known module. Write it as MODULE required NAME=\"VALUE\" ...;"
           .formatted(topic.properties());
     }
     return failure instanceof TimeoutException

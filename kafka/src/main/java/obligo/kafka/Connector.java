@@ -94,10 +94,10 @@ public final class Connector {
         deployment.partitions().size(),
         Set.copyOf(
             sources.all().stream()
-                .filter(it -> !it.isOfATopic())
                 .flatMap(it -> it.nodes().stream())
                 .map(workload.topology().nodes()::get)
-                .toList()));
+                .toList()),
+        sources.sinks().stream().map(Sink::topic).toList());
   }
 
   private long beginningMs(Source source) {

@@ -1,5 +1,7 @@
 package obligo.kafka;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -30,8 +32,15 @@ final class Instances {
    * The members of a verdict's JSON that say whose it is.
    *
    * @param digest of its epoch and its trigger
+   * @param version of the rules that judged it. Format levels before 5 did not save it
    */
-  record Instance(String rule, @Nullable String node, long epoch, int index, long digest) {
+  record Instance(
+      String rule,
+      @Nullable String node,
+      long epoch,
+      int index,
+      long digest,
+      @Nullable Integer version) {
     static Instance of(byte[] verdict) {
       return of(READER.readTree(verdict));
     }
@@ -45,7 +54,12 @@ final class Instances {
           verdict.path("index").asInt(0),
           verdict.has("trigger")
               ? ByteBuffer.wrap(Sha256.of(epoch + " " + verdict.get("trigger"))).getLong() | 1
-              : NO_TRIGGER);
+              : NO_TRIGGER,
+          verdict.path("version").asInt(0));
+    }
+
+    private int versionOrZero() {
+      return version == null ? 0 : version;
     }
 
     private Group group() {
@@ -63,10 +77,13 @@ final class Instances {
 
   private record Group(String rule, @Nullable String node, long era) {}
 
-  /** The numbers of those that were met and of those that were not, with the latter's triggers. */
-  private record Members(LongSet met, LongSet notMet, LongSet numbersAndDigests) {
+  /**
+   * The numbers of those that were met, with their versions, and of the others, with their
+   * triggers.
+   */
+  private record Members(Long2IntMap met, LongSet notMet, LongSet numbersAndDigests) {
     Members() {
-      this(new LongOpenHashSet(1), new LongOpenHashSet(1), new LongOpenHashSet(1));
+      this(new Long2IntOpenHashMap(1), new LongOpenHashSet(1), new LongOpenHashSet(1));
     }
   }
 
@@ -90,7 +107,8 @@ final class Instances {
     Members group = groups.computeIfAbsent(instance.group(), _ -> new Members());
     boolean isNew;
     if (instance.digest == NO_TRIGGER) {
-      isNew = group.met.add(instance.numberInGroup());
+      isNew = !group.met.containsKey(instance.numberInGroup());
+      group.met.putIfAbsent(instance.numberInGroup(), instance.versionOrZero());
     } else {
       group.notMet.add(instance.numberInGroup());
       isNew = group.numbersAndDigests.add(instance.numberAndDigest());
@@ -114,15 +132,20 @@ final class Instances {
       return false;
     }
     boolean isMet = instance.digest == NO_TRIGGER;
-    boolean wasMet = group.met.contains(instance.numberInGroup());
+    boolean wasMet = group.met.containsKey(instance.numberInGroup());
     if (isMet ? wasMet : group.numbersAndDigests.contains(instance.numberAndDigest())) {
       return true;
     }
     boolean isOneMet = isMet ? group.notMet.contains(instance.numberInGroup()) : wasMet;
-    // A gap can make a met instance undecided, but only other events make it broken.
-    return isOneMet
-        && !verdict.required("verdict").asString().equals("broken")
-        && !mayHaveMoved(verdict);
+    if (!isOneMet || mayHaveMoved(verdict)) {
+      return false;
+    }
+    // Indexes can also move unnoticed, as when a topic's late events are on time in its second
+    // reading. So unless other rules explain that a met instance is broken, it may be another
+    // event.
+    int metByVersion = group.met.get(instance.numberInGroup());
+    return !verdict.required("verdict").asString().equals("broken")
+        || (metByVersion != 0 && metByVersion != instance.versionOrZero());
   }
 
   private boolean mayHaveMoved(JsonNode verdict) {

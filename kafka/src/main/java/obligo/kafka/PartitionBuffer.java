@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Message;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /** All the messages of a partition between the node's saved offset and the consumer's position. */
 final class PartitionBuffer {
@@ -15,10 +17,12 @@ final class PartitionBuffer {
   private final Deque<Message> messages = new ArrayDeque<>();
   private long from;
   private long next;
+  private int leaderEpoch;
   private long bytes;
   private boolean hasLossAhead;
 
-  PartitionBuffer(int partition, long offset) {
+  PartitionBuffer(int partition, long offset, int leaderEpoch) {
+    this.leaderEpoch = leaderEpoch;
     this.partition = partition;
     from = offset;
     next = offset;
@@ -40,12 +44,18 @@ final class PartitionBuffer {
   void add(Message message) {
     messages.add(message);
     bytes += bytesOf(message);
-    next = message.offset() + 1;
+    reached(message.offset() + 1, message.leaderEpoch());
   }
 
   /** The consumer has come so far. Offsets have holes, where transactions end or were aborted. */
-  void reached(long position) {
+  void reached(long position, int epochBefore) {
     next = position;
+    leaderEpoch = Math.max(leaderEpoch, epochBefore);
+  }
+
+  /** With the leader epoch, the consumer notices if Kafka has since lost what lay before it. */
+  OffsetAndMetadata position() {
+    return new OffsetAndMetadata(next, Optional.of(leaderEpoch).filter(it -> it >= 0), "");
   }
 
   /** Drops what the node has saved. Returns false if the consumer must seek there instead. */
@@ -72,17 +82,19 @@ final class PartitionBuffer {
   TopicPost.Part part(long mostBytes, long endOffset, long endedAtMs) {
     List<Message> taken = new ArrayList<>();
     long through = next;
+    int throughEpoch = leaderEpoch;
     long room = mostBytes;
     for (Message message : messages) {
       room -= bytesOf(message);
       if (room < 0 && !taken.isEmpty()) {
         through = message.offset();
+        throughEpoch = message.leaderEpoch();
         break;
       }
       taken.add(message);
     }
     return new TopicPost.Part(
-        partition, from, through, false, through >= endOffset ? endedAtMs : 0, taken);
+        partition, from, through, throughEpoch, false, through >= endOffset ? endedAtMs : 0, taken);
   }
 
   static long bytesOf(Message message) {

@@ -9,23 +9,21 @@ import obligo.formats.Json;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Knows the epochs that an HTTP source may have sealed twice, with other indexes the second time.
- */
+/** Knows the epochs that a source may have sealed twice, with other indexes the second time. */
 final class ResealedEpochs {
-  private final Set<String> httpNodes;
+  private final Set<String> sourceNodes;
   private final Supplier<String> status;
   private final Map<String, Json> sources = new HashMap<>();
 
   /** {@code status} gives the answer to {@code GET /v1/status}, and is asked only when needed. */
-  ResealedEpochs(Set<String> httpNodes, Supplier<String> status) {
-    this.httpNodes = httpNodes;
+  ResealedEpochs(Set<String> sourceNodes, Supplier<String> status) {
+    this.sourceNodes = sourceNodes;
     this.status = status;
   }
 
   /** Of a sealed epoch that begins at that time. Throws if its source cannot say just now. */
   boolean has(String node, Instant time) {
-    if (!httpNodes.contains(node)) {
+    if (!sourceNodes.contains(node)) {
       return false;
     }
     if (!hasPassed(sources.get(node), time)) {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import obligo.formats.Cursor;
 import obligo.kafka.Instances.Instance;
 import obligo.model.BadInput;
+import obligo.sources.Topic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -39,9 +40,15 @@ final class SinkHistory {
    * Whose verdicts a sink writes.
    *
    * @param lineage is the same for a cluster and for all that are restored from it
-   * @param httpNodes those that have a source over HTTP
+   * @param sourceNodes those that have a source
+   * @param sinks the topics of all its sinks
    */
-  record Origin(String lineage, String incarnation, int partitions, Set<String> httpNodes) {}
+  record Origin(
+      String lineage,
+      String incarnation,
+      int partitions,
+      Set<String> sourceNodes,
+      List<Topic> sinks) {}
 
   record Mark(long number, String incarnation, String cursor, List<Long> ends) {
     /** Each level is written half as often as the last, so compaction thins marks out with age. */

@@ -9,17 +9,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import obligo.model.BadInput;
-import obligo.sources.Source;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,74 +31,53 @@ import org.slf4j.LoggerFactory;
 final class TopicFacts implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicFacts.class);
 
-  record Description(String id, int partitions) {}
+  /**
+   * @param unwritable the partitions with too few replicas in sync to take a producer's records
+   */
+  record State(TopicPost.Description topic, List<Integer> unwritable) {}
 
   private final String topic;
   private final Admin admin;
 
-  /** A message may have been stamped a little before the time in it. */
-  private final long firstTimestampMs;
-
-  private long retentionMs = -1;
-  private String checkedId = "";
-
-  TopicFacts(Clients clients, Source source, long beginningMs) {
+  TopicFacts(Clients clients) {
     topic = clients.topic().name();
     admin = clients.admin();
-    firstTimestampMs = Math.max(0, beginningMs - source.timing().maxAheadMs());
   }
 
-  Description describe() throws InterruptedException {
-    TopicDescription description;
+  /** Its settings may change at any time, so they are asked for each time. */
+  State describe() throws InterruptedException {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var described = admin.describeTopics(List.of(topic)).allTopicNames();
+    var configured = admin.describeConfigs(List.of(resource)).all();
     try {
-      description = await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
+      return stateOf(
+          Objects.requireNonNull(await(described).get(topic)),
+          Objects.requireNonNull(await(configured).get(resource)));
     } catch (UnknownTopicOrPartitionException _) {
       throw new BadInput("there is no topic " + topic);
     }
-    String id = Objects.requireNonNull(description).topicId().toString();
-    if (!id.equals(checkedId)) {
-      checkSettings();
-      checkedId = id;
-    }
-    return new Description(id, description.partitions().size());
   }
 
-  private void checkSettings() throws InterruptedException {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var settings =
-        Objects.requireNonNull(await(admin.describeConfigs(List.of(resource)).all()).get(resource));
-    ConfigEntry policy = settings.get("cleanup.policy");
-    if (policy != null && policy.value().contains("compact")) {
-      throw new BadInput(
-          topic
-              + " is compacted, so events could vanish from it unnoticed. Use a topic that is not");
-    }
-    ConfigEntry retention = settings.get("retention.ms");
-    retentionMs = retention == null ? -1 : Long.parseLong(retention.value());
+  private State stateOf(TopicDescription description, Config settings) {
+    ConfigEntry policy = settings.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+    ConfigEntry inSync = settings.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+    int needed = inSync == null ? 1 : Integer.parseInt(inSync.value());
+    return new State(
+        new TopicPost.Description(
+            topic,
+            description.topicId().toString(),
+            description.partitions().size(),
+            policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)),
+        description.partitions().stream()
+            .filter(it -> it.isr().size() < Math.min(needed, it.replicas().size()))
+            .map(TopicPartitionInfo::partition)
+            .toList());
   }
 
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */
-  Map<Integer, Long> ends(Collection<Integer> partitions) throws InterruptedException {
-    return offsets(partitions, OffsetSpec.latest());
-  }
-
-  /** Where partitions that have never been read begin, for this cluster. */
-  List<Part> beginnings(List<Integer> partitions) throws InterruptedException {
-    // In this order, no message is missed that comes between the questions.
-    Map<Integer, Long> ends = ends(partitions);
-    Map<Integer, Long> firsts = offsets(partitions, OffsetSpec.forTimestamp(firstTimestampMs));
-    Map<Integer, Long> oldest = offsets(partitions, OffsetSpec.earliest());
-    long ageMs = System.currentTimeMillis() - firstTimestampMs;
-    boolean mayHaveExpired = ageMs > 300_000 || (retentionMs >= 0 && ageMs > retentionMs);
-    List<Part> parts = new ArrayList<>();
-    for (int number : partitions) {
-      long first = Objects.requireNonNull(firsts.get(number));
-      long start = first >= 0 ? first : Objects.requireNonNull(ends.get(number));
-      long kept = Objects.requireNonNull(oldest.get(number));
-      boolean followsLoss = mayHaveExpired && kept > 0 && start <= kept;
-      parts.add(new Part(number, TopicPost.NO_OFFSET, start, followsLoss, 0, List.of()));
-    }
-    return parts;
+  Map<Integer, ListOffsetsResultInfo> ends(Collection<Integer> partitions)
+      throws InterruptedException {
+    return ask(partitions, OffsetSpec.latest());
   }
 
   /**
@@ -105,7 +87,7 @@ final class TopicFacts implements AutoCloseable {
   List<Part> afterLosses(Map<Integer, Long> asked, OffsetOutOfRangeException why)
       throws InterruptedException {
     Map<Integer, Long> oldest = offsets(asked.keySet(), OffsetSpec.earliest());
-    Map<Integer, Long> ends = ends(asked.keySet());
+    Map<Integer, Long> ends = offsets(asked.keySet(), OffsetSpec.latest());
     List<Part> parts = new ArrayList<>();
     asked.forEach(
         (number, offset) -> {
@@ -115,25 +97,31 @@ final class TopicFacts implements AutoCloseable {
             end = divergent == null ? end : divergent.offset();
           }
           long next = Math.max(Objects.requireNonNull(oldest.get(number)), Math.min(offset, end));
-          if (next != offset) {
-            LOG.warn(
-                "{}-{} has lost offset {}. It goes on at {}, after a gap",
-                topic,
-                number,
-                offset,
-                next);
-            parts.add(new Part(number, offset, next, true, 0, List.of()));
+          if (next != offset || why instanceof LogTruncationException) {
+            parts.add(loss(number, offset, next));
           }
         });
     return parts;
   }
 
-  private Map<Integer, Long> offsets(Collection<Integer> partitions, OffsetSpec spec)
+  Part loss(int partition, long offset, long next) {
+    LOG.warn(
+        "{}-{} has lost offset {}. It goes on at {}, after a gap", topic, partition, offset, next);
+    return Part.leap(partition, offset, next, true);
+  }
+
+  Map<Integer, Long> offsets(Collection<Integer> partitions, OffsetSpec spec)
+      throws InterruptedException {
+    return ask(partitions, spec).entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, it -> it.getValue().offset()));
+  }
+
+  private Map<Integer, ListOffsetsResultInfo> ask(Collection<Integer> partitions, OffsetSpec spec)
       throws InterruptedException {
     var questions =
         partitions.stream().collect(toMap(it -> new TopicPartition(topic, it), _ -> spec));
     return await(admin.listOffsets(questions).all()).entrySet().stream()
-        .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+        .collect(toMap(it -> it.getKey().partition(), Map.Entry::getValue));
   }
 
   @Override

@@ -63,6 +63,9 @@ final class TopicReader implements Runnable {
       for (long posts = 0; at.isPresent(); posts++) {
         note(posts < POSTS_TO_PROVE_IT_WORKS ? problem : "");
         at = post(reading.next(at.get(), problem));
+        if (reading.isSpent()) {
+          return;
+        }
       }
       note("its node did not take a post: " + leader.trouble());
     }

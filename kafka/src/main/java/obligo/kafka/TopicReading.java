@@ -8,14 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import obligo.sources.Source;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -24,6 +28,7 @@ final class TopicReading implements AutoCloseable {
   private static final long POST_BYTES = 3 << 20;
   private static final long BUFFER_BYTES = 8 << 20;
   private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
+  private static final int MOST_SHARES_IN_A_BUFFER = 3;
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** A post costs the node a sync, so a few messages wait this long for more. */
@@ -32,26 +37,35 @@ final class TopicReading implements AutoCloseable {
   /** A partition that waits is offered again this often, since its flaw may have been mended. */
   private static final long OFFER_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** {@code hasAnswers} says whether the leader of every partition has just answered. */
+  private record Fetched(List<Part> parts, boolean hasAnswers) {
+    static final Fetched NOTHING = new Fetched(List.of(), false);
+  }
+
   private final String topic;
   private final boolean cutsIdle;
   private final TopicFacts facts;
+  private final FirstOffsets firstOffsets;
   private final Consumer<byte[], byte[]> consumer;
   private final Map<Integer, PartitionBuffer> buffers = new TreeMap<>();
   private String id = "";
+  private boolean isCompacted;
   private long postedNanos = System.nanoTime();
   private long offeredAllNanos = System.nanoTime();
   private int turn;
+  private boolean isSpent;
 
   TopicReading(Clients clients, Source source, long beginningMs) {
     topic = clients.topic().name();
     cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
     consumer = clients.consumer();
     try {
-      facts = new TopicFacts(clients, source, beginningMs);
+      facts = new TopicFacts(clients);
     } catch (RuntimeException e) {
       consumer.close();
       throw e;
     }
+    firstOffsets = new FirstOffsets(clients, facts, source, beginningMs);
   }
 
   TopicPost next(TopicPosition saved, String problem) throws InterruptedException {
@@ -61,25 +75,40 @@ final class TopicReading implements AutoCloseable {
         unbegun.add(number);
       }
     }
-    List<Part> parts;
-    if (!saved.id().equals(id) || id.isEmpty()) {
-      parts = List.of();
+    Fetched fetched;
+    if (isCompacted) {
+      TimeUnit.NANOSECONDS.sleep(OFFER_AGAIN_NANOS);
+      fetched = Fetched.NOTHING;
+    } else if (!saved.id().equals(id) || id.isEmpty()) {
+      fetched = Fetched.NOTHING;
     } else if (!unbegun.isEmpty()) {
-      parts = facts.beginnings(unbegun);
+      fetched = new Fetched(firstOffsets.of(unbegun), false);
     } else {
-      parts = fetch(saved);
+      fetched = new Fetched(fetch(saved), true);
     }
-    // This comes last, so that it knows every partition that was written to before those messages.
-    TopicFacts.Description now = facts.describe();
+    // This comes last, so that it knows every partition that was written to before those messages,
+    // and any setting under which some were removed from among them.
+    TopicFacts.State state = facts.describe();
+    TopicPost.Description now = state.topic();
+    isCompacted = now.isCompacted();
     if (!now.id().equals(id)) {
       id = now.id();
       buffers.clear();
       consumer.unsubscribe();
-      parts = List.of();
+      fetched = Fetched.NOTHING;
     }
     int partitions =
         Math.max(now.partitions(), id.equals(saved.id()) ? saved.partitions().size() : 0);
-    return new TopicPost(problem, saved.id(), id, partitions, parts);
+    boolean isWritable = state.unwritable().isEmpty();
+    return new TopicPost(
+        isWritable
+            ? problem
+            : "too few replicas are in sync for producers to write to the partitions "
+                + state.unwritable(),
+        saved.id(),
+        new TopicPost.Description(topic, id, partitions, isCompacted),
+        fetched.hasAnswers && isWritable ? saved.nowMs() : 0,
+        fetched.parts);
   }
 
   private List<Part> fetch(TopicPosition saved) throws InterruptedException {
@@ -92,20 +121,47 @@ final class TopicReading implements AutoCloseable {
       TimeUnit.NANOSECONDS.sleep(postedNanos + LINGER_NANOS - System.nanoTime());
     }
     postedNanos = System.nanoTime();
-    Map<Integer, Long> ends = cutsIdle ? facts.ends(buffers.keySet()) : Map.of();
+    Map<Integer, ListOffsetsResultInfo> ends = facts.ends(buffers.keySet());
+    List<Part> losses = setBack(saved, ends);
     try {
       poll(wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL);
     } catch (OffsetOutOfRangeException gone) {
-      List<Part> losses = losses(gone, saved);
-      if (!losses.isEmpty()) {
-        return losses;
-      }
+      losses = losses.isEmpty() ? losses(gone, saved) : losses;
     }
-    return partsOf(wanted, ends, saved.nowMs());
+    losses.forEach(loss -> buffers.remove(loss.partition()));
+    return losses.isEmpty() ? partsOf(wanted, ends, cutsIdle ? saved.nowMs() : 0) : losses;
+  }
+
+  /**
+   * The losses of partitions whose leader is older than what was read, as after a restore of the
+   * brokers. The consumer would wait for a newer one for ever.
+   */
+  private List<Part> setBack(TopicPosition saved, Map<Integer, ListOffsetsResultInfo> ends) {
+    List<Part> losses = new ArrayList<>();
+    ends.forEach(
+        (number, end) -> {
+          TopicPosition.Partition at = saved.partitions().get(number);
+          if (end.leaderEpoch().filter(epoch -> epoch < at.leaderEpoch()).isPresent()) {
+            losses.add(facts.loss(number, at.offset(), at.offset()));
+          }
+        });
+    isSpent |= !losses.isEmpty();
+    return losses;
+  }
+
+  /**
+   * Whether another reading must follow, since this one's consumer knows of leaders that are gone.
+   */
+  boolean isSpent() {
+    return isSpent;
   }
 
   private boolean hasMuch(List<Integer> partitions) {
-    return partitions.stream().mapToLong(number -> buffer(number).bytes()).sum() > POST_BYTES / 4;
+    return bufferedBytes(partitions) > POST_BYTES / 4;
+  }
+
+  long bufferedBytes(List<Integer> partitions) {
+    return partitions.stream().mapToLong(number -> buffer(number).bytes()).sum();
   }
 
   private void follow(TopicPosition saved) {
@@ -118,30 +174,49 @@ final class TopicReading implements AutoCloseable {
       consumer.assign(all);
     }
     for (int number = 0; number < saved.partitions().size(); number++) {
-      long offset = saved.partitions().get(number).offset();
+      TopicPosition.Partition at = saved.partitions().get(number);
       PartitionBuffer buffer = buffers.get(number);
-      if (buffer == null || !buffer.dropBefore(offset)) {
-        buffers.put(number, new PartitionBuffer(number, offset));
-        consumer.seek(new TopicPartition(topic, number), offset);
+      if (buffer == null || !buffer.dropBefore(at.offset())) {
+        buffers.put(number, new PartitionBuffer(number, at.offset(), at.leaderEpoch()));
+        consumer.seek(new TopicPartition(topic, number), buffer(number).position());
       }
     }
   }
 
+  /** What is fetched for a partition stays packed in the consumer while that is paused. */
   private void poll(Duration wait) {
     long share = Math.max(LEAST_BYTES_OF_A_PART, BUFFER_BYTES / buffers.size());
+    consumer.resume(consumer.assignment());
+    Set<TopicPartition> grown = consumer.assignment();
     for (int count = -1; count != 0; ) {
-      List<TopicPartition> full = new ArrayList<>(consumer.assignment());
-      consumer.resume(full);
-      full.removeIf(it -> buffer(it.partition()).takesMore(share));
-      consumer.pause(full);
+      consumer.pause(
+          grown.stream().filter(it -> !buffer(it.partition()).takesMore(share)).toList());
       var records = consumer.poll(count < 0 ? wait : Duration.ZERO);
-      records.forEach(
-          it ->
-              buffer(it.partition())
-                  .add(new TopicPost.Message(it.offset(), it.timestamp(), it.value())));
-      records.nextOffsets().forEach((of, next) -> buffer(of.partition()).reached(next.offset()));
+      records.nextOffsets().forEach((of, next) -> keep(of, records.records(of), next, share));
+      grown = records.partitions();
       count = records.count();
     }
+  }
+
+  /** Messages that would take a buffer far beyond its share are fetched again later. */
+  private void keep(
+      TopicPartition partition,
+      List<ConsumerRecord<byte[], byte[]>> messages,
+      OffsetAndMetadata next,
+      long share) {
+    PartitionBuffer buffer = buffer(partition.partition());
+    for (ConsumerRecord<byte[], byte[]> it : messages) {
+      if (buffer.bytes() > MOST_SHARES_IN_A_BUFFER * share) {
+        consumer.seek(partition, buffer.position());
+        return;
+      }
+      boolean isTooLarge = it.serializedValueSize() > TopicPost.MOST_BYTES_OF_A_VALUE;
+      int epoch = it.leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH);
+      buffer.add(
+          new TopicPost.Message(
+              it.offset(), epoch, it.timestamp(), isTooLarge, isTooLarge ? null : it.value()));
+    }
+    buffer.reached(next.offset(), next.leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH));
   }
 
   /** A partition whose buffer has messages from before its loss sends those first. */
@@ -154,7 +229,8 @@ final class TopicReading implements AutoCloseable {
     return facts.afterLosses(asked, gone);
   }
 
-  private List<Part> partsOf(List<Integer> wanted, Map<Integer, Long> ends, long endedAtMs) {
+  private List<Part> partsOf(
+      List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends, long endedAtMs) {
     wanted.removeIf(number -> !cutsIdle && !buffer(number).hasNews());
     Collections.rotate(wanted, turn++);
     long share = Math.max(LEAST_BYTES_OF_A_PART, POST_BYTES / Math.max(1, wanted.size()));
@@ -164,8 +240,15 @@ final class TopicReading implements AutoCloseable {
     for (int i = 0; i < wanted.size() && room > 0; i++) {
       int number = wanted.get(i);
       long most = Math.max(LEAST_BYTES_OF_A_PART, room / (wanted.size() - i));
-      parts.add(buffer(number).part(most, ends.getOrDefault(number, Long.MAX_VALUE), endedAtMs));
-      room -= parts.getLast().messages().stream().mapToLong(PartitionBuffer::bytesOf).sum();
+      Part part =
+          buffer(number).part(most, Objects.requireNonNull(ends.get(number)).offset(), endedAtMs);
+      long bytes = part.messages().stream().mapToLong(PartitionBuffer::bytesOf).sum();
+      if (bytes > POST_BYTES) {
+        // Beside others, one large message could make a post that the node refuses.
+        return List.of(part);
+      }
+      parts.add(part);
+      room -= bytes;
     }
     return parts;
   }

@@ -88,7 +88,7 @@ final class VerdictWriter implements Runnable {
     Admin admin = clients.admin();
     try {
       cursors.createAll(admin);
-      Producer<byte[], byte[]> producer = clients.producer();
+      Producer<byte[], byte[]> producer = clients.producer(origin.sinks());
       try {
         producer.initTransactions();
         resume(admin, producer);
@@ -102,7 +102,7 @@ final class VerdictWriter implements Runnable {
 
   private void resume(Admin admin, Producer<byte[], byte[]> producer) throws InterruptedException {
     var resealed =
-        new ResealedEpochs(origin.httpNodes(), () -> new Operator(cluster).get("/v1/status"));
+        new ResealedEpochs(origin.sourceNodes(), () -> new Operator(cluster).get("/v1/status"));
     var history =
         new SinkHistory(
             new WrittenTopic(clients, admin, sink.topic().name()), origin, resealed, producer);

@@ -2,21 +2,15 @@ package obligo.kafka;
 
 import static obligo.kafka.Clients.await;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads back a topic that a sink writes. Any earlier writer must have been fenced. */
 record WrittenTopic(Clients clients, Admin admin, String name) {
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(15);
-
   /** For each partition, the first offset that Kafka keeps. */
   List<Long> firsts() throws InterruptedException {
     return offsets(OffsetSpec.earliest());
@@ -38,20 +32,9 @@ record WrittenTopic(Clients clients, Admin admin, String name) {
   }
 
   /** Shows a partition's committed messages from an offset, at least up to an end. */
-  void read(int number, long from, long end, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
-    var partition = new TopicPartition(name, number);
+  void read(int number, long from, long end, OffsetRange.Reader reader) {
     try (var consumer = clients.consumer()) {
-      consumer.assign(List.of(partition));
-      consumer.seek(partition, from);
-      for (long at = from, movedNanos = System.nanoTime(); at < end; ) {
-        consumer.poll(Duration.ofMillis(100)).forEach(reader);
-        if (consumer.position(partition) > at) {
-          at = consumer.position(partition);
-          movedNanos = System.nanoTime();
-        } else if (System.nanoTime() - movedNanos > LONGEST_SILENCE.toNanos()) {
-          throw new TimeoutException(name + " cannot be read to its end");
-        }
-      }
+      new OffsetRange(new TopicPartition(name, number), from, end).read(consumer, reader);
     }
   }
 }

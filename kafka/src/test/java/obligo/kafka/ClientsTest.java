@@ -2,12 +2,15 @@ package obligo.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchRuntimeException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import obligo.sources.Topic;
 import org.apache.kafka.common.KafkaException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,5 +40,45 @@ class ClientsTest {
                 assertThat(clients.describe(failure))
                     .doesNotContainIgnoringCase("sesame")
                     .contains("sasl.jaas.config in kafka.properties"));
+  }
+
+  /** Kafka refuses each of these before it connects. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bootstrap.servers=127.0.0.1:1871 ssl.truststore.password=sesame",
+        "bootstrap.servers=obligo:sesame@127.0.0.1",
+        "security.protocol=SSL \\\nssl.key.password=sesame",
+        "security.protocol=SSL \\\nssl.key.password: sesame",
+        "security.protocol=SSL \\\nssl.key.password sesame",
+        "bootstrap.servers=obligo:open/sesame@127.0.0.1",
+        "request.timeout.ms=1, sasl.jaas.config=M required password=\"sesame\";"
+      })
+  void aPasswordThatHasRunIntoAnotherSettingIsNotQuoted(String lines, @TempDir Path folder)
+      throws IOException {
+    Files.writeString(folder.resolve("k.properties"), "bootstrap.servers=127.0.0.1:1871\n" + lines);
+    var clients = new Clients(new Topic("alarms", "k.properties"), folder);
+
+    assertThat(clients.describe(catchRuntimeException(clients::admin)))
+        .doesNotContain("sesame")
+        .contains(lines.substring(0, lines.indexOf('=')));
+  }
+
+  @Test
+  void noTwoSinksHaveOneTransactionalId(@TempDir Path folder) throws IOException {
+    String brokers = "bootstrap.servers=127.0.0.1:1871\n";
+    Files.writeString(folder.resolve("shared"), brokers + "transactional.id=ours");
+    Files.writeString(folder.resolve("own"), brokers + "transactional.id=mine");
+    Files.writeString(folder.resolve("plain"), brokers);
+    List<Topic> sinks =
+        List.of(
+            new Topic("a", "shared"),
+            new Topic("b", "shared"),
+            new Topic("c", "own"),
+            new Topic("d", "plain"));
+
+    assertThat(sinks)
+        .map(it -> new Clients(it, folder).transactionalId(sinks))
+        .containsExactly("ours-a", "ours-b", "mine", "obligo-d");
   }
 }

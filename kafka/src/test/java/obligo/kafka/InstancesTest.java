@@ -14,17 +14,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
-/** An epoch is a second. The source of node a has sealed those from 5 to 7 again. */
+/**
+ * An epoch is a second. The source of node a has sealed those from 5 to 7 again, and the topic of
+ * node t has lost them.
+ */
 class InstancesTest {
   private static final String STATUS =
       """
       {"nodes": [{"name": "a", "source":
+        {"sealed_until": "1970-01-01T00:00:09Z", "lost": [{"from_ms": 5000, "until_ms": 8000}]}},
+       {"name": "t", "source":
         {"sealed_until": "1970-01-01T00:00:09Z", "lost": [{"from_ms": 5000, "until_ms": 8000}]}}]}
       """;
 
   private final Instances written =
-      new Instances(1 << 20, new ResealedEpochs(Set.of("a"), () -> STATUS));
+      new Instances(1 << 20, new ResealedEpochs(Set.of("a", "t"), () -> STATUS));
 
   @ParameterizedTest(name = "in epoch {0}, after {1}, {2} is left out: {3}")
   @CsvSource({
@@ -44,6 +50,29 @@ class InstancesTest {
   void aVerdictIsLeftOutOnlyIfItsEventHadOne(long epoch, String old, String now, boolean leftOut) {
     written.add(Instances.Instance.of(line(epoch, old)));
     assertThat(written.hasThatOf(line(epoch, now))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest(name = "in epoch {0}, broken by version {1} is left out: {2}")
+  @CsvSource({"4, 1, true", "4, 2, false", "5, 1, false"})
+  void rulesThatARestoreHasUndoneGiveAMetInstanceNoSecondVerdict(
+      long epoch, int version, boolean leftOut) {
+    written.add(Instances.Instance.of(line("t", 2, epoch, "0 met")));
+    assertThat(written.hasThatOf(line("t", version, epoch, "0 broken x"))).isEqualTo(leftOut);
+  }
+
+  @Test
+  void anInstanceThatWasSavedWithoutItsVersionIsStillLeftOut() {
+    String saved = "{'rule':'r','node':'a','epoch':4,'index':0,'digest':0}".replace('\'', '"');
+    written.add(JsonMapper.shared().readValue(saved, Instances.Instance.class));
+    assertThat(written.hasThatOf(line(4, "0 met"))).isTrue();
+    assertThat(written.hasThatOf(line(4, "0 broken x"))).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "sink-repeat", fails = "Expecting value to be true")
+  void anEventWhoseIndexHasMovedGetsNoSecondVerdict() {
+    written.add(Instances.Instance.of(line(5, "1 broken x")));
+    assertThat(written.hasThatOf(line(5, "0 undecided x"))).isTrue();
   }
 
   @ParameterizedTest(name = "in epoch {0}")
@@ -85,10 +114,14 @@ class InstancesTest {
   }
 
   private static byte[] line(long epoch, String indexVerdictAndId) {
+    return line("a", 1, epoch, indexVerdictAndId);
+  }
+
+  private static byte[] line(String node, int version, long epoch, String indexVerdictAndId) {
     String[] words = indexVerdictAndId.split(" ", -1);
     String trigger = words.length < 3 ? "" : ",'trigger':{'type':'ask','id':'" + words[2] + "'}";
-    return "{'rule':'r','node':'a','epoch':%d,'index':%s,'verdict':'%s'%s,'time':'%s'}"
-        .formatted(epoch, words[0], words[1], trigger, Instant.ofEpochSecond(epoch))
+    return "{'rule':'r','node':'%s','version':%d,'epoch':%d,'index':%s,'verdict':'%s'%s,'time':'%s'}"
+        .formatted(node, version, epoch, words[0], words[1], trigger, Instant.ofEpochSecond(epoch))
         .replace('\'', '"')
         .getBytes(UTF_8);
   }

@@ -1203,9 +1203,10 @@ components:
           type: array
           items:
             type: object
-            required: [offset, waits]
+            required: [offset, leader_epoch, waits]
             properties:
               offset: {type: integer, format: int64, description: "The first that is not saved, or -1."}
+              leader_epoch: {type: integer, description: "Kafka's leader epoch of what lies before the offset, or -1."}
               waits: {type: boolean}
 
     Source:

@@ -425,7 +425,8 @@ public final class LiveSource {
     long reachedMs =
         frontiers.reachedByAll(
             source.isByArrival() ? nowMs : steady.reachedByAll(clockMs, lostUntilMs));
-    long passed = times.epochAt(reachedMs - lateness.ms());
+    long watchedMs = Math.min(reachedMs, offsets.watchedUntilMs().orElse(reachedMs));
+    long passed = times.epochAt(watchedMs - lateness.ms());
     if (whyHeld().isEmpty()) {
       dueBefore = Math.max(dueBefore, passed);
     }

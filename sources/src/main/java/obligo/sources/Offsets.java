@@ -1,7 +1,11 @@
 package obligo.sources;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -11,22 +15,72 @@ import obligo.formats.ByteWriter;
  * is saved exactly once. As a writer, a partition goes by its number.
  *
  * <pre>
- * offsets = id partitions count (partition offset hasLoss)*
+ * offsets = "+" name isCompacted watchedUntil id partitions count (partition mark)* left?
+ * mark    = offset hasLoss leaderEpoch
+ * left    = count (id count mark*)*          only beside the marks of all partitions
  * </pre>
+ *
+ * <p>Journals before version 6 begin at the id, which is never "+", and lack the leader epochs and
+ * {@code left}.
  */
 final class Offsets {
+  private static final String SINCE_VERSION_6 = "+";
+  private static final int MOST_TOPICS_LEFT = 4;
+
   /**
    * @param hasLoss whether messages are missing before the offset, whose times are not bounded yet
    */
-  record Mark(long offset, boolean hasLoss) {}
+  record Mark(long offset, boolean hasLoss, int leaderEpoch) {
+    private void write(ByteWriter out) {
+      out.writeVarint(offset + 1);
+      out.writeBool(hasLoss);
+      out.writeVarint(leaderEpoch + 1L);
+    }
+
+    private static Mark read(ByteReader in, boolean hasLeaderEpoch) {
+      return new Mark(
+          in.readVarint() - 1,
+          in.readBool(),
+          hasLeaderEpoch ? in.readInt() - 1 : TopicPost.NO_LEADER_EPOCH);
+    }
+  }
 
   private final List<Mark> marks = new ArrayList<>();
 
   /** The numbers of the positions that the id and each mark were read from. */
   private final List<Long> readFrom = new ArrayList<>();
 
+  /**
+   * By id, where earlier topics were left. While a change of the topic has reached only some
+   * machines, each failover may lead back to one, whose messages must not count again.
+   */
+  private SequencedMap<String, List<Mark>> left = new LinkedHashMap<>();
+
+  private long leftReadFrom;
   private long idReadFrom;
   private String id = "";
+  private String name = "";
+  private boolean isCompacted;
+  private long watchedUntilMs;
+
+  /** Empty if an earlier version saved these. */
+  String name() {
+    return name;
+  }
+
+  /** Whether it was so when Kafka was last asked. */
+  boolean isCompacted() {
+    return isCompacted;
+  }
+
+  /** As {@link BrokerOutages} last gave it. Empty until the brokers have answered. */
+  OptionalLong watchedUntilMs() {
+    return watchedUntilMs == 0 ? OptionalLong.empty() : OptionalLong.of(watchedUntilMs);
+  }
+
+  void setWatchedUntil(long timeMs) {
+    watchedUntilMs = timeMs;
+  }
 
   String id() {
     return id;
@@ -54,53 +108,109 @@ final class Offsets {
    *
    * @return whether that is news
    */
-  boolean describe(String topicId, int partitions) {
-    boolean isNews = !topicId.equals(id) || partitions > marks.size();
-    boolean isRemade = !id.isEmpty() && !topicId.equals(id);
-    var beginning = new Mark(id.isEmpty() ? TopicPost.NO_OFFSET : 0, isRemade);
+  boolean describe(TopicPost.Description topic) {
+    boolean isNews =
+        !topic.id().equals(id)
+            || !topic.name().equals(name)
+            || topic.partitions() > marks.size()
+            || topic.isCompacted() != isCompacted;
+    boolean isRemade = isReplacedBy(topic);
+    var beginning =
+        new Mark(id.isEmpty() ? TopicPost.NO_OFFSET : 0, isRemade, TopicPost.NO_LEADER_EPOCH);
     if (isRemade) {
+      left.put(id, List.copyOf(marks));
       marks.clear();
+      marks.addAll(Objects.requireNonNullElse(left.remove(topic.id()), List.of()));
+      marks.replaceAll(it -> new Mark(it.offset, true, it.leaderEpoch));
+      if (left.size() > MOST_TOPICS_LEFT) {
+        left.pollFirstEntry();
+      }
     }
-    while (marks.size() < partitions) {
+    while (marks.size() < topic.partitions()) {
       marks.add(beginning);
     }
-    id = topicId;
+    id = topic.id();
+    name = topic.name();
+    isCompacted = topic.isCompacted();
     return isNews;
   }
 
+  boolean isReplacedBy(TopicPost.Description topic) {
+    return !id.isEmpty() && !topic.id().equals(id);
+  }
+
   void write(List<String> writers, ByteWriter out) {
+    out.writeText(SINCE_VERSION_6);
+    out.writeText(name);
+    out.writeBool(isCompacted);
+    out.writeVarint(watchedUntilMs);
     out.writeText(id);
     out.writeVarint(marks.size());
     out.writeVarint(writers.size());
     for (String writer : writers) {
       int partition = Integer.parseInt(writer);
       out.writeVarint(partition);
-      out.writeVarint(of(partition).offset + 1);
-      out.writeBool(of(partition).hasLoss);
+      of(partition).write(out);
+    }
+    if (writers.size() == marks.size()) {
+      out.writeVarint(left.size());
+      left.forEach(
+          (itsId, itsMarks) -> {
+            out.writeText(itsId);
+            out.writeVarint(itsMarks.size());
+            itsMarks.forEach(mark -> mark.write(out));
+          });
     }
   }
 
   /** Positions are not read in the order of their numbers. The latest word on each thing holds. */
   void read(ByteReader in, long number) {
-    String topicId = in.readText();
+    String first = in.readText();
+    boolean isRecent = first.equals(SINCE_VERSION_6);
+    String topicName = isRecent ? in.readText() : "";
+    boolean wasCompacted = isRecent && in.readBool();
+    long watchedMs = isRecent ? in.readVarint() : 0;
+    String topicId = isRecent ? in.readText() : first;
     int partitions = in.readInt();
     if (number > idReadFrom) {
       idReadFrom = number;
       id = topicId;
+      name = topicName;
+      isCompacted = wasCompacted;
+      watchedUntilMs = watchedMs;
       marks.subList(Math.min(partitions, marks.size()), marks.size()).clear();
       readFrom.subList(marks.size(), readFrom.size()).clear();
       while (marks.size() < partitions) {
-        marks.add(new Mark(TopicPost.NO_OFFSET, false));
+        marks.add(new Mark(TopicPost.NO_OFFSET, false, TopicPost.NO_LEADER_EPOCH));
         readFrom.add(0L);
       }
     }
-    for (int count = in.readCount(); count > 0; count--) {
+    int count = in.readCount();
+    for (int i = 0; i < count; i++) {
       int partition = in.readInt();
-      var mark = new Mark(in.readVarint() - 1, in.readBool());
+      Mark mark = Mark.read(in, isRecent);
       if (partition < marks.size() && number > readFrom.get(partition)) {
         marks.set(partition, mark);
         readFrom.set(partition, number);
       }
+    }
+    if (isRecent && count == partitions) {
+      readLeft(in, number);
+    }
+  }
+
+  private void readLeft(ByteReader in, long number) {
+    SequencedMap<String, List<Mark>> topics = new LinkedHashMap<>();
+    for (int count = in.readCount(); count > 0; count--) {
+      List<Mark> its = new ArrayList<>();
+      topics.put(in.readText(), its);
+      for (int partitions = in.readCount(); partitions > 0; partitions--) {
+        its.add(Mark.read(in, true));
+      }
+    }
+    if (number > leftReadFrom) {
+      leftReadFrom = number;
+      left = topics;
     }
   }
 }

@@ -13,29 +13,38 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId id partitions count part*
- * part    = partition from next followsLoss idleAt count message*
- * message = offset timestamp hasValue value?
+ * post    = problem knownId name id partitions isCompacted answeredAfter count part*
+ * part    = partition from next leaderEpoch followsLoss idleAt count message*
+ * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
  *
  * @param problem why the topic cannot be read, or empty
  * @param knownId the topic's id in the node's last answer
- * @param id the topic's id, and {@code partitions} their number, as Kafka gave them after all these
- *     messages had been fetched. So no partition with earlier messages is unknown. Without parts
- *     they may be empty and 0
+ * @param topic as Kafka gave it after all these messages had been fetched. So no partition with
+ *     earlier messages is unknown
+ * @param answeredAfterMs a time of the node's after which every partition was open to producers, or
+ *     0
  */
 public record TopicPost(
-    String problem, String knownId, String id, int partitions, List<Part> parts) {
+    String problem, String knownId, Description topic, long answeredAfterMs, List<Part> parts) {
   public static final String CONTENT_TYPE = "application/vnd.obligo.topic";
 
   /** The offset of a partition whose reading has not begun. */
   public static final long NO_OFFSET = -1;
 
+  /** Stands for Kafka's number of the leadership under which a message was written. */
+  public static final int NO_LEADER_EPOCH = -1;
+
   public static final int MOST_PARTITIONS = 10_000;
+  public static final int MOST_BYTES_OF_A_VALUE = 15 << 20;
+
+  /** What Kafka says of a topic. It has no partitions if Kafka was not asked. */
+  public record Description(String name, String id, int partitions, boolean isCompacted) {}
 
   /**
    * All the committed messages of a partition from one offset to before another.
    *
+   * @param leaderEpoch that of what lies just before {@code next}
    * @param followsLoss whether some that belong before {@code next} are gone
    * @param idleAtMs a time of the node's at which the partition ended before {@code next}, or 0
    */
@@ -43,28 +52,42 @@ public record TopicPost(
       int partition,
       long from,
       long next,
+      int leaderEpoch,
       boolean followsLoss,
       long idleAtMs,
-      List<Message> messages) {}
+      List<Message> messages) {
+    /** One that only moves its partition to another offset. */
+    public static Part leap(int partition, long from, long next, boolean followsLoss) {
+      return new Part(partition, from, next, NO_LEADER_EPOCH, followsLoss, 0, List.of());
+    }
+  }
 
-  /** A record of Kafka's, without its key and its headers. */
+  /** A record of Kafka's, without its key and its headers. One that is too large has no value. */
   @SuppressWarnings("ArrayRecordComponent") // These are never compared.
-  public record Message(long offset, long timestampMs, byte @Nullable [] value) {}
+  public record Message(
+      long offset,
+      int leaderEpoch,
+      long timestampMs,
+      boolean isTooLarge,
+      byte @Nullable [] value) {}
 
   /** One that only asks for the position. */
   public static TopicPost saying(String problem) {
-    return new TopicPost(problem, "", "", 0, List.of());
+    return new TopicPost(problem, "", new Description("", "", 0, false), 0, List.of());
   }
 
   public byte[] toBytes() {
     var out = new ByteWriter(1 << 12);
-    List.of(problem, knownId, id).forEach(out::writeText);
-    out.writeVarint(partitions);
+    List.of(problem, knownId, topic.name, topic.id).forEach(out::writeText);
+    out.writeVarint(topic.partitions);
+    out.writeBool(topic.isCompacted);
+    out.writeVarint(answeredAfterMs);
     out.writeVarint(parts.size());
     for (Part part : parts) {
       out.writeVarint(part.partition);
       out.writeVarint(part.from + 1);
       out.writeVarint(part.next);
+      out.writeVarint(part.leaderEpoch + 1L);
       out.writeBool(part.followsLoss);
       out.writeVarint(part.idleAtMs);
       out.writeVarint(part.messages.size());
@@ -75,7 +98,9 @@ public record TopicPost(
 
   private static void write(Message message, ByteWriter out) {
     out.writeVarint(message.offset);
+    out.writeVarint(message.leaderEpoch + 1L);
     out.writeZigzag(message.timestampMs);
+    out.writeBool(message.isTooLarge);
     out.writeBool(message.value != null);
     if (message.value != null) {
       out.writeBytes(message.value);
@@ -87,8 +112,11 @@ public record TopicPost(
     var in = new ByteReader(bytes);
     String problem = in.readText();
     String knownId = in.readText();
+    String name = in.readText();
     String id = in.readText();
     int partitions = in.readBelow(MOST_PARTITIONS + 1);
+    var topic = new Description(name, id, partitions, in.readBool());
+    long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     memory.accept(bytes.length);
     List<Part> parts = new ArrayList<>();
     for (int count = in.readBelow(partitions + 1); count > 0; count--) {
@@ -97,12 +125,13 @@ public record TopicPost(
               in.readBelow(partitions),
               in.readAtMost(Long.MAX_VALUE) - 1,
               in.readAtMost(Long.MAX_VALUE - 1),
+              in.readInt() - 1,
               in.readBool(),
               in.readAtMost(Long.MAX_VALUE),
               readMessages(in, memory)));
     }
     in.expectEnd();
-    return new TopicPost(problem, knownId, id, partitions, parts);
+    return new TopicPost(problem, knownId, topic, answeredAfterMs, parts);
   }
 
   private static List<Message> readMessages(ByteReader in, LongConsumer memory) {
@@ -113,7 +142,9 @@ public record TopicPost(
       messages.add(
           new Message(
               in.readAtMost(Long.MAX_VALUE - 2),
+              in.readInt() - 1,
               in.readZigzag(),
+              in.readBool(),
               in.readBool() ? in.readBytes() : null));
     }
     return messages;

@@ -28,6 +28,10 @@ public record TopicRecords(
     boolean namesAnUnknownNode = false;
     try {
       for (TopicPost.Message message : part.messages()) {
+        if (message.isTooLarge()) {
+          throw new BadInput(
+              "a message may have at most %d MiB".formatted(TopicPost.MOST_BYTES_OF_A_VALUE >> 20));
+        }
         records.add(json.read(message, nowMs));
         bytes += RecordJson.heapOf(records.getLast());
       }
@@ -42,5 +46,12 @@ public record TopicRecords(
   /** Where the partition goes on once so many of the records are saved. */
   long offsetAfter(int count) {
     return count < part.messages().size() ? part.messages().get(count).offset() : part.next();
+  }
+
+  /** The leader epoch that goes with {@link #offsetAfter}. */
+  int leaderEpochAfter(int count) {
+    return count < part.messages().size()
+        ? part.messages().get(count).leaderEpoch()
+        : part.leaderEpoch();
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ import obligo.sources.Offsets.Mark;
  * taken waits in Kafka. So a backlog of days needs no more room than live traffic does, and a
  * repeat in another partition comes while its id is remembered. A record that waits still shows how
  * far its partition has come.
+ *
+ * <p>It seals only what it could have seen. A partition that has lost messages comes no further
+ * until a gap covers them, and no seal passes one of the {@link BrokerOutages}.
  */
 public final class TopicSource {
   static final long MOST_LEAD_MS = 10_000;
@@ -41,6 +45,7 @@ public final class TopicSource {
   private final Offsets offsets;
   private final Frontiers frontiers;
   private final Consumer<Batcher.Placed> journal;
+  private final BrokerOutages outages;
 
   /** By partition, what is wrong with the message at its offset. */
   private final Map<Integer, String> flaws = new TreeMap<>();
@@ -52,6 +57,9 @@ public final class TopicSource {
   private long heardMs;
   private long refusedMs;
 
+  /** Every message that is known to be lost was written before this time. */
+  private long lastLossMs;
+
   /** For a source of one node that has begun. {@code journal} must save each entry, in order. */
   public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, long nowMs) {
     this.live = live;
@@ -61,24 +69,30 @@ public final class TopicSource {
     this.frontiers = live.frontiers();
     this.journal = journal;
     heardMs = nowMs;
+    lastLossMs = nowMs;
+    outages =
+        new BrokerOutages(
+            context.source().timing().retryMs(), offsets.watchedUntilMs().orElse(nowMs));
+    if (offsets.watchedUntilMs().isEmpty()) {
+      outages.noteUnwatchedSince(live.sealedUntilMs());
+    }
   }
 
   /** Takes as much of a post as it can. */
   public void take(TopicPost post, List<TopicRecords> parts, long nowMs) {
     heardMs = nowMs;
     problem = post.problem();
-    if (post.partitions() == 0 || !post.knownId().equals(offsets.id())) {
+    if (post.topic().partitions() == 0 || !post.knownId().equals(offsets.id())) {
       return;
     }
-    boolean isSameTopic = post.id().equals(offsets.id());
-    if (offsets.describe(post.id(), post.partitions())) {
-      flaws.clear();
-      withMore.clear();
-      frontiers.keepOnly(offsets.writers());
-      journal.accept(live.noteOffsets(offsets.writers(), nowMs));
+    boolean isReadable = post.topic().id().equals(offsets.id()) && !post.topic().isCompacted();
+    describe(post.topic(), nowMs);
+    if (isReadable && post.answeredAfterMs() > 0) {
+      outages.noteAnswer(Math.min(post.answeredAfterMs(), nowMs), nowMs);
+      offsets.setWatchedUntil(outages.watchedUntilMs());
     }
     List<Progress> all = new ArrayList<>();
-    for (TopicRecords part : isSameTopic ? parts : List.<TopicRecords>of()) {
+    for (TopicRecords part : isReadable ? parts : List.<TopicRecords>of()) {
       all.add(new Progress(part));
     }
     try {
@@ -91,6 +105,26 @@ public final class TopicSource {
     } catch (NoRoomForRecords _) {
       // The source has noted why, for its status. The rest waits in Kafka.
       refusedMs = nowMs;
+    }
+  }
+
+  private void describe(TopicPost.Description topic, long nowMs) {
+    boolean isReplaced = offsets.isReplacedBy(topic);
+    if (isReplaced) {
+      lastLossMs = nowMs;
+      // The slowest of the old partitions may be gone, and no longer hold the seals back.
+      IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
+    }
+    if ((isReplaced && !topic.name().equals(offsets.name()))
+        || (offsets.isCompacted() && !topic.isCompacted())) {
+      // No record says what another topic still held, or where compaction has left holes.
+      live.noteLoss(nowMs + live.latenessMs() + 1);
+    }
+    if (offsets.describe(topic)) {
+      flaws.clear();
+      withMore.clear();
+      frontiers.keepOnly(offsets.writers());
+      journal.accept(live.noteOffsets(offsets.writers(), nowMs));
     }
   }
 
@@ -112,6 +146,7 @@ public final class TopicSource {
                 number ->
                     new TopicPosition.Partition(
                         offsets.of(number).offset(),
+                        offsets.of(number).leaderEpoch(),
                         allWait
                             || flaws.containsKey(number)
                             || (withMore.contains(number) && greatestMs(number) > horizonMs)))
@@ -126,7 +161,9 @@ public final class TopicSource {
               .formatted(partition, offset));
     }
     flaws.remove(partition);
-    offsets.set(partition, new Mark(offset + 1, asGap || offsets.of(partition).hasLoss()));
+    Mark halted = offsets.of(partition);
+    offsets.set(partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch()));
+    lastLossMs = asGap ? nowMs : lastLossMs;
     journal.accept(live.noteOffsets(List.of(Integer.toString(partition)), nowMs));
   }
 
@@ -134,6 +171,8 @@ public final class TopicSource {
   public void declareGap(long nowMs) {
     live.noteLoss(nowMs);
     live.writersClock().startAgain();
+    outages.giveUpUntil(nowMs);
+    offsets.setWatchedUntil(outages.watchedUntilMs());
     for (int partition = 0; partition < offsets.partitions(); partition++) {
       if (!withMore.contains(partition)) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
@@ -171,11 +210,18 @@ public final class TopicSource {
           "no process reads its topic. See logs/kafka.log on the machine of its leader");
     } else if (!problem.isEmpty()) {
       return Optional.of("its topic cannot be read: " + problem);
+    } else if (offsets.isCompacted()) {
+      return Optional.of(
+          "its topic cannot be read: %s is compacted, so events could vanish from it unnoticed. Use a topic that is not"
+              .formatted(offsets.name()));
+    } else if (outages.isAnyAwaited() && offsets.watchedUntilMs().isPresent()) {
+      return Optional.of(
+          "it has not seen the brokers for a while, and gives their producers up to a minute to connect again");
     } else if (live.aboutLag().isPresent()) {
       return live.aboutLag();
     } else if (!idle.isEmpty()) {
       return Optional.of(
-          "these partitions are idle or behind: %s. An idle one needs records with a time, or the source \"idle\": \"cut\""
+          "these partitions are idle or behind: %s. An idle one needs records with a time, of any type"
               .formatted(String.join(", ", idle)));
     }
     return Optional.of("it is catching up").filter(_ -> !frontiers.silent(nowMs).isEmpty());
@@ -254,18 +300,15 @@ public final class TopicSource {
           end == part.messages().size()
               ? Math.max(0, live.writersTimeMs(Math.min(part.idleAtMs(), nowMs)))
               : 0;
-      long firstMs =
-          records.stream()
-              .mapToLong(SourceRecord::timeMs)
-              .filter(timeMs -> timeMs > 0)
-              .findFirst()
-              .orElse(Math.max(nextMs, idleAtMs));
-      boolean hasLoss = offsets.of(part.partition()).hasLoss() || (part.followsLoss() && !hasBegun);
-      if (hasLoss && firstMs > 0) {
-        // What is missing was written before that, and so is at most the lateness ahead of it.
-        live.noteLoss(firstMs + live.latenessMs() + 1);
-      }
-      var mark = new Mark(read.offsetAfter(end), hasLoss && firstMs == 0);
+      boolean isLossNew = part.followsLoss() && !hasBegun;
+      lastLossMs = isLossNew ? nowMs : lastLossMs;
+      boolean hasLoss = isLossNew || offsets.of(part.partition()).hasLoss();
+      OptionalLong lostUntilMs = hasLoss ? endOfLossMs(idleAtMs > 0, nowMs) : OptionalLong.empty();
+      lostUntilMs.ifPresent(timeMs -> live.noteLoss(timeMs + 1));
+      var mark =
+          new Mark(
+              read.offsetAfter(end), hasLoss && lostUntilMs.isEmpty(), read.leaderEpochAfter(end));
+      long reachedMs = reachedMs();
       if (mark.equals(offsets.of(part.partition()))
           && Math.max(nextMs, idleAtMs) <= greatestMs(part.partition())) {
         return;
@@ -279,6 +322,37 @@ public final class TopicSource {
                 frontiers.wrote(writer, nextMs);
                 frontiers.isAlive(writer, idleAtMs);
               }));
+      if (mark.hasLoss() && reachedMs() > reachedMs) {
+        throw new IllegalStateException("partition " + writer + " has passed a loss without a gap");
+      }
+    }
+
+    private long reachedMs() {
+      return Math.max(live.sealedUntilMs(), greatestMs(part.partition()));
+    }
+
+    /**
+     * The latest time that a message lost before this part may hold, if the part shows one. It was
+     * written before any that follows it. But the time in that one may be old: it may be a repeat,
+     * or of a type that nobody holds to the lateness. So the first record that takes the partition
+     * further counts, and by the latest time at which it may have been written.
+     */
+    private OptionalLong endOfLossMs(boolean isIdle, long nowMs) {
+      Source.Timing timing = context.source().timing();
+      long latestMs = lastLossMs + timing.maxAheadMs();
+      for (int i = 0; i < read.records().size(); i++) {
+        SourceRecord record = read.records().get(i);
+        if (record.timeMs() > reachedMs()) {
+          long repeatedMs = record.timeMs() + (record.id() == null ? 0 : timing.repeatsWithinMs());
+          long writtenMs =
+              Math.min(nowMs, Math.max(repeatedMs, part.messages().get(i).timestampMs()));
+          return OptionalLong.of(
+              Math.min(latestMs, Math.max(record.timeMs(), writtenMs) + live.latenessMs()));
+        }
+      }
+      return isIdle
+          ? OptionalLong.of(Math.min(latestMs, nowMs + live.latenessMs()))
+          : OptionalLong.empty();
     }
 
     private void noteWhatIsLeft() {

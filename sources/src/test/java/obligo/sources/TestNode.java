@@ -114,7 +114,12 @@ final class TestNode {
 
   /** The topic's id is always the same. */
   TopicPosition feed(int partitions, List<TopicPost.Part> parts) {
-    var post = new TopicPost("", topic().position(clock()).id(), "id", partitions, parts);
+    return feed(new TopicPost.Description("t", "id", partitions, false), 0, parts);
+  }
+
+  TopicPosition feed(
+      TopicPost.Description described, long answeredAfterMs, List<TopicPost.Part> parts) {
+    var post = new TopicPost("", topic().position(clock()).id(), described, answeredAfterMs, parts);
     TopicPost sent = TopicPost.parse(post.toBytes(), _ -> {});
     RecordJson json = Shop.json(context.source());
     topic()

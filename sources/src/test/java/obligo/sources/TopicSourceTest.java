@@ -28,9 +28,9 @@ class TopicSourceTest {
     for (String value : values) {
       messages.add(
           new TopicPost.Message(
-              first + messages.size(), 0, value.replace('\'', '"').getBytes(UTF_8)));
+              first + messages.size(), 0, 0, false, value.replace('\'', '"').getBytes(UTF_8)));
     }
-    return new TopicPost.Part(partition, from, first + values.size(), false, 0, messages);
+    return new TopicPost.Part(partition, from, first + values.size(), 0, false, 0, messages);
   }
 
   static LongStream seeds() {
@@ -89,9 +89,10 @@ class TopicSourceTest {
   @Test
   void aLossIsRememberedAcrossAFailoverUntilARecordBoundsIt() {
     TestNode node = begun(1);
-    node.feed(1, List.of(new TopicPost.Part(0, 0, 7, true, 0, List.of())));
+    node.feed(1, List.of(TopicPost.Part.leap(0, 0, 7, true)));
     node.failOverFor(0);
-    node.feed(1, List.of(part(0, 7, List.of(sale(1, 3_000), sale(2, 9_000)))));
+    node.feed(
+        1, List.of(part(0, 7, List.of(record("tick", 0, 3_000), sale(1, 3_000), sale(2, 9_000)))));
     node.runUntil(61_000);
     assertThat(node.gaps()).hasSize(51).endsWith(5_000L);
     assertThat(node.sealedEvents()).containsExactly("1@3000");
@@ -135,13 +136,30 @@ class TopicSourceTest {
     TestNode node = begun(1);
     assertThat(
             node.feed(1, List.of(part(0, 0, List.of(sale(1, 0), value, sale(2, 0))))).partitions())
-        .containsExactly(new TopicPosition.Partition(1, true));
+        .containsExactly(new TopicPosition.Partition(1, 0, true));
     assertThat(node.topic().status(Optional.empty(), node.clock()).waiting())
         .contains("halted at offset 1");
   }
 
+  @Test
+  void aMessageThatIsTooLargeHaltsItsPartitionUntilItIsSkipped() {
+    TestNode node = begun(1);
+    var large = new TopicPost.Message(0, 0, 0, true, null);
+    node.feed(1, List.of(new TopicPost.Part(0, 0, 1, 0, false, 0, List.of(large))));
+    assertThat(node.topic().status(Optional.empty(), node.clock()).waiting())
+        .contains("halted at offset 0: a message may have at most 15 MiB");
+    node.topic().skip(0, 0, false, node.clock());
+    assertThat(node.feed(1, List.of()).partitions())
+        .containsExactly(new TopicPosition.Partition(1, 0, false));
+  }
+
   private static TestNode begun(int partitions) {
-    var node = new TestNode(TOPIC);
+    return begun(TOPIC, partitions);
+  }
+
+  /** A minute has passed, and each partition is at offset 0. */
+  static TestNode begun(String members, int partitions) {
+    var node = new TestNode(members);
     node.runUntil(60_000);
     node.feed(partitions, List.of());
     node.feed(

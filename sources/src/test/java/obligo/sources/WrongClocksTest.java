@@ -99,7 +99,8 @@ class WrongClocksTest {
     node.setAllClocksForward(HOUR_MS);
     node.runUntil(10_000);
     node.feed(
-        1, List.of(new TopicPost.Part(0, TopicPost.NO_OFFSET, 0, false, node.clock(), List.of())));
+        1,
+        List.of(new TopicPost.Part(0, TopicPost.NO_OFFSET, 0, 0, false, node.clock(), List.of())));
     node.runUntil(20_000);
     assertThat(node.sealedUntilMs()).isEqualTo(8_000);
   }

@@ -29,8 +29,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * A real Kafka broker on loopback. Tests use its plain listener, and Obligo one with TLS and SASL.
  */
-final class Broker implements AutoCloseable {
-  static final String PASSWORD = "opensesame";
+public final class Broker implements AutoCloseable {
+  public static final String PASSWORD = "opensesame";
 
   private final Path folder;
   private final int plainPort = freePort();
@@ -38,7 +38,7 @@ final class Broker implements AutoCloseable {
   private final Admin admin;
   private Process process;
 
-  Broker(Path parent) throws IOException, InterruptedException {
+  public Broker(Path parent) throws IOException, InterruptedException {
     folder = Files.createDirectories(parent.resolve("broker"));
     run(
         tool("keytool"),
@@ -80,7 +80,7 @@ final class Broker implements AutoCloseable {
   }
 
   /** The text of a file for {@code sources.json} to name. */
-  String properties(String password) {
+  public String properties(String password) {
     return """
         bootstrap.servers=127.0.0.1:%d
         security.protocol=SASL_SSL
@@ -92,15 +92,15 @@ final class Broker implements AutoCloseable {
         .formatted(securePort, folder.resolve("keys.p12"), PASSWORD, password);
   }
 
-  Admin admin() {
+  public Admin admin() {
     return admin;
   }
 
-  void create(String topic, int partitions) throws ExecutionException, InterruptedException {
+  public void create(String topic, int partitions) throws ExecutionException, InterruptedException {
     admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
   }
 
-  Producer<String, String> producer(Map<String, Object> settings) {
+  public Producer<String, String> producer(Map<String, Object> settings) {
     return new KafkaProducer<>(client(settings), new StringSerializer(), new StringSerializer());
   }
 
@@ -128,11 +128,11 @@ final class Broker implements AutoCloseable {
     return process;
   }
 
-  void kill() {
+  public void kill() {
     process.destroyForcibly().onExit().join();
   }
 
-  void start() throws IOException {
+  public void start() throws IOException {
     process = spawn(java(), "kafka.Kafka server.properties");
   }
 

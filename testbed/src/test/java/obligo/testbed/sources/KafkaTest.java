@@ -191,6 +191,7 @@ class KafkaTest {
       Files.writeString(
           cluster.folder().path().resolve("workload/wrong.properties"),
           broker.properties(Broker.PASSWORD));
+      awaitTheTimeForProducersToReturn(1);
       awaitWaiting(1, "idle or behind: 1.");
       transactions.commitTransaction();
     }
@@ -355,11 +356,15 @@ class KafkaTest {
     }
   }
 
-  /** Gives the offset of the last. */
+  /** Gives the offset of the last. Their timestamps do not say that they come an hour late. */
   private long write(int partition, String... values) throws Exception {
     long offset = -1;
     for (String value : values) {
-      offset = producer.send(new ProducerRecord<>("plain", partition, null, value)).get().offset();
+      offset =
+          producer
+              .send(new ProducerRecord<>("plain", partition, bornMs, null, value))
+              .get()
+              .offset();
     }
     return offset;
   }
@@ -384,6 +389,14 @@ class KafkaTest {
 
   private void awaitWaiting(int node, String words) throws Exception {
     await(() -> Objects.requireNonNullElse(source(node).waiting(), "").contains(words));
+  }
+
+  /** That is up to a minute, since the brokers may have been down while nobody could see them. */
+  private void awaitTheTimeForProducersToReturn(int node) throws Exception {
+    awaitWaiting(node, "to connect again");
+    while (String.valueOf(source(node).waiting()).contains("to connect again")) {
+      Thread.sleep(50);
+    }
   }
 
   private SourceStatus source(int node) {

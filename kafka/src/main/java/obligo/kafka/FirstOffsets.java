@@ -1,0 +1,92 @@
+package obligo.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import obligo.sources.MessageTimes;
+import obligo.sources.Source;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicPost.Part;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import tools.jackson.core.JsonPointer;
+
+/**
+ * Finds where a cluster begins in partitions that it has never read. Kafka's index of timestamps
+ * gives a first guess. A timestamp may be far older than the time in its message, so the messages
+ * before the guess are read too, backwards, until a long run of them is old by both.
+ */
+final class FirstOffsets {
+  private static final long OFFSETS_OF_A_RUN = 1000;
+
+  /** The other partitions follow in later posts, so that the node hears from its reader. */
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(2);
+
+  private final Clients clients;
+  private final TopicFacts facts;
+  private final Source source;
+
+  /** No event of the cluster's lies before a message that is older than this. */
+  private final long oldBeforeMs;
+
+  FirstOffsets(Clients clients, TopicFacts facts, Source source, long beginningMs) {
+    this.clients = clients;
+    this.facts = facts;
+    this.source = source;
+    Source.Timing timing = source.timing();
+    oldBeforeMs = Math.max(0, beginningMs - Math.max(timing.maxAheadMs(), timing.latenessMs()));
+  }
+
+  /** For one or more of the partitions, a part without messages that says where it begins. */
+  List<Part> of(List<Integer> partitions) throws InterruptedException {
+    // In this order, no message is missed that comes between the questions.
+    Map<Integer, Long> ends = facts.offsets(partitions, OffsetSpec.latest());
+    Map<Integer, Long> firsts = facts.offsets(partitions, OffsetSpec.forTimestamp(oldBeforeMs));
+    Map<Integer, Long> oldest = facts.offsets(partitions, OffsetSpec.earliest());
+    long beganNanos = System.nanoTime();
+    List<Part> parts = new ArrayList<>();
+    try (var consumer = clients.consumerOfUncommitted()) {
+      for (int number : partitions) {
+        long first = Objects.requireNonNull(firsts.get(number));
+        long guess = first >= 0 ? first : Objects.requireNonNull(ends.get(number));
+        long kept = Objects.requireNonNull(oldest.get(number));
+        long start = searchBack(consumer, number, kept, guess);
+        // With no old message left before the start, nothing shows that the deleted ones were old.
+        boolean followsLoss = kept > 0 && start <= kept;
+        parts.add(Part.leap(number, TopicPost.NO_OFFSET, start, followsLoss));
+        if (System.nanoTime() - beganNanos > LONGEST_SEARCH.toNanos()) {
+          break;
+        }
+      }
+    }
+    return parts;
+  }
+
+  private long searchBack(Consumer<byte[], byte[]> consumer, int number, long kept, long guess) {
+    JsonPointer pointer = source.shape().time();
+    if (pointer == null) {
+      return guess;
+    }
+    var times = new MessageTimes(pointer, source.shape());
+    var partition = new TopicPartition(clients.topic().name(), number);
+    var start = new AtomicLong(guess);
+    for (long readFrom = guess; readFrom > Math.max(kept, start.get() - OFFSETS_OF_A_RUN); ) {
+      long end = readFrom;
+      readFrom = Math.max(kept, end - Math.max(OFFSETS_OF_A_RUN, guess - end));
+      new OffsetRange(partition, readFrom, end)
+          .read(
+              consumer,
+              message -> {
+                if (message.offset() < start.get()
+                    && times.isAtOrAfter(message.value(), oldBeforeMs)) {
+                  start.set(message.offset());
+                }
+              });
+    }
+    return start.get();
+  }
+}

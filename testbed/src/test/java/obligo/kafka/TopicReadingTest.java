@@ -1,0 +1,183 @@
+package obligo.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import obligo.language.Rules;
+import obligo.model.Topology;
+import obligo.sources.Sources;
+import obligo.sources.Topic;
+import obligo.sources.TopicPosition;
+import obligo.sources.TopicPost;
+import obligo.sources.TopicPost.Part;
+import obligo.testbed.sources.Broker;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the reader of a real broker's topic tells its node. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TopicReadingTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final long bornMs = System.currentTimeMillis();
+  private Path folder;
+  private Broker broker;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException, InterruptedException {
+    this.folder = folder;
+    broker = new Broker(folder);
+    Files.writeString(
+        folder.resolve("k.properties"),
+        broker.properties(Broker.PASSWORD) + "default.api.timeout.ms=100000\n");
+  }
+
+  @AfterAll
+  void stop() {
+    broker.close();
+  }
+
+  @Test
+  void aNewClusterBeginsByTheTimesInTheMessagesThoughTheirTimestampsAreOld() throws Exception {
+    broker.create("stamps", 1);
+    write("stamps", bornMs - HOUR_MS, 1, "no JSON");
+    write("stamps", bornMs - HOUR_MS, 2999, at(bornMs - HOUR_MS));
+    write("stamps", bornMs - HOUR_MS, 2500, at(bornMs));
+    write("stamps", bornMs - HOUR_MS, 10, at(bornMs - HOUR_MS));
+    assertThat(firstPart("stamps", TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH))
+        .isEqualTo(Part.leap(0, TopicPost.NO_OFFSET, 3000, false));
+  }
+
+  @Test
+  void messagesThatWereDeletedInAClustersFirstMinutesAreALoss() throws Exception {
+    broker.create("young", 1);
+    write("young", bornMs, 10, at(bornMs));
+    var drop = Map.of(new TopicPartition("young", 0), RecordsToDelete.beforeOffset(5));
+    broker.admin().deleteRecords(drop).all().get();
+    assertThat(firstPart("young", TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH))
+        .isEqualTo(Part.leap(0, TopicPost.NO_OFFSET, 5, true));
+  }
+
+  @Test
+  void aTopicThatIsCompactedWhileItIsReadIsReported() throws Exception {
+    broker.create("later", 1);
+    write("later", bornMs, 1, at(bornMs));
+    try (TopicReading reading = reading("later")) {
+      assertThat(awaitPost(reading, 0, 0, it -> !it.parts().isEmpty()).topic().isCompacted())
+          .isFalse();
+      var compact =
+          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "later");
+      broker.admin().incrementalAlterConfigs(Map.of(topic, List.of(compact))).all().get();
+      assertThat(awaitPost(reading, 0, 0, it -> it.parts().isEmpty()).topic().isCompacted())
+          .isTrue();
+    }
+  }
+
+  /** The broker loses what it had not synced, as in a power cut. */
+  @Test
+  void aNewReaderNoticesThatTheTailWhichWasReadHasBeenReplaced() throws Exception {
+    broker.create("tail", 1);
+    write("tail", bornMs, 10, at(bornMs));
+    Path segment = folder.resolve("broker/data/tail-0/00000000000000000000.log");
+    long syncedBytes = Files.size(segment);
+    write("tail", bornMs, 1, at(bornMs));
+    Part read = firstPart("tail", 10, TopicPost.NO_LEADER_EPOCH);
+
+    broker.kill();
+    try (var file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.truncate(syncedBytes);
+    }
+    broker.start();
+    write("tail", bornMs, 20, at(bornMs));
+    assertThat(firstPart("tail", read.next(), read.leaderEpoch()))
+        .isEqualTo(Part.leap(0, 11, 10, true));
+  }
+
+  @Test
+  void aMessageThatTheNodeWouldRefuseIsPostedWithoutItsValue() throws Exception {
+    broker.create("large", 1);
+    write("large", bornMs, 1, "x".repeat(17 << 20));
+    assertThat(firstPart("large", 0, 0).messages())
+        .singleElement()
+        .matches(it -> it.isTooLarge() && it.value() == null);
+  }
+
+  @Test
+  void aCompressedBacklogIsNotUnpackedAllAtOnce() throws Exception {
+    broker.create("packed", 1);
+    write("packed", bornMs, 1000, "x".repeat(100_000));
+    try (TopicReading reading = reading("packed")) {
+      var _ = awaitPost(reading, 0, 0, it -> !it.parts().isEmpty());
+      assertThat(reading.bufferedBytes(List.of(0))).isLessThan(30 << 20);
+    }
+  }
+
+  private static String at(long timeMs) {
+    return "{\"type\": \"tick\", \"meta\": {\"ts\": " + timeMs + "}}";
+  }
+
+  private void write(String topic, long timestampMs, int copies, String value) throws Exception {
+    try (var producer =
+        broker.producer(Map.of("compression.type", "gzip", "max.request.size", 30_000_000))) {
+      var message = new ProducerRecord<String, String>(topic, 0, timestampMs, null, value);
+      for (var sent : Collections.nCopies(copies, message).stream().map(producer::send).toList()) {
+        sent.get();
+      }
+    }
+  }
+
+  private TopicReading reading(String topic) {
+    String sources =
+        "{'sources': [{'from': 'kafka', 'at': 'a', 'topic': '%s', 'properties': 'k.properties', 'time': '/meta/ts', 'unit': 'ms', 'lateness': '1s'}]}"
+            .formatted(topic)
+            .replace('\'', '"');
+    var rules = Rules.compile("event ask()", new Topology(List.of("a"), Map.of()));
+    return new TopicReading(
+        new Clients(new Topic(topic, "k.properties"), folder),
+        Sources.fromText(sources, rules).all().getFirst(),
+        bornMs);
+  }
+
+  private Part firstPart(String topic, long offset, int leaderEpoch) throws InterruptedException {
+    try (TopicReading reading = reading(topic)) {
+      return awaitPost(reading, offset, leaderEpoch, it -> !it.parts().isEmpty())
+          .parts()
+          .getFirst();
+    }
+  }
+
+  /** The node stays at one position. */
+  private static TopicPost awaitPost(
+      TopicReading reading, long offset, int leaderEpoch, Predicate<TopicPost> isAwaited)
+      throws InterruptedException {
+    String id = reading.next(new TopicPosition(1, "", List.of()), "").topic().id();
+    var at =
+        new TopicPosition(1, id, List.of(new TopicPosition.Partition(offset, leaderEpoch, false)));
+    while (true) {
+      TopicPost post = reading.next(at, "");
+      if (isAwaited.test(post)) {
+        return post;
+      }
+    }
+  }
+}
