@@ -172,6 +172,10 @@ final class EventHistory implements Answerer {
 
     private int row;
     private boolean isSilenceDue;
+
+    /** Whether matches of this stretch have gone ahead. Only this search can then finish it. */
+    private boolean hasSentAhead;
+
     private long work;
 
     Search(Obligations batch, long answeredThrough, long through, Reply reply) {
@@ -204,7 +208,7 @@ final class EventHistory implements Answerer {
                       (event, epoch, position) -> add(query, event, epoch, position));
           workDone += cost;
           work += cost;
-          if (work > MOST_WORK_FOR_A_BACKLOG && !hasALookBack()) {
+          if (work > MOST_WORK_FOR_A_BACKLOG && !hasSentAhead && !hasALookBack()) {
             settler.accept(batch, answeredThrough, reply);
             return true;
           }
@@ -214,8 +218,9 @@ final class EventHistory implements Answerer {
           beginStretch(Math.ceilDiv(span(), 4));
           return false;
         } else if (matches.size() >= MOST_MATCHES) {
-          send(
-              Coverage.of(answeredThrough), List.of()); // One epoch has them all, so they go ahead.
+          // One epoch has them all, so they go ahead.
+          send(Coverage.of(answeredThrough), List.of());
+          hasSentAhead = true;
           row++;
           return false;
         }
@@ -225,7 +230,7 @@ final class EventHistory implements Answerer {
       }
       List<Gap> gaps = gaps();
       long nextSpan = matches.size() < MOST_MATCHES / 3 ? 2 * span() : span();
-      if (matches.size() > 0 || !gaps.isEmpty() || isSilenceDue) {
+      if (matches.size() > 0 || !gaps.isEmpty() || isSilenceDue || hasSentAhead) {
         send(
             endOfStretch == batch.lastEpoch() ? Coverage.EVERYTHING : Coverage.of(endOfStretch),
             gaps);
@@ -268,6 +273,7 @@ final class EventHistory implements Answerer {
       largeReports.clear();
       row = 0;
       isSilenceDue = false;
+      hasSentAhead = false;
     }
 
     private boolean hasALookBack() {

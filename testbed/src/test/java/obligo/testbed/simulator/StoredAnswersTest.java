@@ -3,11 +3,14 @@ package obligo.testbed.simulator;
 import static obligo.testbed.simulator.StoringCluster.A;
 import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.C;
 import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -61,6 +64,37 @@ class StoredAnswersTest {
 
     assertThat(run.verdicts).hasSize(instances).containsOnly(Verdict.MET);
     assertThat(run.workBeforeTheFirstPiece).isBetween(1L, 200_000L);
+  }
+
+  /** Its ledger's backlog has the settler file the captures, and then finds them too busy. */
+  @Test
+  void aBusyEpochOfABacklogIsSummedOnce() {
+    var run =
+        new StoringCluster(
+            """
+            rule long on h: leg at a expect sum[0,9000](ref of capture(id == h.id) at b) <= 5
+            rule r on h: auth at a expect sum[0,1](ref of capture(id == h.id) at b)
+              + sum[0,1](id of capture(id == h.id) at b) == 200 * h.id
+            """);
+    int end = 1_300;
+    for (int epoch = 0; epoch < end; epoch++) {
+      List<Event> captures =
+          epoch == 199
+              ? Collections.nCopies(100, events(CAPTURE, 1, 901)).stream()
+                  .flatMap(List::stream)
+                  .toList()
+              : events(CAPTURE, -9, 0);
+      run.cluster.save(B, Batch.sealed(epoch, captures));
+      run.cluster.save(C, Batch.sealed(epoch, List.of()));
+    }
+    run.cluster.runFor(1_000);
+    for (int epoch = 0; epoch < end; epoch++) {
+      List<Event> holds = epoch == 199 ? events(AUTH, 1, 901) : events(LEG, 0, epoch < 150 ? 1 : 0);
+      run.cluster.save(A, Batch.sealed(epoch, holds));
+      run.cluster.runFor(100);
+    }
+
+    assertThat(run.verdicts).hasSize(900).containsOnly(Verdict.MET);
   }
 
   @Test
