@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,8 +22,8 @@ import obligo.storage.Store;
  * since a copy may be put back over the files in place, or without those that are equal.
  *
  * <pre>
- * origin = inode " " birth " " when the folder was last found to be a copy, or 0
- *        | "copy"                            until a checked clock has dated that
+ * origin = inode " " birth " " began     0 if that is not known, and after a "+" if it began empty
+ *        | "copy"                        until a checked clock has dated it
  * </pre>
  */
 public final class FolderOrigin {
@@ -33,20 +32,31 @@ public final class FolderOrigin {
   /** Up to level 4, the inode and the birth were those of this empty file. */
   private static final String ANCHOR = "origin-anchor";
 
-  private static final Pattern TEXT = Pattern.compile("(.*) ([0-9]{1,18})");
+  private static final Pattern TEXT = Pattern.compile("(.*) (\\+?)([0-9]{1,18})");
+  private static final long UNDATED = Long.MAX_VALUE;
+
+  /** What has become of a folder. Calls between processes hold the ordinals. */
+  enum Kind {
+    KEPT,
+    COPY,
+    NEW,
+    UNKNOWN
+  }
+
+  private record Beginning(Kind kind, long timeMs) {}
 
   private final Path folder;
   private final long openedNanos = System.nanoTime();
-  private OptionalLong copiedAtMs;
+  private volatile Beginning began;
 
   /** For the process that has claimed the folder. */
   FolderOrigin(Path folder) {
     this.folder = folder;
     try {
-      copiedAtMs = read();
-      if (copiedAtMs.isPresent()) {
-        write(copiedAtMs.getAsLong());
-      } else {
+      began = read();
+      if (began.timeMs != UNDATED) {
+        write(began);
+      } else if (began.kind == Kind.COPY) {
         markAsCopy(folder);
       }
     } catch (IOException e) {
@@ -65,43 +75,52 @@ public final class FolderOrigin {
         && !DurableFiles.exists(folder.resolve(Store.LOCK));
   }
 
+  Kind kind() {
+    return began.kind;
+  }
+
   /**
-   * When this folder was opened after it was last copied, or 0 if it never was.
-   *
-   * @param nowMs by a clock that has been checked, since the first answer is kept for good
+   * When it was first opened, as an empty folder or a copy. Later than any time until it is dated.
    */
-  synchronized long copiedAtMs(long nowMs) {
-    if (copiedAtMs.isEmpty()) {
+  long beganMs() {
+    return began.timeMs;
+  }
+
+  /** The clock must have been checked, since the first date is kept for good. */
+  synchronized void date(long nowMs) {
+    if (began.timeMs == UNDATED) {
       long openedMs = nowMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
+      var dated = new Beginning(began.kind, openedMs);
       try {
-        write(openedMs);
+        write(dated);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      copiedAtMs = OptionalLong.of(openedMs);
+      began = dated;
     }
-    return copiedAtMs.getAsLong();
   }
 
-  /** Empty for a copy that has no date yet. */
-  private OptionalLong read() throws IOException {
+  private Beginning read() throws IOException {
     Path origin = folder.resolve(ORIGIN);
     if (!DurableFiles.exists(origin)) {
-      return OptionalLong.of(0);
+      return new Beginning(Kind.NEW, UNDATED);
     }
     Matcher known = TEXT.matcher(Files.readString(origin, ISO_8859_1));
     for (Path file : List.of(origin, folder.resolve(ANCHOR))) {
       if (known.matches() && DurableFiles.exists(file) && known.group(1).equals(identity(file))) {
-        return OptionalLong.of(Long.parseLong(known.group(2)));
+        long timeMs = Long.parseLong(known.group(3));
+        Kind kind = known.group(2).isEmpty() ? Kind.COPY : Kind.NEW;
+        return new Beginning(timeMs == 0 ? Kind.KEPT : kind, timeMs);
       }
     }
-    return OptionalLong.empty();
+    return new Beginning(Kind.COPY, UNDATED);
   }
 
-  private void write(long timeMs) throws IOException {
+  private void write(Beginning dated) throws IOException {
     Path draft = Files.createTempFile(folder, ".", ".next");
     FileTime made = Files.getLastModifiedTime(draft);
-    Files.writeString(draft, identity(draft) + " " + timeMs);
+    Files.writeString(
+        draft, identity(draft) + (dated.kind == Kind.NEW ? " +" : " ") + dated.timeMs);
     // Where a file system keeps no time of birth, this one stands in for it.
     Files.setLastModifiedTime(draft, made);
     DurableFiles.sync(draft);

@@ -192,7 +192,7 @@ public final class Host implements AutoCloseable {
         seats.stream().anyMatch(seat -> cluster.sources().at(seat.participant()).isPresent());
     var time =
         new SourceTime(
-            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty());
+            clock, hasSources ? Optional.of(new FolderOrigin(folder)) : Optional.empty(), calls);
     ProcessHeap heap =
         hasSources
             ? ProcessHeap.withSources(heapBytes, seats.size())
@@ -208,9 +208,9 @@ public final class Host implements AutoCloseable {
     Transport callsAndSelf =
         (process, group, request) ->
             process.equals(name)
-                ? serve(name, request, opened)
+                ? serve(name, request, opened, time)
                 : calls.call(process, group, request);
-    calls.listen((caller, request) -> serve(caller, request, opened));
+    calls.listen((caller, request) -> serve(caller, request, opened, time));
     control.open(opened, deployment);
     var ownWitness = new ControlWitness(folder, control, lost);
     witness = ownWitness;
@@ -290,7 +290,11 @@ public final class Host implements AutoCloseable {
             deployment.verdictBytesAt(name, folder.toFile().getTotalSpace()));
   }
 
-  private CompletableFuture<byte[]> serve(String caller, byte[] request, Store opened) {
+  private CompletableFuture<byte[]> serve(
+      String caller, byte[] request, Store opened, SourceTime time) {
+    if (OriginCalls.takes(request)) {
+      return OriginCalls.serve(request, time);
+    }
     if (ClockCalls.takes(request)) {
       return clockCalls.serve();
     }

@@ -54,6 +54,7 @@ final class SourceTerm {
   private final Reader monitor;
   private final LiveSource source;
   private final SourceTime time;
+  private final OriginCalls origins;
   private CompletableFuture<?> lastPost = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<?> unsavedSeal;
   private @Nullable TopicSource topic;
@@ -67,7 +68,9 @@ final class SourceTerm {
       SourceJournal journal,
       Reader monitor,
       Function<SavedPosts, SourceContext> context,
-      SourceTime time) {
+      SourceTime time,
+      OriginCalls origins) {
+    this.origins = origins;
     this.time = time;
     this.journal = journal;
     this.monitor = monitor;
@@ -87,11 +90,12 @@ final class SourceTerm {
     if (monitor.hasPast()) {
       source.noteUnknownPast(nowMs);
     }
+    long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
-    } else if (time.mayBeCopiedSince(source.lastServedMs())) {
+    } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       source.noteRestore(
-          Math.max(source.lastServedMs(), Math.min(time.copiedAtMs(), time.clock().laterMs())));
+          Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())));
       // It is saved at once, since the next leader's folder may be a new one.
       var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
       take(nothing, nowMs, new CompletableFuture<>());

@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -26,8 +27,14 @@ record SourceTerms(
     return time.isKnown()
         ? journal
             .forSource()
-            .map(held -> new SourceTerm(held, new NodeReader(), this::context, time))
+            .map(held -> new SourceTerm(held, new NodeReader(), this::context, time, origins()))
         : Optional.empty();
+  }
+
+  private OriginCalls origins() {
+    var peers = new ArrayList<>(replica.cluster.seats().of(replica.address.participant()));
+    peers.remove(replica.address.replica());
+    return new OriginCalls(time.calls(), peers);
   }
 
   private SourceContext context(SavedPosts posts) {

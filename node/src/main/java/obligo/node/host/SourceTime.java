@@ -1,31 +1,35 @@
 package obligo.node.host;
 
 import java.util.Optional;
+import obligo.node.host.FolderOrigin.Kind;
+import obligo.storage.Transport;
 
 /**
  * What a process knows of time, for its sources.
  *
  * @param origin empty if it has no source
+ * @param calls by which it asks when other folders began
  */
-record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin) {
+record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls) {
   private static final long MOST_SKEW_MS = 1000;
 
-  /** Whether its clock has been checked against another, which also dates a copy of its folder. */
+  /** Whether its clock has been checked against another, which also dates its folder. */
   boolean isKnown() {
     boolean isChecked = clock.isChecked();
     if (isChecked) {
-      var _ = copiedAtMs();
+      origin.ifPresent(it -> it.date(clock.laterMs()));
     }
     return isChecked;
   }
 
-  /** See {@link FolderOrigin#copiedAtMs}. It is an error to ask before the time is known. */
-  long copiedAtMs() {
-    return origin.map(it -> it.copiedAtMs(clock.laterMs())).orElse(0L);
+  /** See {@link FolderOrigin#beganMs}. */
+  long folderBeganMs() {
+    return origin.map(FolderOrigin::beganMs).orElse(Long.MAX_VALUE);
   }
 
-  /** Clocks that are still behind that time cannot show that a copy came before it. */
-  boolean mayBeCopiedSince(long timeMs) {
-    return timeMs < copiedAtMs() || (copiedAtMs() > 0 && timeMs > clock.nowMs() + MOST_SKEW_MS);
+  /** Clocks that are still behind that time cannot show that the folder began before it. */
+  Kind folderSince(long timeMs) {
+    Kind kind = origin.map(FolderOrigin::kind).orElse(Kind.UNKNOWN);
+    return timeMs < folderBeganMs() || timeMs > clock.nowMs() + MOST_SKEW_MS ? kind : Kind.KEPT;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import obligo.node.host.FolderOrigin.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,20 +14,20 @@ class FolderOriginTest {
 
   @Test
   void aCopyThatIsPutBackInPlaceIsNoticed(@TempDir Path folder) throws IOException {
-    assertThat(new FolderOrigin(folder).copiedAtMs(NOW_MS)).isZero();
+    assertThat(opened(folder, NOW_MS).kind()).isEqualTo(Kind.NEW);
     byte[] copy = Files.readAllBytes(folder.resolve("origin"));
-    assertThat(new FolderOrigin(folder).copiedAtMs(NOW_MS)).isZero();
+    assertThat(opened(folder, NOW_MS).kind()).isEqualTo(Kind.NEW);
     Files.write(folder.resolve("origin"), copy);
-    assertThat(new FolderOrigin(folder).copiedAtMs(NOW_MS)).isPositive();
+    assertThat(opened(folder, NOW_MS).kind()).isEqualTo(Kind.COPY);
   }
 
   @Test
   void aCopyIsDatedByTheFirstStartWhoseClockIsChecked(@TempDir Path folder) throws IOException {
     FolderOrigin.markAsCopy(folder);
     var _ = new FolderOrigin(folder);
-    long copiedAtMs = new FolderOrigin(folder).copiedAtMs(NOW_MS);
+    long copiedAtMs = opened(folder, NOW_MS).beganMs();
     assertThat(copiedAtMs).isBetween(NOW_MS - 600_000, NOW_MS);
-    assertThat(new FolderOrigin(folder).copiedAtMs(2 * NOW_MS)).isEqualTo(copiedAtMs);
+    assertThat(opened(folder, 2 * NOW_MS).beganMs()).isEqualTo(copiedAtMs);
   }
 
   @Test
@@ -39,7 +40,13 @@ class FolderOriginTest {
             + Files.getAttribute(anchor, "creationTime")
             + " 0");
     for (int start = 0; start < 2; start++) {
-      assertThat(new FolderOrigin(folder).copiedAtMs(NOW_MS)).isZero();
+      assertThat(opened(folder, NOW_MS).kind()).isEqualTo(Kind.KEPT);
     }
+  }
+
+  private static FolderOrigin opened(Path folder, long nowMs) {
+    var origin = new FolderOrigin(folder);
+    origin.date(nowMs);
+    return origin;
   }
 }
