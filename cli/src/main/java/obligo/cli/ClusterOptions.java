@@ -32,7 +32,8 @@ public final class ClusterOptions {
   @Option(
       names = "--journal",
       paramLabel = "MODE",
-      description = "replicated (the default), sites or local.")
+      description =
+          "replicated, sites or local. Default: sites with three or more sites, else replicated.")
   @Nullable JournalMode journal;
 
   /**

@@ -302,6 +302,11 @@ class CommandsTest {
 
     run("place", RESPONSE, "--data", data.path(), east, west, "--witness=w,north");
     Deployment placed = data.deployment();
+    assertThat(placed.nodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.seats().stream().map(seat -> placed.process(seat).site()))
+                    .containsExactlyInAnyOrder("east", "west", "north"));
     assertThat(placed.processesOn("w")).hasSize(1);
     assertThat(placed.partitions())
         .allMatch(

@@ -81,7 +81,9 @@ public final class MoveCommand implements Subcommand {
     if (moved.isEmpty()) {
       System.out.println("Nothing is left to move");
       return 0;
-    } else if (!spreadsTheLog) {
+    } else if (spreadsTheLog) {
+      Moves.requireAsManyMachines(before, after);
+    } else {
       Moves.requireNoLessSafe(before, after);
     }
     OtherReplicas.requireSound(moved.stream().map(ProcessSpec::name).toList(), cluster);

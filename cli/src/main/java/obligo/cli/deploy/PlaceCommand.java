@@ -68,7 +68,7 @@ public final class PlaceCommand implements Subcommand {
   @Option(
       names = "--allow-two-sites",
       description =
-          "Do without a third site, though verdicts can then be lost with either of the two.")
+          "Do without a third site, though events and verdicts can then be lost with either of the two.")
   boolean allowTwoSites;
 
   /**
@@ -116,13 +116,24 @@ public final class PlaceCommand implements Subcommand {
                     all,
                     partitions,
                     options
-                        .settings(Settings.DEFAULT, workload.ruleSet())
+                        .settings(defaultsFor(all), workload.ruleSet())
                         .withClientTls(!insecure)
                         .withInsecure(insecure),
                     PortPlan.counting())));
     target.writeToken(target.operatorToken(deployment));
     System.out.println(target.deploymentFile());
     return 0;
+  }
+
+  /** With three sites, no event is lost with one of them unless the operator chooses that. */
+  private static Settings defaultsFor(List<Machine> all) {
+    return sitesOf(all) < 3
+        ? Settings.DEFAULT
+        : Settings.DEFAULT.withJournal(Settings.JournalMode.SITES);
+  }
+
+  private static long sitesOf(List<Machine> all) {
+    return all.stream().map(Machine::site).distinct().count();
   }
 
   private List<Machine> withWitnesses(List<Machine> forNodes) {
@@ -135,9 +146,9 @@ public final class PlaceCommand implements Subcommand {
       }
       all.add(witness);
     }
-    if (all.stream().map(Machine::site).distinct().count() == 2 && !allowTwoSites) {
+    if (sitesOf(all) == 2 && !allowTwoSites) {
       throw new BadInput(
-          "with two sites, one holds two of a partition's three copies, and verdicts can be lost"
+          "with two sites, one holds two of a partition's three copies, and events and verdicts can be lost"
               + " with it. Add a machine in a third site with --witness NAME,SITE,HOST, or accept"
               + " the risk with --allow-two-sites");
     }

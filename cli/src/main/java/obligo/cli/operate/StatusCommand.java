@@ -5,6 +5,7 @@ import java.time.Duration;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
 import obligo.client.Operator;
+import obligo.node.deployment.WeakJournals;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import picocli.CommandLine.Command;
@@ -37,6 +38,9 @@ public final class StatusCommand implements Subcommand {
         json
             ? text.strip() + "\n"
             : new StatusText(ReportJson.read(text, ClusterStatus.class), all).text());
+    if (!json && cluster.folder().isPresent()) {
+      new WeakJournals(cluster.folder().get().deployment()).warnings().forEach(System.out::println);
+    }
     return 0;
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import obligo.engine.Core;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -68,9 +67,10 @@ public final class AddedNodes {
     var seats = new Seats(deployment);
     List<ProcessSpec> chosen = new ArrayList<>(List.of(own));
     Comparator<ProcessSpec> best =
-        comparing((ProcessSpec it) -> spansSites && shares(it, chosen, ProcessSpec::site))
-            .thenComparing(it -> shares(it, chosen, ProcessSpec::machine))
-            .thenComparing(it -> !spansSites && !it.site().equals(own.site()))
+        comparing(
+                (ProcessSpec it) ->
+                    chosen.stream().map(ProcessSpec::machine).anyMatch(it.machine()::equals))
+            .thenComparing(Journals.bySite(chosen, spansSites))
             .thenComparing(ProcessSpec::role)
             .thenComparingInt(it -> seats.heldBy(it.name()).size());
     while (chosen.size() < mode.seats()) {
@@ -81,10 +81,5 @@ public final class AddedNodes {
               .orElseThrow());
     }
     return chosen.stream().map(ProcessSpec::name).toList();
-  }
-
-  private static boolean shares(
-      ProcessSpec one, List<ProcessSpec> others, Function<ProcessSpec, String> place) {
-    return others.stream().map(place).anyMatch(place.apply(one)::equals);
   }
 }

@@ -48,11 +48,7 @@ final class Journals {
         comparing(
                 (ProcessSpec other) ->
                     company.stream().anyMatch(seated -> seated.machine().equals(other.machine())))
-            .thenComparing(
-                other ->
-                    spansSites
-                        ? company.stream().anyMatch(seated -> seated.site().equals(other.site()))
-                        : !other.site().equals(node.site()))
+            .thenComparing(bySite(company, spansSites))
             .thenComparing(other -> other.role() != Role.NODE)
             .thenComparing(other -> other.busy() != node.busy())
             .thenComparingInt(other -> replicas.getOrDefault(other.name(), 0))
@@ -62,6 +58,15 @@ final class Journals {
           processes.stream().filter(other -> !company.contains(other)).min(best).orElseThrow());
     }
     return company;
+  }
+
+  /**
+   * The order for the next copy after those, of which the first is the node's own. No other site
+   * gets two while there is a choice, since the node would be lost with it.
+   */
+  static Comparator<ProcessSpec> bySite(List<ProcessSpec> seated, boolean spansSites) {
+    return comparing((ProcessSpec it) -> spansSites || !it.site().equals(seated.getFirst().site()))
+        .thenComparing(it -> seated.stream().map(ProcessSpec::site).anyMatch(it.site()::equals));
   }
 
   /** Seats the first process's journal on the company, and those of its like that have no seats. */

@@ -1,7 +1,6 @@
 package obligo.node.deployment;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingLong;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,25 +22,38 @@ public final class LogSpread {
   private final List<String> processes;
   private final List<String> sites;
   private final Map<String, String> chosen = new HashMap<>();
+  private final List<Machine> machines;
+
+  /** The seats of the journals that must not be weakened, each with the node's own first. */
+  private final List<List<String>> journals;
+
   private int attempts;
 
-  private LogSpread(Deployment deployment, List<Machine> machines) {
+  private LogSpread(Deployment deployment, List<Machine> machines, List<List<String>> journals) {
+    this.machines = machines;
+    this.journals = journals;
     this.deployment = deployment;
     groups = Seats.ofTheLog(deployment);
     processes = groups.stream().flatMap(List::stream).distinct().toList();
-    sites = machines.stream().map(Machine::site).distinct().sorted().toList();
+    sites = sitesOf(machines);
   }
 
   /** The processes that must move, each with one of these machines. */
   public static Map<String, Machine> over(List<Machine> machines, Deployment deployment) {
-    var spread = new LogSpread(deployment, machines);
-    if (spread.sites.size() < Address.REPLICAS || !spread.chooseSitesFrom(0)) {
-      throw new BadInput(
-          ("the log's processes cannot be shared among the sites %s so that every partition is in"
-                  + " three. Give a machine in one more site with --to NAME,SITE,HOST")
-              .formatted(spread.sites));
+    for (var spared : List.of(Seats.ofJournals(deployment), List.<List<String>>of())) {
+      var spread = new LogSpread(deployment, machines, spared);
+      if (spread.sites.size() >= Address.REPLICAS && spread.chooseSitesFrom(0)) {
+        return spread.chooseMachines();
+      }
     }
-    return spread.chooseAmong(machines);
+    throw new BadInput(
+        ("the log's processes cannot be shared among the sites %s so that every partition is in"
+                + " three. Give a machine in one more site with --to NAME,SITE,HOST")
+            .formatted(sitesOf(machines)));
+  }
+
+  private static List<String> sitesOf(List<Machine> machines) {
+    return machines.stream().map(Machine::site).distinct().sorted().toList();
   }
 
   private boolean chooseSitesFrom(int index) {
@@ -69,13 +81,42 @@ public final class LogSpread {
     String own = deployment.process(process).site();
     return sites.stream()
         .filter(site -> !taken.contains(site))
+        .filter(site -> journals.stream().noneMatch(seats -> wouldWeaken(seats, process, site)))
         .sorted(
             comparing((String site) -> !site.equals(own))
                 .thenComparingInt(site -> Collections.frequency(chosen.values(), site)))
         .toList();
   }
 
-  private Map<String, Machine> chooseAmong(List<Machine> machines) {
+  private boolean wouldWeaken(List<String> journal, String process, String site) {
+    if (!journal.contains(process)) {
+      return false;
+    }
+    long others =
+        journal.stream()
+            .filter(seat -> !seat.equals(process))
+            .map(
+                seat ->
+                    processes.contains(seat) ? chosen.get(seat) : deployment.process(seat).site())
+            .filter(site::equals)
+            .count();
+    return site.equals(deployment.process(journal.getFirst()).site())
+        ? others >= machines.stream().distinct().filter(it -> it.site().equals(site)).count()
+        : others > 0;
+  }
+
+  /** Whether it has, or will get, another copy of something that the process holds. */
+  private boolean hasAPeer(Machine machine, String process, Map<String, Machine> moves) {
+    return Seats.ofAllGroups(deployment).stream()
+        .filter(seats -> seats.contains(process))
+        .flatMap(List::stream)
+        .anyMatch(
+            peer ->
+                machine.equals(moves.get(peer))
+                    || machine.name().equals(deployment.process(peer).machine()));
+  }
+
+  private Map<String, Machine> chooseMachines() {
     Map<String, Machine> moves = new HashMap<>();
     for (String process : processes) {
       if (!stays(deployment.process(process))) {
@@ -83,7 +124,10 @@ public final class LogSpread {
             process,
             machines.stream()
                 .filter(machine -> machine.site().equals(chosen.get(process)))
-                .min(comparingLong(it -> staying(it) + Collections.frequency(moves.values(), it)))
+                .min(
+                    comparing((Machine it) -> hasAPeer(it, process, moves))
+                        .thenComparingLong(
+                            it -> staying(it) + Collections.frequency(moves.values(), it)))
                 .orElseThrow());
       }
     }

@@ -40,10 +40,20 @@ public final class Moves {
     return after;
   }
 
-  /** Throws {@link BadInput} if a group would be on fewer machines, or the log in fewer sites. */
+  /**
+   * Throws {@link BadInput} if a group would be on fewer machines, or if one that is meant to span
+   * sites would be in fewer.
+   */
   public static void requireNoLessSafe(Deployment before, Deployment after) {
+    requireAsManyMachines(before, after);
+    boolean allSpan = before.settings().journal() == Settings.JournalMode.SITES;
+    var spanning = allSpan ? Seats.ofAllGroups(before) : Seats.ofTheLog(before);
+    requireAsMany("sites", ProcessSpec::site, spanning, before, after);
+  }
+
+  /** For a step that spreads the log, which may be in fewer sites on the way. */
+  public static void requireAsManyMachines(Deployment before, Deployment after) {
     requireAsMany("machines", ProcessSpec::machine, Seats.ofAllGroups(before), before, after);
-    requireAsMany("sites", ProcessSpec::site, Seats.ofTheLog(before), before, after);
   }
 
   private static void requireAsMany(
@@ -56,7 +66,7 @@ public final class Moves {
       if (seats.stream().map(after::process).map(place).distinct().count()
           < seats.stream().map(before::process).map(place).distinct().count()) {
         throw new BadInput(
-            "%s hold copies of the same data, which would then be in fewer %s. Choose another machine"
+            "%s hold copies of the same data, which would then be in fewer %s. Give another machine with --to"
                 .formatted(String.join(", ", seats), places));
       }
     }

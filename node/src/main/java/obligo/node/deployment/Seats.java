@@ -123,7 +123,11 @@ public final class Seats {
         .toList();
   }
 
-  /** The same, with those of each journal. */
+  public static List<List<String>> ofJournals(Deployment deployment) {
+    return deployment.names().numbers().mapToObj(deployment::seats).toList();
+  }
+
+  /** Those of the log and of each journal. */
   public static List<List<String>> ofAllGroups(Deployment deployment) {
     return Stream.concat(
             Stream.of(controlSeats(deployment)),

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.engine.Core;
 import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +125,44 @@ class MovesTest {
     assertThatThrownBy(() -> move("log-3", NEW, first)).hasMessageContaining("fewer sites");
     assertThatThrownBy(() -> LogSpread.over(machines(2), ofTheFirstRelease(2, 1, 3)))
         .hasMessageContaining("one more site");
+  }
+
+  @Test
+  void spreadingTheLogWeakensNoJournal() {
+    Deployment now = placed("ab", "m1,east", "m2,east", "m3,east", "m4,west", "m5,west");
+    List<Machine> machines = new ArrayList<>(now.machines());
+    machines.add(Machine.parse("m9,north"));
+
+    while (!LogSpread.over(machines, now).isEmpty()) {
+      Deployment after = Moves.nextStep(LogSpread.over(machines, now), now);
+      Moves.requireAsManyMachines(now, after);
+      now = after;
+    }
+
+    assertThat(new WeakJournals(now).warnings()).isEmpty();
+  }
+
+  @Test
+  void noOtherSiteGetsTwoCopiesOfAJournalAndOneThatHasThemIsNamed() {
+    Deployment placed = placed("abcd", "m1,east", "m2,east", "m3,west", "m4,north");
+    for (String node : List.of("e", "f", "g", "h")) {
+      placed = AddedNodes.place(node, "m4", placed);
+    }
+    assertThat(new WeakJournals(placed).warnings()).isEmpty();
+
+    String copy = placed.processesOn("m3").getFirst().name();
+    Deployment moved = Moves.nextStep(Map.of(copy, Machine.parse("m5,east")), placed);
+    assertThat(new WeakJournals(moved).warnings()).anyMatch(it -> it.contains("the site east"));
+  }
+
+  private static Deployment placed(String nodes, String... where) {
+    List<Machine> machines = Stream.of(where).map(Machine::parse).toList();
+    return Placement.plan(
+        "rules",
+        Placement.spread(nodes.chars().mapToObj(Character::toString).toList(), Set.of(), machines),
+        machines,
+        Settings.DEFAULT.withCore(Core.NEW),
+        PortPlan.counting());
   }
 
   private static void move(String process, Machine target, Deployment before) {
