@@ -12,8 +12,7 @@ import java.util.Optional;
 import obligo.cli.backup.Manifest.Entry;
 import obligo.formats.Folders;
 import obligo.model.BadInput;
-import obligo.storage.disk.DiskImage;
-import obligo.storage.state.StoreImage;
+import obligo.storage.GroupImage;
 
 /**
  * Reads a whole backup. A file may have been damaged before it was copied, so each group's files
@@ -60,8 +59,7 @@ record BackupCheck(BackupFolder folder, Manifest manifest) {
 
   private static Optional<String> faultOfImage(Path scratch, Path replica) {
     try {
-      DiskImage.verify(scratch.resolve(replica));
-      StoreImage.verify(scratch.resolve(replica));
+      new GroupImage(scratch.resolve(replica)).verify();
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(
