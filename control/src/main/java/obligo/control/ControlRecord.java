@@ -48,8 +48,14 @@ sealed interface ControlRecord {
   /** An operator has declared a site gone for good, with these processes. */
   record SiteLost(String site, List<LostProcess> processes) implements ControlRecord {}
 
+  record JournalEnded(JournalEnd end) implements ControlRecord {}
+
   default void write(ByteWriter out) {
     switch (this) {
+      case JournalEnded(JournalEnd end) -> {
+        out.writeByte(10);
+        end.write(out);
+      }
       case SiteLost(String site, List<LostProcess> processes) -> {
         out.writeByte(9);
         out.writeText(site);
@@ -112,6 +118,7 @@ sealed interface ControlRecord {
               ChainMark.read(in),
               in.readAtMost(Epochs.FOREVER));
       case 9 -> new SiteLost(in.readText(), Lists.read(in, LostProcess::read));
+      case 10 -> new JournalEnded(JournalEnd.read(in));
       default -> throw in.bad("no record of the control log is of this kind");
     };
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.control.ControlAnswer.Refusal;
 import obligo.control.ControlAnswer.Terms;
@@ -73,14 +74,16 @@ public final class ControlServer {
 
   private record Change(Proposal proposal, Consumer<Proposal.Outcome> done, long untilMs) {}
 
-  private record SiteLoss(ControlRecord.SiteLost record, Consumer<Optional<String>> done) {}
+  /** A record that somebody else has asked for. */
+  private record Note(
+      ControlRecord record, Predicate<ControlState> isIn, Consumer<Optional<String>> done) {}
 
   private final Roster roster;
   private final long nonce;
   private final Log log;
   private final LatestReports reports;
   private final Deque<Call> calls = new ArrayDeque<>();
-  private final Deque<SiteLoss> siteLosses = new ArrayDeque<>();
+  private final Deque<Note> notes = new ArrayDeque<>();
   private final Backoff texts = new Backoff();
 
   /**
@@ -201,11 +204,22 @@ public final class ControlServer {
    * never called if the lead is lost first. Call {@link #step} afterwards.
    */
   public void loseSite(String site, List<LostProcess> processes, Consumer<Optional<String>> done) {
+    var record = new ControlRecord.SiteLost(site, processes);
+    take(new Note(record, it -> it.lostProcesses().containsAll(processes), done));
+  }
+
+  /** The same for the end of a journal. */
+  public void endJournal(JournalEnd end, Consumer<Optional<String>> done) {
+    var record = new ControlRecord.JournalEnded(end);
+    take(new Note(record, it -> it.endsOf(end.node()).contains(end), done));
+  }
+
+  private void take(Note note) {
     Optional<String> refusal = refusal().map(Refusal::reason);
-    if (refusal.isPresent() || state.lostProcesses().containsAll(processes)) {
-      done.accept(refusal);
+    if (refusal.isPresent() || note.isIn.test(state)) {
+      note.done.accept(refusal);
     } else {
-      siteLosses.add(new SiteLoss(new ControlRecord.SiteLost(site, processes), done));
+      notes.add(note);
     }
   }
 
@@ -251,9 +265,8 @@ public final class ControlServer {
     if (change != null && change.proposal.base() != next.rulebook().version()) {
       endChange(outcomeOf(change.proposal));
     }
-    while (!siteLosses.isEmpty()
-        && next.lostProcesses().containsAll(siteLosses.getFirst().record.processes())) {
-      siteLosses.removeFirst().done.accept(Optional.empty());
+    while (!notes.isEmpty() && notes.getFirst().isIn.test(next)) {
+      notes.removeFirst().done.accept(Optional.empty());
     }
     next.haltReason().ifPresent(reason -> endChange(new Proposal.Failed(reason)));
   }
@@ -271,8 +284,8 @@ public final class ControlServer {
       records.add(new ControlRecord.Halted(lossFound));
     } else if (state.roster().isEmpty()) {
       found(records);
-    } else if (!siteLosses.isEmpty()) {
-      records.add(siteLosses.getFirst().record);
+    } else if (!notes.isEmpty()) {
+      records.add(notes.getFirst().record);
     } else if (acceptance != null) {
       accept(acceptance, records);
     } else if (change != null && !isAwaitedByAHub()) {

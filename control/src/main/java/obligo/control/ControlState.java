@@ -11,6 +11,7 @@ import obligo.control.ControlRecord.GivenBack;
 import obligo.control.ControlRecord.Granted;
 import obligo.control.ControlRecord.Halted;
 import obligo.control.ControlRecord.Inherited;
+import obligo.control.ControlRecord.JournalEnded;
 import obligo.control.ControlRecord.LossAccepted;
 import obligo.control.ControlRecord.Reopened;
 import obligo.control.ControlRecord.RulesChanged;
@@ -165,6 +166,14 @@ public final class ControlState {
         .toList();
   }
 
+  /** Oldest first. */
+  public List<JournalEnd> endsOf(int node) {
+    return lasting.stream()
+        .flatMap(it -> it instanceof JournalEnded ended ? Stream.of(ended.end()) : Stream.empty())
+        .filter(end -> end.node() == node)
+        .toList();
+  }
+
   /** All that were ever lost with a site. */
   public List<LostProcess> lostProcesses() {
     return lasting.stream()
@@ -242,7 +251,7 @@ public final class ControlState {
         accounts.set(
             partition, new PartitionAccount(grant, accountOf(partition).confirmed(), loss));
       }
-      case SiteLost _ -> lasting.add(record);
+      case SiteLost _, JournalEnded _ -> lasting.add(record);
       case Reopened again -> {
         reopened = again;
         haltReason = null;

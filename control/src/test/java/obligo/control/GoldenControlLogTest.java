@@ -59,7 +59,7 @@ class GoldenControlLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"control-log.1", "control-log.2"})
+  @ValueSource(strings = {"control-log.1", "control-log.2", "control-log.3"})
   void earlierVersionsAreStillRead(String id) {
     Golden old = Golden.of(id);
     ControlState replayed =
@@ -80,6 +80,16 @@ class GoldenControlLogTest {
 
     var saved = new ByteReader(empty.apply(command).snapshot());
     assertThat(ControlState.load(Samples.FIRST, saved).lostProcesses()).isEqualTo(lost);
+  }
+
+  @Test
+  void soIsTheEndOfAJournal() {
+    var end = new JournalEnd(1, 3, 900);
+    byte[] command = empty.command(List.of(new ControlRecord.JournalEnded(end)));
+    GOLDEN.pin("journal-ended", command);
+
+    var saved = new ByteReader(empty.apply(command).snapshot());
+    assertThat(ControlState.load(Samples.FIRST, saved).endsOf(1)).containsExactly(end);
   }
 
   @Test

@@ -93,7 +93,11 @@ public final class BatchBytes {
     return batch;
   }
 
+  /** Throws rather than store a batch whose epochs or indexes {@link #read} would refuse. */
   public void write(Batch batch, ByteWriter out) {
+    if (isStored) {
+      BatchLimits.check(batch, mostThroughEpochs());
+    }
     out.writeVarint(
         ENDS.indexOf(batch.end())
             | (batch.restate() ? RESTATE : 0)
@@ -123,7 +127,7 @@ public final class BatchBytes {
     }
     long epoch = in.readAtMost(Epochs.MAX);
     int offset = in.readInt();
-    long through = epoch + in.readAtMost(BatchLimits.MAX_THROUGH_EPOCHS);
+    long through = epoch + in.readAtMost(mostThroughEpochs());
     int count = in.readCount();
     int late = (flags & HAS_LATE) == 0 ? 0 : in.readBelow(count + 1);
     memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
@@ -143,7 +147,13 @@ public final class BatchBytes {
             through,
             (flags & RESTATE) != 0,
             (flags & CLOSE) != 0,
-            late));
+            late),
+        mostThroughEpochs());
+  }
+
+  /** Journals up to level 4 may hold all the epochs of a lost site as one gap. */
+  private long mostThroughEpochs() {
+    return isStored ? Epochs.MAX : BatchLimits.MAX_THROUGH_EPOCHS;
   }
 
   public void writeEvent(Event event, ByteWriter out) {

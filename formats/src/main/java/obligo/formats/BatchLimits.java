@@ -16,13 +16,17 @@ public final class BatchLimits {
 
   /** Returns the batch if its epochs and indexes are possible. */
   public static Batch check(Batch batch) {
+    return check(batch, MAX_THROUGH_EPOCHS);
+  }
+
+  static Batch check(Batch batch, long mostThroughEpochs) {
     if (batch.epoch() < 0 || batch.epoch() > Epochs.MAX) {
       throw new BadInput("\"epoch\" must be from 0 to " + Epochs.MAX);
     }
     if (batch.offset() < 0 || batch.offset() > Integer.MAX_VALUE - batch.events().size()) {
       throw new BadInput("\"offset\" must put every index between 0 and " + Integer.MAX_VALUE);
     }
-    long last = Math.min(batch.epoch() + MAX_THROUGH_EPOCHS, Epochs.MAX);
+    long last = Math.min(batch.epoch() + mostThroughEpochs, Epochs.MAX);
     if (batch.through() < batch.epoch() || batch.through() > last) {
       throw new BadInput("\"through\" must be from " + batch.epoch() + " to " + last);
     }

@@ -47,7 +47,7 @@ public enum Format {
   VERDICT_LOG(Scope.STORED, 'V', 3),
 
   /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
-  CONTROL_LOG(Scope.STORED, 'K', 1, 3),
+  CONTROL_LOG(Scope.STORED, 'K', 1, 4),
 
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 11),

@@ -8,8 +8,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.golden.KnownBug;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The west has the journals of a and b, and the first seat of the control log. */
@@ -69,7 +72,7 @@ class LostSiteTest {
       Await.until(
           "the log works again", () -> verdicts(cluster).contains("c " + asked + ".0 undecided"));
 
-      replaceTheWest(cluster);
+      replaceTheWest(cluster, 1);
       // If it came to lead with that file, it would stand in again, for epochs that have events.
       Await.until(
           "the successor waits for the seat that has the old file",
@@ -90,15 +93,10 @@ class LostSiteTest {
   @KnownBug(value = "sites", fails = "Expected size: 2 but was: 1")
   void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
     try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
-      OTHERS.forEach(cluster::start);
-      Await.until(
-          "it is recorded",
-          () ->
-              OTHERS.stream().filter(it -> lose(cluster, it, "west").statusCode() == 200).count()
-                  == 3);
+      startWithoutTheWest(cluster);
       askAt(cluster, "c", 0);
       Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
-      replaceTheWest(cluster);
+      replaceTheWest(cluster, 1);
       Await.until(
           "it asks for the operator's word",
           () -> cluster.get("b", "/v1/nodes/b/position").body().contains("accept-loss"));
@@ -112,6 +110,169 @@ class LostSiteTest {
               verdicts(cluster).size() == 2
                   || !cluster.status("c").nodes().get(1).waiting().isEmpty());
       assertThat(verdicts(cluster)).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "110000, 1"})
+  void aLedgerGoesOnAfterTheGapAtAnyAgeAndAfterAnyNumberOfReplacements(int age, int replacements)
+      throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+      for (String node : SEATS.keySet()) {
+        for (int from = 0; from < age; from += 10_000) {
+          save(
+              cluster, "{'node':'%s','epoch':%d,'through':%d}".formatted(node, from, from + 9_999));
+        }
+        askAt(cluster, node, age);
+      }
+      Await.until("all are judged", () -> verdicts(cluster).size() == 3);
+      WEST.parallelStream().forEach(cluster::stop);
+      loseTheWest(cluster);
+      askAt(cluster, "c", age + 4);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 4);
+
+      replaceTheWest(cluster, replacements);
+
+      assertThat(positionOnceAccepted(cluster, "b")).isGreaterThan(age + 4);
+    }
+  }
+
+  @Test
+  void aRecordWithATimeInTheStandInsGapIsJudged() throws IOException {
+    String source =
+        "{'from':'http','at':'all','time':'/ts','unit':'ms','id':'/id','lateness':'100ms','writers':['w']}";
+    try (LocalServers cluster = inThreeSites(LocalServers.withSources(folder, source))) {
+      startWithoutTheWest(cluster);
+      String ask = "{\"type\":\"ask\",\"id\":1,\"ts\":%d}".formatted(System.currentTimeMillis());
+      Await.until("c saves it", () -> write(cluster, "c", ask));
+      Await.until(
+          "b has a stand-in", () -> write(cluster, "c", "") && verdicts(cluster).size() == 1);
+      replaceTheWest(cluster, 1);
+
+      Await.until(
+          "b saves it",
+          () -> {
+            boolean isSaved = write(cluster, "b", ask);
+            WEST.forEach(process -> post(cluster, process, "/v1/accepted-loss"));
+            return isSaved;
+          });
+
+      Await.until(
+          "it is judged",
+          () -> {
+            WEST.forEach(process -> post(cluster, process, "/v1/accepted-loss"));
+            SEATS.keySet().forEach(node -> write(cluster, node, ""));
+            return verdicts(cluster).stream().anyMatch(verdict -> verdict.startsWith("b "));
+          });
+    }
+  }
+
+  @Test
+  void aTopicThatIsReadAgainGivesEachMessageOneVerdict() throws IOException {
+    String source =
+        "{'from':'kafka','at':'%s','topic':'%<s','properties':'k.properties','time':'record','lateness':'100ms'}";
+    String sources =
+        SEATS.keySet().stream().map(source::formatted).collect(Collectors.joining(","));
+    try (LocalServers cluster =
+        inThreeSites(LocalServers.withSources(folder, sources)).startAll()) {
+      var topic = new FakeTopic(cluster);
+      topic.add("{'type':'ask','id':1}");
+      Await.until("all judge the first", () -> judged(cluster, topic, SEATS).size() == 3);
+      WEST.parallelStream().forEach(cluster::stop);
+      loseTheWest(cluster);
+      topic.add("{'type':'ask','id':2}");
+      Await.until(
+          "b has a stand-in", () -> judged(cluster, topic, Map.of("c", OTHERS)).size() == 4);
+
+      replaceTheWest(cluster, 1);
+      Await.until(
+          "the loss is accepted",
+          () ->
+              WEST.stream()
+                      .filter(it -> post(cluster, it, "/v1/accepted-loss").statusCode() == 200)
+                      .count()
+                  == 3);
+      topic.add("{'type':'ask','id':3}");
+      Await.until(
+          "all judge the third",
+          () -> judged(cluster, topic, SEATS).containsAll(List.of("a 3", "b 3", "c 3")));
+
+      assertThat(judged(cluster, topic, SEATS)).hasSize(9).doesNotHaveDuplicates();
+    }
+  }
+
+  /** Has those nodes read on, and gives the node and the id of each verdict. */
+  private static List<String> judged(
+      LocalServers cluster, FakeTopic topic, Map<String, List<String>> seats) {
+    topic.add("{'type':'tick'}");
+    seats.forEach(topic::feed);
+    return cluster
+        .get("c", "/v1/verdicts")
+        .body()
+        .lines()
+        .map(Json::parse)
+        .filter(it -> it.find("trigger").isPresent())
+        .map(it -> it.get("node").text() + " " + it.get("trigger").get("id").integer())
+        .toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Core.class)
+  void aClosedNodeStaysClosedWhileItsSiteIsLostAndOnceThatIsReplaced(Core core) throws IOException {
+    try (LocalServers cluster = inThreeSites(core).startAll()) {
+      save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':1}],'close':true}");
+      Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
+      Await.until("the control log has the close", () -> hasAnEndOfB(cluster));
+      WEST.parallelStream().forEach(cluster::stop);
+      loseTheWest(cluster);
+      askAt(cluster, "c", 0);
+      Await.until("the stand-in answers", () -> verdicts(cluster).size() == 2);
+      replaceTheWest(cluster, 1);
+
+      String next = "{'node':'b','epoch':%d}".formatted(positionOnceAccepted(cluster, "b"));
+      assertThat(cluster.postToLeader(next).statusCode()).isEqualTo(409);
+      askAt(cluster, "c", 4);
+      Await.until("the successor answers", () -> verdicts(cluster).size() == 3);
+    }
+  }
+
+  private static boolean hasAnEndOfB(LocalServers cluster) {
+    return OTHERS.stream()
+        .flatMap(process -> cluster.server(process).host().controlLog().stream())
+        .anyMatch(log -> !log.state().endsOf(1).isEmpty());
+  }
+
+  private static boolean write(LocalServers cluster, String node, String records) {
+    String path = "/v1/nodes/%s/events?writer=w&until=%s".formatted(node, Instant.now());
+    return SEATS.getOrDefault(node, OTHERS).stream()
+        .map(
+            seat ->
+                cluster.request(seat, path, cluster.token).POST(BodyPublishers.ofString(records)))
+        .anyMatch(request -> cluster.send(request).statusCode() == 200);
+  }
+
+  private static void startWithoutTheWest(LocalServers cluster) {
+    OTHERS.forEach(cluster::start);
+    loseTheWest(cluster);
+  }
+
+  private static void loseTheWest(LocalServers cluster) {
+    Await.until(
+        "it is recorded",
+        () ->
+            OTHERS.stream().filter(it -> lose(cluster, it, "west").statusCode() == 200).count()
+                == 3);
+  }
+
+  @Test
+  void aSecondSiteIsNotLostWhileTheLogNeedsIt() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+      startWithoutTheWest(cluster);
+
+      var answer = lose(cluster, "log-1", cluster.deployment().process("log-2").site());
+
+      assertThat(answer.statusCode()).isEqualTo(400);
+      assertThat(answer.body()).contains("cannot go on without it");
     }
   }
 
@@ -143,8 +304,10 @@ class LostSiteTest {
   }
 
   private LocalServers inThreeSites(Core core) throws IOException {
-    Settings usual = Settings.DEFAULT.withCore(core);
-    var cluster = new LocalServers(folder, usual, RULES);
+    return inThreeSites(new LocalServers(folder, Settings.DEFAULT.withCore(core), RULES));
+  }
+
+  private static LocalServers inThreeSites(LocalServers cluster) throws IOException {
     Deployment placed = cluster.deployment().withProcesses(LostSiteTest::inItsSite);
     var deployment =
         new Deployment(
@@ -175,12 +338,14 @@ class LostSiteTest {
         it.name(), it.role(), site, site, it.host(), it.ports(), it.data(), false, 0);
   }
 
-  private static void replaceTheWest(LocalServers cluster) throws IOException {
-    Deployment replaced =
-        cluster
-            .deployment()
-            .replacing("west", "new", "127.0.0.1")
-            .withProcesses(it -> WEST.contains(it.name()) ? it.withData(it.data() + "-new") : it);
+  private static void replaceTheWest(LocalServers cluster, int times) throws IOException {
+    Deployment replaced = cluster.deployment();
+    for (int done = 0; done < times; done++) {
+      replaced = replaced.replacing(done == 0 ? "west" : "new", "new", "127.0.0.1");
+    }
+    replaced =
+        replaced.withProcesses(
+            it -> WEST.contains(it.name()) ? it.withData(it.data() + "-new") : it);
     cluster.secrets.certify(replaced.processesOn("new"));
     DeploymentFile.write(replaced, cluster.file);
     WEST.forEach(cluster::start);

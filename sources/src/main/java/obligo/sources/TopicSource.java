@@ -56,6 +56,7 @@ public final class TopicSource {
   private String problem = "";
   private long heardMs;
   private long refusedMs;
+  private long firstEpoch;
 
   /** Every message that is known to be lost was written before this time. */
   private long lastLossMs;
@@ -68,6 +69,7 @@ public final class TopicSource {
     this.offsets = live.offsets();
     this.frontiers = live.frontiers();
     this.journal = journal;
+    firstEpoch = context.firstEpoch();
     heardMs = nowMs;
     lastLossMs = nowMs;
     outages =
@@ -76,6 +78,11 @@ public final class TopicSource {
     if (offsets.watchedUntilMs().isEmpty()) {
       outages.noteUnwatchedSince(live.sealedUntilMs());
     }
+  }
+
+  /** For a topic that is read again, because its offsets were lost with the journal. */
+  public void passOverEpochsBefore(long epoch) {
+    firstEpoch = Math.max(firstEpoch, epoch);
   }
 
   /** Takes as much of a post as it can. */
@@ -247,7 +254,7 @@ public final class TopicSource {
   /** A record of another node, or from before the cluster, shows only how far its partition is. */
   private SourceRecord forThisNode(SourceRecord record) {
     boolean isAnothers = record.node() != SourceRecord.NO_NODE && record.node() != node;
-    return isAnothers || record.timeMs() < context.source().times().startMs(context.firstEpoch())
+    return isAnothers || record.timeMs() < context.source().times().startMs(firstEpoch)
         ? SourceRecord.nothingAt(record.timeNs())
         : record;
   }

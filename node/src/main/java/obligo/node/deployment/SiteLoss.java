@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.model.BadInput;
 
 /** Whether a cluster can go on without one of its sites. */
@@ -18,21 +19,32 @@ public final class SiteLoss {
                   site,
                   deployment.processes().stream().map(ProcessSpec::site).distinct().toList()));
     }
-    List<String> names = lost.stream().map(ProcessSpec::name).toList();
+    requireTheLog(site, deployment, lost.stream().map(ProcessSpec::name).toList());
+    return lost;
+  }
+
+  /**
+   * The same, at a process that knows better if it is in that site, and knows of earlier losses.
+   */
+  public static List<ProcessSpec> processesOf(
+      String site, Deployment deployment, String asked, List<String> lostBefore) {
+    if (deployment.process(asked).site().equals(site)) {
+      throw new BadInput("the site " + site + " is not lost: " + asked + " runs there");
+    }
+    List<ProcessSpec> lost = processesOf(site, deployment);
+    requireTheLog(
+        site,
+        deployment,
+        Stream.concat(lostBefore.stream(), lost.stream().map(ProcessSpec::name)).toList());
+    return lost;
+  }
+
+  private static void requireTheLog(String site, Deployment deployment, List<String> names) {
     requireAMajority("the control log", Seats.controlSeats(deployment), names, site);
     for (int partition = 0; partition < deployment.partitions().size(); partition++) {
       List<String> seats = deployment.partitions().get(partition).seats();
       requireAMajority("partition " + partition + " of the verdict log", seats, names, site);
     }
-    return lost;
-  }
-
-  /** The same, at a process that knows better if it is in that site. */
-  public static List<ProcessSpec> processesOf(String site, Deployment deployment, String asked) {
-    if (deployment.process(asked).site().equals(site)) {
-      throw new BadInput("the site " + site + " is not lost: " + asked + " runs there");
-    }
-    return processesOf(site, deployment);
   }
 
   private static void requireAMajority(

@@ -1,12 +1,15 @@
 package obligo.node.host;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.storage.Journal;
 import obligo.storage.Transport;
@@ -19,7 +22,7 @@ import obligo.storage.Transport;
  * <ol>
  *   <li>every seat of its partition has said that it will stand in no more;
  *   <li>its monitor has had the lease, and with it the end of the stand-in's gap;
- *   <li>it has saved that gap.
+ *   <li>it has saved that gap, and closed again if it had closed.
  * </ol>
  */
 final class AfterStandIn {
@@ -37,6 +40,7 @@ final class AfterStandIn {
   private final Transport transport;
   private final List<String> seats;
   private final int node;
+  private final JournalEnds ends;
 
   /** The seats of its partition that have stopped standing in. */
   private final Set<String> stopped = ConcurrentHashMap.newKeySet();
@@ -51,10 +55,14 @@ final class AfterStandIn {
     this.transport = transport;
     seats = replica.group().seats();
     node = replica.address.participant();
+    ends = new JournalEnds(node, replica.cluster.seats(), lost, transport);
   }
 
   /** Call this about once a second. */
   void tend() {
+    if (journal.savedHere().closed() && replica.leading()) {
+      ends.recordClose(replica.cluster.offset().internal(journal.savedHere().next().epoch()));
+    }
     if (lost.haveLostTheirMajority(seats)) {
       isDone = false;
       stopped.clear();
@@ -79,35 +87,58 @@ final class AfterStandIn {
   /**
    * Why the journal may not answer yet. Each call takes the next step, if one is due.
    *
-   * @param hasASource which ends the lost epochs as a gap by itself
+   * @param leastEnd an epoch that the gap must reach, even if the stand-in's did not
    */
-  Optional<String> step(boolean hasASource, BooleanSupplier isLossAccepted) {
-    if (!isPending() || !replica.isElected()) {
-      return Optional.empty();
-    } else if (count(lost::isSuccessor) > 0 && !awaited().isEmpty()) {
-      return Optional.of(
-          "its machines are new, and these must first run with the new deployment file: "
-              + awaited());
-    }
-    return hasASource ? Optional.empty() : endTheGap(isLossAccepted);
+  Optional<String> step(long leastEnd, BooleanSupplier isLossAccepted) {
+    return isPending() && replica.isElected()
+        ? whyNotHandedOver().or(() -> endTheGap(leastEnd, isLossAccepted))
+        : Optional.empty();
   }
 
-  private synchronized Optional<String> endTheGap(BooleanSupplier isLossAccepted) {
-    if (!replica.knowsTheRules() || !ending.isDone()) {
+  /**
+   * The first epoch, as ledgers count, whose events a source must not take for judged. Empty while
+   * the source may not begin, since it would put events into the stand-in's gap.
+   */
+  OptionalLong firstUnjudgedEpoch() {
+    boolean wasLost = 2 * count(seat -> lost.isSuccessor(seat) || lost.isLost(seat)) > seats.size();
+    if (isPending() || (wasLost && !(replica.isElected() && ends.read()))) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(replica.cluster.offset().external(ends.lostFrom().orElse(0)));
+  }
+
+  private Optional<String> whyNotHandedOver() {
+    return isPending()
+            && replica.isElected()
+            && count(lost::isSuccessor) > 0
+            && !awaited().isEmpty()
+        ? Optional.of(
+            "its machines are new, and these must first run with the new deployment file: "
+                + awaited())
+        : Optional.empty();
+  }
+
+  private synchronized Optional<String> endTheGap(long leastEnd, BooleanSupplier isLossAccepted) {
+    if (!ending.isDone() || replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
       return Optional.of(ENDING);
     }
     Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
-    if (missing.isEmpty()) {
-      // That is also the answer if the monitor has just stopped.
-      isDone = replica.knowsTheRules() && replica.leading();
-      return Optional.of(ENDING).filter(_ -> !isDone);
-    } else if (!isLossAccepted.getAsBoolean()) {
+    if (missing.isPresent() && !isLossAccepted.getAsBoolean()) {
       return Optional.of(UNACCEPTED);
+    } else if (!replica.knowsTheRules() || !replica.leading()) {
+      return Optional.of(ENDING); // Nothing seems to be missing if the monitor has just stopped.
     }
     Position next = journal.savedHere().next();
-    ending =
-        journal.append(List.of(GapJournal.gap(next.epoch(), next.offset(), missing.get().last())));
-    return Optional.of(ENDING);
+    List<Batch> batches = new ArrayList<>();
+    missing.ifPresent(gap -> batches.addAll(GapJournal.gaps(next, Math.max(leastEnd, gap.last()))));
+    if (ends.closedAt().isPresent() && !journal.savedHere().closed()) {
+      batches.add(Batch.closing(batches.isEmpty() ? next : batches.getLast().next()));
+    }
+    isDone = batches.isEmpty();
+    if (!isDone) {
+      ending = journal.append(batches);
+    }
+    return Optional.of(ENDING).filter(_ -> !isDone);
   }
 
   /** A seat that is itself still lost never runs again. */
@@ -120,7 +151,7 @@ final class AfterStandIn {
   }
 
   /** If all the seats were lost, the journal can have had its first epoch only as that gap. */
-  private boolean isPending() {
+  boolean isPending() {
     if (isDone || lost.areKnownToBeNone()) {
       return false;
     }

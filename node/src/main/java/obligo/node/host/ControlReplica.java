@@ -23,6 +23,7 @@ import obligo.control.ControlAnswer;
 import obligo.control.ControlPosition;
 import obligo.control.ControlServer;
 import obligo.control.ControlState;
+import obligo.control.JournalEnd;
 import obligo.control.LossAcceptance;
 import obligo.control.LostProcess;
 import obligo.control.PartitionReport;
@@ -113,6 +114,11 @@ public final class ControlReplica implements AutoCloseable {
     return this.<Optional<String>>ask(
             (leading, done) -> leading.acceptLoss(new LossAcceptance(stamp, epoch, done)))
         .orElse(Optional.of("the control log waits for a partition, or has lost its leader"));
+  }
+
+  /** Completes once it is recorded or refused. Fails unless this replica leads. */
+  CompletableFuture<Optional<String>> endJournal(JournalEnd end) {
+    return post((leading, done) -> leading.endJournal(end, done));
   }
 
   /** Has the loss of a site recorded, if this replica leads, and waits. Returns why it is not. */

@@ -1,8 +1,11 @@
 package obligo.node.host;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import obligo.formats.BatchLimits;
 import obligo.model.Batch;
+import obligo.model.Position;
 import obligo.model.SavedEpochs;
 
 /** What a {@link StandIn}'s monitor reads: one gap, which grows. It is kept nowhere. */
@@ -10,6 +13,7 @@ final class GapJournal implements SavedEpochs {
   private final long first;
   private final Inbox inbox;
   private volatile long next;
+  private volatile boolean isClosed;
 
   GapJournal(long firstEpoch, Inbox inbox) {
     first = firstEpoch;
@@ -17,13 +21,33 @@ final class GapJournal implements SavedEpochs {
     this.inbox = inbox;
   }
 
-  static Batch gap(long from, int offset, long through) {
+  private static Batch gap(long from, int offset, long through) {
     return new Batch(from, offset, List.of(), Batch.End.GAP, through, false, false);
   }
 
+  /** A gap of any length, in batches that are no longer than a ledger's. */
+  static List<Batch> gaps(Position from, long through) {
+    List<Batch> batches = new ArrayList<>();
+    for (Position at = from; at.epoch() <= through; at = batches.getLast().next()) {
+      batches.add(
+          gap(
+              at.epoch(),
+              at.offset(),
+              Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS)));
+    }
+    return batches;
+  }
+
   void growTo(long end) {
-    if (end > next) {
+    if (end > next && !isClosed) {
       next = end;
+      inbox.wake();
+    }
+  }
+
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
       inbox.wake();
     }
   }
@@ -40,7 +64,7 @@ final class GapJournal implements SavedEpochs {
 
   @Override
   public boolean closed() {
-    return false;
+    return isClosed;
   }
 
   @Override

@@ -250,7 +250,8 @@ public final class Host implements AutoCloseable {
                     tuning,
                     opened,
                     heap,
-                    wires.computeIfAbsent(seat, packets::wire)));
+                    wires.computeIfAbsent(seat, packets::wire),
+                    new JournalEnds(seat.participant(), cluster.seats(), lost, callsAndSelf)));
     lost.names().forEach(opened::giveUpOn);
   }
 
@@ -303,6 +304,9 @@ public final class Host implements AutoCloseable {
       return own == null
           ? CompletableFuture.failedFuture(new IOException("it is starting"))
           : RollCall.serve(caller, request, own);
+    }
+    if (JournalEnds.takes(request)) {
+      return JournalEnds.serve(caller, request, cluster.seats(), control.replica());
     }
     StandIns own = standIns;
     if (own != null && HandoverCalls.takes(request)) {
@@ -482,7 +486,7 @@ public final class Host implements AutoCloseable {
    */
   public Optional<String> loseSite(String site) {
     List<LostProcess> processes =
-        SiteLoss.processesOf(site, directory.deployment(), name).stream()
+        SiteLoss.processesOf(site, directory.deployment(), name, lost.names()).stream()
             .map(process -> new LostProcess(process.name(), process.generation()))
             .toList();
     lost.add(processes);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.Trouble;
 import obligo.sources.LateEvent;
+import obligo.sources.Source;
 import obligo.sources.SourceStatus;
 import obligo.storage.Journal;
 import obligo.storage.KnownFields;
@@ -68,6 +70,7 @@ public final class JournalReplica extends Replica {
   private final JournalLoss loss;
   private final FieldsNote fieldsNote;
   private final AfterStandIn afterStandIn;
+  private final AgreedClock clock;
   private final Retirement retirement;
   private final NodeCore core;
   private final LedgersClock ledgersClock = new LedgersClock();
@@ -95,6 +98,7 @@ public final class JournalReplica extends Replica {
       Transport transport) {
     super(cluster, address, settings.tuning(), store, heap);
     epochMs = cluster.times().epochMs();
+    clock = time.clock();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
     journal =
         store.openJournal(
@@ -339,9 +343,7 @@ public final class JournalReplica extends Replica {
 
   /** Why it may not answer: it has {@linkplain JournalLoss lost epochs}, or cannot tell yet. */
   Optional<String> whyUnsound() {
-    Optional<String> handover =
-        afterStandIn.step(
-            cluster.sources().at(address.participant()).isPresent(), () -> whatIsLost().isEmpty());
+    Optional<String> handover = stepAfterStandIn();
     if (handover.isPresent()) {
       return handover;
     }
@@ -355,6 +357,29 @@ public final class JournalReplica extends Replica {
       journal.markChecked();
     }
     return lost.or(() -> Optional.of(JournalLoss.UNCHECKED).filter(_ -> !journal.isChecked()));
+  }
+
+  /**
+   * An HTTP source may have acknowledged events of any epoch so far, and nobody sends those again.
+   */
+  private Optional<String> stepAfterStandIn() {
+    Optional<Source> own = cluster.sources().at(address.participant());
+    if (own.isEmpty() || own.get().isOfATopic() || !afterStandIn.isPending()) {
+      return afterStandIn.step(0, () -> whatIsLost().isEmpty());
+    }
+    return clock.isChecked()
+        ? afterStandIn.step(cluster.times().epochAt(clock.nowMs()), () -> whatIsLost().isEmpty())
+        : Optional.of("its machines are new, and it is comparing its clock with the others'");
+  }
+
+  /** See {@link AfterStandIn#firstUnjudgedEpoch}. */
+  OptionalLong firstUnjudgedEpoch() {
+    return afterStandIn.firstUnjudgedEpoch();
+  }
+
+  /** As monitors count. Empty until its monitor has heard from the log. */
+  Optional<Long> firstUnloggedEpoch() {
+    return core.standing().map(Standing::nextEpoch);
   }
 
   /** It can save batches from then on, which is a moment before its monitor starts. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import obligo.control.LostProcess;
 import obligo.node.deployment.Directory;
 import obligo.node.deployment.ProcessSpec;
@@ -72,9 +73,10 @@ final class LostProcesses {
     return !lost.isEmpty() && 2 * seats.stream().filter(this::isLost).count() > seats.size();
   }
 
-  /** Whether it was lost, and now runs on the machine that replaced the lost one. */
+  /** Whether it was lost, and now runs on a later machine, however often it was replaced. */
   boolean isSuccessor(String process) {
-    return lost.contains(new LostProcess(process, directory.process(process).generation() - 1));
+    return IntStream.range(0, directory.process(process).generation())
+        .anyMatch(earlier -> lost.contains(new LostProcess(process, earlier)));
   }
 
   /** Whether {@link #isSuccessor} may deny it only because this process has just started. */
@@ -84,6 +86,11 @@ final class LostProcesses {
 
   boolean areKnownToBeNone() {
     return hasHeardTheControlLog && lost.isEmpty();
+  }
+
+  /** It rises with each loss of one of these processes. */
+  int lossesAmong(List<String> seats) {
+    return (int) lost.stream().filter(process -> seats.contains(process.name())).count();
   }
 
   /** It rises with each replacement of one of these processes. */

@@ -39,6 +39,9 @@ final class SourceTerm {
     /** Whether the watched system ran before the cluster did. */
     boolean hasPast();
 
+    /** The events before this epoch were judged from a journal that is lost. */
+    long firstUnjudgedEpoch();
+
     /** Whether the verdict log has epochs that the journal lacks. */
     boolean hasLostEpochs();
 
@@ -93,6 +96,7 @@ final class SourceTerm {
     long servedMs = source.lastServedMs();
     if (source.isOfATopic()) {
       topic = new TopicSource(source, this::savePost, nowMs);
+      topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch());
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       source.noteRestore(
           Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())));

@@ -24,7 +24,7 @@ record SourceTerms(
     implements Supplier<Optional<SourceTerm>> {
   @Override
   public Optional<SourceTerm> get() {
-    return time.isKnown()
+    return time.isKnown() && replica.firstUnjudgedEpoch().isPresent()
         ? journal
             .forSource()
             .map(held -> new SourceTerm(held, new NodeReader(), this::context, time, origins()))
@@ -60,6 +60,11 @@ record SourceTerms(
     @Override
     public boolean hasPast() {
       return replica.cluster.offset().hasPast();
+    }
+
+    @Override
+    public long firstUnjudgedEpoch() {
+      return replica.firstUnjudgedEpoch().orElseThrow();
     }
 
     @Override

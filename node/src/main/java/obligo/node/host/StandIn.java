@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
@@ -29,6 +30,7 @@ final class StandIn extends Replica {
 
   private final PartitionReplica partition;
   private final NodeCore core;
+  private final JournalEnds ends;
   private volatile @Nullable GapJournal journal;
 
   StandIn(
@@ -37,9 +39,11 @@ final class StandIn extends Replica {
       Tuning tuning,
       Store store,
       ProcessHeap heap,
-      Wire wire) {
+      Wire wire,
+      JournalEnds ends) {
     super(partition.cluster, address, tuning, store, heap);
     this.partition = partition;
+    this.ends = ends;
     witness = partition.witness;
     core =
         cluster.core() == Core.NEW
@@ -61,8 +65,16 @@ final class StandIn extends Replica {
 
   /** Its monitor tells others of what it reads, so it reads only what the log has committed. */
   private long growTowards(long present) {
-    long logged = core.logGapBefore(present);
-    Objects.requireNonNull(journal).growTo(cluster.offset().external(logged));
+    if (core.standing().filter(heard -> ends.recordLoss(heard.nextEpoch())).isEmpty()) {
+      return 0;
+    }
+    OptionalLong closedAt = ends.closedAt();
+    long logged = core.logGapBefore(closedAt.orElse(present));
+    GapJournal gap = Objects.requireNonNull(journal);
+    gap.growTo(cluster.offset().external(logged));
+    if (closedAt.isPresent() && logged >= closedAt.getAsLong()) {
+      gap.close();
+    }
     return logged;
   }
 

@@ -1,0 +1,155 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import obligo.control.JournalEnd;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+import obligo.node.deployment.Seats;
+import obligo.storage.ControlLog;
+import obligo.storage.Transport;
+
+/**
+ * One node's {@link JournalEnd}s, as the control log has them. No method waits: one that lacks its
+ * answer asks for it, and must be called again. Any thread may call it.
+ *
+ * <pre>
+ * request = TAG node end?
+ * reply   = end*
+ * </pre>
+ */
+final class JournalEnds {
+  /** Stands where a call between replicas has the number of its group. */
+  private static final int TAG = ControlLog.GROUP - 5;
+
+  private static final int PATIENCE_MS = 10_000;
+  private static final long BETWEEN_CALLS_NANOS = 500_000_000;
+
+  private final int node;
+  private final Seats seats;
+  private final LostProcesses lost;
+  private final Transport transport;
+  private final Set<JournalEnd> known = ConcurrentHashMap.newKeySet();
+  private volatile int readAtLoss = -1;
+  private long calledNanos = System.nanoTime() - BETWEEN_CALLS_NANOS;
+
+  JournalEnds(int node, Seats seats, LostProcesses lost, Transport transport) {
+    this.node = node;
+    this.seats = seats;
+    this.lost = lost;
+    this.transport = lost.sparing(transport);
+  }
+
+  void recordClose(long epoch) {
+    var _ = record(new JournalEnd(node, JournalEnd.CLOSE, epoch));
+  }
+
+  /** Returns whether the start of the present loss is recorded, at that epoch or an earlier one. */
+  boolean recordLoss(long epoch) {
+    return lostFrom().isPresent() || record(new JournalEnd(node, loss(), epoch));
+  }
+
+  /** Returns whether the control log has answered since the journal was last lost. */
+  boolean read() {
+    if (readAtLoss != loss()) {
+      call(Optional.empty());
+    }
+    return readAtLoss == loss();
+  }
+
+  /** The first epoch of the stand-ins' gap. */
+  OptionalLong lostFrom() {
+    return loss() == 0 ? OptionalLong.empty() : epochsOf(loss()).min();
+  }
+
+  /** Where it closed, unless it went on afterwards, as it may after a restore. */
+  OptionalLong closedAt() {
+    return epochsOf(JournalEnd.CLOSE).filter(epoch -> epoch + 1 >= lostFrom().orElse(0)).max();
+  }
+
+  private LongStream epochsOf(int loss) {
+    return known.stream().filter(end -> end.loss() == loss).mapToLong(JournalEnd::epoch);
+  }
+
+  private int loss() {
+    return lost.lossesAmong(seats.of(node));
+  }
+
+  private boolean record(JournalEnd end) {
+    if (!known.contains(end)) {
+      call(Optional.of(end));
+    }
+    return known.contains(end);
+  }
+
+  private synchronized void call(Optional<JournalEnd> news) {
+    if (System.nanoTime() - calledNanos < BETWEEN_CALLS_NANOS) {
+      return;
+    }
+    calledNanos = System.nanoTime();
+    var out = new ByteWriter();
+    out.writeVarint(TAG);
+    out.writeVarint(node);
+    news.ifPresent(end -> end.write(out));
+    int loss = loss();
+    for (String seat : seats.roster().controlSeats()) {
+      var _ =
+          transport
+              .call(seat, ControlLog.GROUP, out.toByteArray())
+              .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+              .thenAccept(reply -> take(new ByteReader(reply), loss));
+    }
+  }
+
+  private void take(ByteReader reply, int loss) {
+    while (reply.hasMore()) {
+      known.add(JournalEnd.read(reply));
+    }
+    readAtLoss = loss;
+  }
+
+  static boolean takes(byte[] request) {
+    return ControlCalls.beginsWith(TAG, request);
+  }
+
+  static CompletableFuture<byte[]> serve(
+      String caller, byte[] request, Seats seats, Optional<ControlReplica> replica) {
+    try {
+      var in = new ByteReader(request);
+      var _ = in.readInt();
+      int node = in.readInt();
+      ControlReplica own = replica.orElseThrow(() -> new IOException("no control log is here"));
+      Optional<JournalEnd> news =
+          in.hasMore() ? Optional.of(JournalEnd.read(in)) : Optional.empty();
+      if (news.isPresent() && !speaksFor(news.get().node(), caller, seats)) {
+        throw new IOException(caller + " may not speak for node " + news.get().node());
+      }
+      return news.map(own::endJournal)
+          .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+          .thenCompose(_ -> own.committedState())
+          .thenApply(state -> encode(state.endsOf(node)))
+          .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
+    } catch (IOException | BadInput e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static boolean speaksFor(int node, String caller, Seats seats) {
+    return seats.names().numbers().anyMatch(number -> number == node)
+        && (seats.of(node).contains(caller) || seats.ofStandIn(node).contains(caller));
+  }
+
+  private static byte[] encode(List<JournalEnd> ends) {
+    var out = new ByteWriter();
+    ends.forEach(end -> end.write(out));
+    return out.toByteArray();
+  }
+}
