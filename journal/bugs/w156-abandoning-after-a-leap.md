@@ -8,7 +8,7 @@ Found by a model that tested changes of rules at e2d2d397.
 
 **Fix.** The change is also refused if the furthest monitor is over 600 epochs ahead of at least half of the ledgers that are sending. Silent and refused ledgers do not count, since abandoning may be what frees their nodes. To end an abandonment at each node's own present would be exact, but needs an epoch for each node in every version and both cores; it was not built.
 
-**What is left.** A ledger that is far behind, and silent or in a minority when the change is made, still has its instances up to the change's start given up.
+**What is left.** A ledger that is far behind, and silent or in a minority when the change is made, still has its instances up to the change's start given up. `aLedgerThatWasSilentAtTheChangeLosesNoLaterInstance` is expected to fail.
 
 **Tests.** `AbandonAfterLeapTest`.
 

@@ -1,10 +1,14 @@
 package obligo.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -16,21 +20,33 @@ class AbandonAfterLeapTest {
       "event ask(id: int) rule again on q: ask at a expect eventually[1,%d] ask at b";
 
   @Test
+  @KnownBug(value = "W156", fails = "the later instance", race = true)
+  void aLedgerThatWasSilentAtTheChangeLosesNoLaterInstance(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES.formatted(5)).startAll()) {
+      leap(cluster);
+      Await.until(
+          "the change is answered",
+          () -> cluster.send(change(cluster, /* isDryRun= */ false)).statusCode() != 503);
+
+      var _ = cluster.postToLeader("{'node':'b','epoch':0,'through':9}");
+      var _ =
+          cluster.postToLeader(
+              "{'node':'a','epoch':0,'through':9,'events':[{'type':'ask','id':1}]}");
+
+      Await.until("it is judged", () -> cluster.get("c", "/v1/verdicts").body().contains("again"));
+      assertThat(cluster.get("c", "/v1/verdicts").body())
+          .as("the later instance")
+          .contains("broken");
+    }
+  }
+
+  @Test
   void aRuleIsNotAbandonedForAllTheEpochsThatOneLedgerHasLeapt(@TempDir Path folder)
       throws IOException {
-    String change =
-        "{'base':1,'dry_run':true,'abandon':['again'],'topology':{'nodes':['a','b','c']},'files':[{'name':'rules.obl','text':'%s'}]}"
-            .formatted(RULES.formatted(4))
-            .replace('\'', '"');
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES.formatted(5)).startAll()) {
-      Await.until(
-          "c leaps",
-          () -> cluster.post("c", "{'node':'c','epoch':0,'through':9000}").statusCode() == 200);
-      Await.until(
-          "its monitor follows",
-          () -> Long.valueOf(9000).equals(cluster.status("c").nodes().get(2).progressedThrough()));
-      var request =
-          cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(change));
+      leap(cluster);
+      var request = change(cluster, /* isDryRun= */ true);
       var epoch = new AtomicLong();
 
       Await.until(
@@ -44,5 +60,21 @@ class AbandonAfterLeapTest {
             return cluster.send(request).body().contains("a ledger is that far ahead");
           });
     }
+  }
+
+  private static void leap(LocalServers cluster) {
+    assertThat(cluster.postToLeader("{'node':'c','epoch':0,'through':9000}").statusCode())
+        .isEqualTo(200);
+    Await.until(
+        "its monitor follows",
+        () -> Long.valueOf(9000).equals(cluster.status("c").nodes().get(2).progressedThrough()));
+  }
+
+  private static HttpRequest.Builder change(LocalServers cluster, boolean isDryRun) {
+    String change =
+        "{'base':1,'dry_run':%b,'abandon':['again'],'topology':{'nodes':['a','b','c']},'files':[{'name':'rules.obl','text':'%s'}]}"
+            .formatted(isDryRun, RULES.formatted(4))
+            .replace('\'', '"');
+    return cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(change));
   }
 }

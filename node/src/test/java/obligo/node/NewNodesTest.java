@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.engine.Core;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -66,6 +67,49 @@ class NewNodesTest {
       log.forEach(cluster::start);
       Await.until("a saves again", () -> ask(cluster, "east") == 200);
       Await.until("a refuses another name", () -> ask(cluster, "north") == 400);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "no-trigger", fails = "the verdict's trigger")
+  void aVerdictOfAnEarlierVersionShowsATriggerThatNamesIt(@TempDir Path folder) throws IOException {
+    String rules = RULES + " event reply() rule r on q: ask at a expect reply at a";
+    try (var cluster = new LocalServers(folder, NEW_CORE, rules).startAll()) {
+      cluster.addProcessOf("east");
+      var _ = NewFieldsTest.post(cluster, 1, rules, "'a', 'b', 'c', 'east'", /* isDryRun= */ false);
+      String batch = "{'node':'a','epoch':0,'events':[{'type':'ask','of':'east'}]}";
+      assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
+      Await.until("it is judged", () -> cluster.get("c", "/v1/verdicts").body().contains("broken"));
+
+      assertThat(cluster.get("c", "/v1/verdicts").body())
+          .as("the verdict's trigger")
+          .contains("east");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "retired-closes", fails = "the late reply")
+  void aRetiredNodeThatWasLongSilentStillTakesWhatAnInstanceAwaits(@TempDir Path folder)
+      throws IOException {
+    String events = "event ask() event reply() event later()";
+    String rules = "event ask() event reply() rule r on q: ask at a expect reply at b";
+    try (var cluster = new LocalServers(folder, NEW_CORE, rules).trimSoon().startAll()) {
+      var _ = cluster.postToLeader("{'node':'a','epoch':0,'events':[{'type':'ask'}]}");
+      var _ = NewFieldsTest.post(cluster, 1, events, "'a', 'c'", /* isDryRun= */ false);
+      Await.until("b has heard", () -> cluster.get("b", "/v1/schema").body().contains("later"));
+      cluster.addProcessOf("east");
+      var _ = NewFieldsTest.post(cluster, 2, events, "'a', 'east'", /* isDryRun= */ false);
+      Await.until(
+          "c, which was retired later, closes", () -> cluster.status("a").nodes().get(2).closed());
+      var _ = NewFieldsTest.post(cluster, 3, events, "'a'", /* isDryRun= */ false);
+      Await.until("so does east", () -> cluster.status("a").nodes().getLast().closed());
+
+      assertThat(
+              cluster
+                  .postToLeader("{'node':'b','epoch':0,'events':[{'type':'reply'}]}")
+                  .statusCode())
+          .as("the late reply")
+          .isEqualTo(200);
     }
   }
 
