@@ -111,7 +111,7 @@ public final class NodeMonitor implements Monitor {
             (version, plan) -> {
               schema = plan.ruleSet().schema();
               if (version.number() > 1) {
-                settler.addStates(plan.ruleSet().states(), version.start());
+                settler.addStates(plan.ruleSet().states(), version.statesFrom());
               }
               settler.addPlan(plan);
               sessions.addPlan(plan);

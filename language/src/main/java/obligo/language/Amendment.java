@@ -13,6 +13,7 @@ import obligo.language.compiler.Declarations;
 import obligo.language.compiler.ThousandsSeparators;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
+import obligo.model.Epochs;
 import obligo.model.Topology;
 
 /**
@@ -58,7 +59,8 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
                 .toList(),
             runs(base.rules(), compilation.passages()),
             difference.abandoned(),
-            LookBacks.NONE);
+            LookBacks.NONE,
+            Epochs.FOREVER);
     byte[] bytes = RevisionCodec.write(revision);
     // Once these bytes are in the log, nothing can refuse them any more.
     RuleSet received = RevisionCodec.read(bytes).applyTo(base);
@@ -66,6 +68,12 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
       throw new IllegalStateException("A change would give other rules than were compiled");
     }
     return new Amendment(received, difference, bytes);
+  }
+
+  /** The same, whose new states are followed from this epoch on, if the version starts later. */
+  public Amendment withStatesFrom(long epoch) {
+    return new Amendment(
+        next, difference, RevisionCodec.write(RevisionCodec.read(bytes).madeAt(epoch)));
   }
 
   /** Its bytes with the look-backs that a planner has found, without which no rule waits. */

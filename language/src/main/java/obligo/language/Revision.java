@@ -22,6 +22,8 @@ import obligo.model.Topology;
  * @param topology as JSON, or empty if it is the same
  * @param runs which give all the declarations, and the rules in their order
  * @param abandoned see {@link Rulebook.Version#abandoned}
+ * @param present the first epoch that no ledger had begun when the change was made, or {@code
+ *     FOREVER} if that was not noted
  */
 record Revision(
     long digest,
@@ -29,7 +31,8 @@ record Revision(
     List<File> files,
     List<Run> runs,
     List<String> abandoned,
-    LookBacks lookBacks) {
+    LookBacks lookBacks,
+    long present) {
   record File(String name, TextPatch patch) {}
 
   sealed interface Run {}
@@ -41,7 +44,11 @@ record Revision(
   record Written(int file, int from, int to, int count) implements Run {}
 
   Revision with(LookBacks other) {
-    return new Revision(digest, topology, files, runs, abandoned, other);
+    return new Revision(digest, topology, files, runs, abandoned, other, present);
+  }
+
+  Revision madeAt(long epoch) {
+    return new Revision(digest, topology, files, runs, abandoned, lookBacks, epoch);
   }
 
   RuleSet applyTo(RuleSet base) {

@@ -11,12 +11,14 @@ import java.util.zip.InflaterInputStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.Epochs;
 
 /**
  * The bytes of a {@link Revision}.
  *
  * <pre>
- * revision  = deflate(digest topology count file... count run... count abandoned... [look-backs])
+ * revision  = deflate(digest topology count file... count run... count abandoned... [more])
+ * more      = look-backs [present]
  * topology  = text                                     empty if it is the same
  * file      = name {@link TextPatch patch}
  * run       = 0 first count                            rules that are kept
@@ -51,8 +53,12 @@ final class RevisionCodec {
     }
     plain.writeVarint(revision.abandoned().size());
     revision.abandoned().forEach(plain::writeText);
-    if (!revision.lookBacks().equals(LookBacks.NONE)) {
+    boolean hasPresent = revision.present() != Epochs.FOREVER;
+    if (hasPresent || !revision.lookBacks().equals(LookBacks.NONE)) {
       revision.lookBacks().write(plain);
+    }
+    if (hasPresent) {
+      plain.writeVarint(revision.present());
     }
     byte[] packed = deflate(plain);
     if (packed.length > MAX_BYTES || plain.size() > MAX_PLAIN_BYTES) {
@@ -84,8 +90,9 @@ final class RevisionCodec {
       abandoned.add(in.readText());
     }
     LookBacks lookBacks = in.hasMore() ? LookBacks.read(in) : LookBacks.NONE;
+    long present = in.hasMore() ? in.readAtMost(Epochs.FOREVER) : Epochs.FOREVER;
     in.expectEnd();
-    return new Revision(digest, topology, files, runs, List.copyOf(abandoned), lookBacks);
+    return new Revision(digest, topology, files, runs, List.copyOf(abandoned), lookBacks, present);
   }
 
   private static void write(ByteWriter out, int... numbers) {

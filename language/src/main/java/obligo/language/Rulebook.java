@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
+import obligo.model.Epochs;
 import obligo.model.Schema;
 
 /**
@@ -31,6 +32,8 @@ public record Rulebook(List<Version> versions) {
    *     by this version or before it
    * @param isAdopted whether the partition that this book is from had lost the version in a restore
    *     and got it back from another, as it could at format level 1. It is no part of the id
+   * @param present the first epoch that no ledger had begun when it was made, or {@code FOREVER} if
+   *     that was not noted
    */
   public record Version(
       int number,
@@ -40,7 +43,13 @@ public record Rulebook(List<Version> versions) {
       Deferred<RuleSet> compilation,
       List<String> abandoned,
       boolean isAdopted,
-      RuleStarts starts) {
+      RuleStarts starts,
+      long present) {
+    /** The states that it adds begin at this epoch, unknown. */
+    public long statesFrom() {
+      return Math.min(present, start);
+    }
+
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
@@ -58,7 +67,8 @@ public record Rulebook(List<Version> versions) {
                 Deferred.of(first),
                 List.of(),
                 false,
-                RuleStarts.OF_THE_FIRST_VERSION)));
+                RuleStarts.OF_THE_FIRST_VERSION,
+                Epochs.FOREVER)));
   }
 
   /**
@@ -80,7 +90,15 @@ public record Rulebook(List<Version> versions) {
     var starts = new RuleStarts(start, keptFrom, revision.lookBacks());
     Version version =
         new Version(
-            version() + 1, id, notice, start, next, revision.abandoned(), isAdopted, starts);
+            version() + 1,
+            id,
+            notice,
+            start,
+            next,
+            revision.abandoned(),
+            isAdopted,
+            starts,
+            revision.present());
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 
@@ -139,7 +157,7 @@ public record Rulebook(List<Version> versions) {
       version
           .ruleSet()
           .states()
-          .forEach(state -> starts.putIfAbsent(state.name(), version.start()));
+          .forEach(state -> starts.putIfAbsent(state.name(), version.statesFrom()));
     }
     version(1).ruleSet().states().forEach(state -> starts.remove(state.name()));
     return starts;

@@ -79,7 +79,8 @@ final class NodeStates {
     eventTypes.set(state.from().id());
     eventTypes.set(state.to().id());
     long first = Math.max(addedAt.getOrDefault(state.name(), 0L), journal.first());
-    int value = hasPast || first > 0 ? Matches.UNKNOWN : Matches.OFF;
+    int value =
+        hasPast || first > 0 || addedAt.containsKey(state.name()) ? Matches.UNKNOWN : Matches.OFF;
     histories.computeIfAbsent(state.name(), _ -> StateHistory.startingAt(first, value));
     followed =
         declared.values().stream()

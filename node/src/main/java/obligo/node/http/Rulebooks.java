@@ -185,7 +185,9 @@ final class Rulebooks {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
     Proposal proposal =
-        host.cluster().propose(base, amendment).delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
+        host.cluster()
+            .propose(base, withThePresent(amendment, base, rulebook, token))
+            .delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
       refuseAbandonmentAfterALeap(difference.abandoned(), token);
@@ -234,6 +236,27 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  /**
+   * Has new states be followed from now on, so that a ledger may restate as soon as the change is
+   * made. Not so if their events are new too: until the commit no restatement can hold those.
+   */
+  private Amendment withThePresent(
+      Amendment change, Rulebook.Version base, Rulebook rulebook, String token) {
+    List<String> added = change.difference().states();
+    int types = base.ruleSet().schema().types().size();
+    if (added.isEmpty()
+        || change.next().states().stream()
+            .anyMatch(it -> Math.max(it.from().id(), it.to().id()) >= types)) {
+      return change;
+    } else if (base.number() < rulebook.version()) {
+      // A change that is sent again must have the same bytes, to get the same answer.
+      return change.withStatesFrom(rulebook.version(base.number() + 1).present());
+    }
+    return LateStart.present(status.glance(token))
+        .map(epoch -> change.withStatesFrom(host.cluster().offset().internal(epoch)))
+        .orElse(change);
   }
 
   private long earliestStart(String token) {

@@ -2,6 +2,7 @@ package obligo.node.report;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.language.LookBacks;
@@ -44,6 +45,19 @@ public final class LateStart {
    */
   public static long earliest(long granted, long firstEpoch, ClusterStatus status) {
     return Math.min(granted, furthest(firstEpoch - 1, status) + 1);
+  }
+
+  /** The first epoch that no ledger has begun, if every node says how far it is. */
+  public static Optional<Long> present(ClusterStatus status) {
+    long present = 0;
+    for (ClusterStatus.Node node : status.nodes()) {
+      Position next = node.position();
+      if (next == null) {
+        return Optional.empty();
+      }
+      present = Math.max(present, next.epoch() + Math.min(1, next.offset()));
+    }
+    return Optional.of(present);
   }
 
   /** How many epochs the furthest monitor has yet to go before a version starts. */
