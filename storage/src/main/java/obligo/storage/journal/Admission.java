@@ -144,7 +144,8 @@ public final class Admission {
               batch.end(),
               batch.through(),
               batch.restate(),
-              batch.close()));
+              batch.close(),
+              batch.lateEvents()));
     }
   }
 

@@ -17,6 +17,9 @@ import obligo.formats.UnreadableData;
 import obligo.formats.Vocabulary;
 import obligo.golden.Golden;
 import obligo.language.Rules;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import obligo.model.BadInput;
+import obligo.model.Schema;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
@@ -132,6 +135,15 @@ class GoldenJournalTest {
     assertThat(posts).containsExactly(new byte[] {4});
     assertThat(machine.sourcePosition().orElseThrow()).containsExactly(5);
     assertThat(machine.batchesOf(0)).isEqualTo(EARLY);
+  }
+
+  @Test
+  void onlyAStoredBatchMayHaveLateEvents() {
+    var batch = new Batch(3, 0, List.of(Event.UNDECLARED), Batch.End.SEAL, 3, false, false, 1);
+    byte[] bytes = CODEC.encode(batch);
+    GOLDEN.pin("batch-with-late-events", bytes);
+    assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes)).isEqualTo(batch);
+    assertThatThrownBy(() -> CODEC.decode(bytes)).isInstanceOf(BadInput.class);
   }
 
   @Test

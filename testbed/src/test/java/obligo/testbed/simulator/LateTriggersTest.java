@@ -1,0 +1,107 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import obligo.backtest.Backtest;
+import obligo.engine.Core;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.EpochOffset;
+import obligo.model.Event;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.RandomCase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The instances of late events are undecided, and all others are as they would be. */
+class LateTriggersTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 40);
+
+  @ParameterizedTest
+  @EnumSource
+  void inRandomCases(Core core) {
+    long changed = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomCase given = RandomCase.ofAnyKind(seed);
+      var random = new Random(seed);
+      List<List<Batch>> marked =
+          given.batches().stream()
+              .map(all -> all.stream().map(it -> withLate(it, random.nextInt(3))).toList())
+              .toList();
+      changed += compare("seed " + seed, core, given.compile(), marked);
+    }
+    assertThat(changed).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void inAnEpochOfManySlices(Core core) {
+    RuleSet rules =
+        Rules.compile(
+            """
+            event sale(n: int)
+            event paid(n: int)
+            rule soon on s: sale at till expect eventually[0,5s] paid(n == s.n) at till
+            rule ever on s: sale at till expect eventually sale(n == s.n) at till
+            """,
+            new Topology(List.of("till"), Map.of()));
+    List<Event> sales =
+        LongStream.range(0, 30_000)
+            .mapToObj(n -> new Event(0, new long[] {n}, Event.NO_TEXTS))
+            .toList();
+    var batches = List.of(List.of(withLate(Batch.sealed(0, sales), 20_000)));
+    assertThat(compare("one epoch", core, rules, batches)).isEqualTo(20_000);
+  }
+
+  /** Returns how many verdicts the marks have changed. */
+  private static long compare(String name, Core core, RuleSet rules, List<List<Batch>> marked) {
+    List<List<Batch>> plain =
+        marked.stream().map(all -> all.stream().map(it -> withLate(it, 0)).toList()).toList();
+    Map<Instance, Verdict> onTime = verdicts(core, rules, plain);
+    Map<Instance, Verdict> wanted = new HashMap<>(onTime);
+    wanted.replaceAll((instance, usual) -> isLate(instance, marked) ? Verdict.UNDECIDED : usual);
+    assertThat(verdicts(core, rules, marked)).as(name).isEqualTo(wanted);
+    return wanted.keySet().stream().filter(it -> wanted.get(it) != onTime.get(it)).count();
+  }
+
+  private static boolean isLate(Instance instance, List<List<Batch>> batches) {
+    return instance.node() >= 0
+        && batches.get(instance.node()).stream()
+            .filter(it -> it.epoch() == instance.epoch() && !it.events().isEmpty())
+            .limit(1)
+            .anyMatch(it -> instance.index() < it.lateEvents());
+  }
+
+  private static Map<Instance, Verdict> verdicts(
+      Core core, RuleSet rules, List<List<Batch>> batches) {
+    Map<Instance, Verdict> got = new HashMap<>();
+    Backtest.run(
+        core,
+        rules,
+        new EpochOffset(0, /* hasPast= */ false),
+        batches.stream().map(List::iterator).toList(),
+        (rule, node, epoch, index, verdict, _) ->
+            assertThat(got.put(new Instance(rule, node, epoch, index), verdict)).isNull());
+    return got;
+  }
+
+  private static Batch withLate(Batch batch, int most) {
+    return new Batch(
+        batch.epoch(),
+        batch.offset(),
+        batch.events(),
+        batch.end(),
+        batch.through(),
+        batch.restate(),
+        batch.close(),
+        batch.offset() == 0 ? Math.min(most, batch.events().size()) : 0);
+  }
+}
