@@ -8,7 +8,7 @@
 
 **Cost.** Version 6 of the journal. Such an instance is `undecided` even where its true windows would decide: an owner cannot declare an instance in an epoch that it has reported.
 
-**Test.** `EventPostsTest`, which had expected `broken` for a trigger that was an hour late.
+**Test.** `LateTriggersTest`; and `EventPostsTest`, which had expected `broken` for a trigger that was an hour late.
 
 ## What is open
 
@@ -21,6 +21,16 @@ Other instances still match the event in its new epoch. None of these was built:
 | both | sound, but every open instance that needs the node's silence would be `undecided`, and all its states unknown |
 | refuse its post | a shipper would send it for ever, or drop the records beside it |
 | match it by its own epoch | this is the fix. Answers, indexes, hubs' feeds and the state store of both cores all take matches in the order of their epochs |
+
+The third way was tried in `backtest`, on batches written to match it: 6,000 sales in ten minutes, each to be paid exactly once within 60 s, and two payments 3 s late.
+
+| the late payments are | met | broken | undecided |
+| --- | --- | --- | --- |
+| in their own epochs | 5,690 | 310 | 0 |
+| in their new epochs, as now | 5,690 | 310 | 0 |
+| left out, with a gap | 4,542 | 256 | 1,202 |
+
+Two late events hid 54 real breaks, which is worse than the bug.
 
 Verdicts that were logged before it came cannot be mended by any design.
 

@@ -39,6 +39,9 @@ public record Sources(List<Source> all, List<Sink> sinks) {
             ? document.get("sources").elements()
             : document.find("sources").map(Json::elements).orElse(List.of())) {
       all.add(new SourceJson(member, rules).read());
+      if (all.getLast().times().epochMs() == 1) {
+        throw member.bad("needs epochs longer than 1ms, since it numbers them from 1970");
+      }
       for (int node : all.getLast().nodes()) {
         if (!served.add(node)) {
           throw member.bad(

@@ -4,12 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import obligo.language.Rules;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SourcesTest {
+  @Test
+  void epochsTooShortToNumberFrom1970AreRefused() {
+    String text = "{'sources': [{'from': 'http', 'at': 'all', 'time': 'arrival'}]}";
+    var rules = Rules.compile("epoch 1ms\nevent sale(n: int)", Shop.NODES);
+    assertThatThrownBy(() -> Sources.fromText(text.replace('\'', '"'), rules))
+        .hasMessageContaining("longer than 1ms");
+  }
+
   @Test
   void whatIsLeftOutHasItsDefault() {
     Source source =
