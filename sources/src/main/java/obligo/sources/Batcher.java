@@ -256,7 +256,9 @@ public final class Batcher {
       for (EpochPart other : beside) {
         all = other.epoch() == epoch ? all.plus(other.usage()) : all;
       }
-      if (context.limits().excess(all).isEmpty()) {
+      // Late events leave half of the room to the epoch's own, which can go nowhere else.
+      boolean mayFill = context.source().isByArrival() || all.events() == part.usage().events();
+      if (context.limits().excess(mayFill ? all : all.plus(all)).isEmpty()) {
         return part;
       }
     }

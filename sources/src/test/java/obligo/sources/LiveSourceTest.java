@@ -360,21 +360,34 @@ class LiveSourceTest {
     assertThat(node.post("a", sale(50, 50_000))).isEqualTo(new RecordCounts(1, 0, 0, 0));
   }
 
+  private static EpochLimits ofEvents(int most) {
+    return new EpochLimits() {
+      @Override
+      public Usage measure(long epoch, List<Event> events) {
+        return NONE.measure(epoch, events);
+      }
+
+      @Override
+      public Optional<String> excess(Usage usage) {
+        return Optional.of("is full").filter(_ -> usage.events() > most);
+      }
+    };
+  }
+
+  @Test
+  void aFloodOfLateEventsLeavesRoomForAnEpochsOwn() {
+    var node = new TestNode(ANY, 1 << 24, ofEvents(4));
+    node.runUntil(20_000);
+    for (int n = 0; n < 4; n++) {
+      node.post("", sale(n, 0));
+    }
+
+    assertThat(node.post("", sale(4, 18_000))).isEqualTo(new RecordCounts(1, 0, 0, 0));
+  }
+
   @Test
   void aFullEpochRefusesItsOwnEventsAndPassesLateOnesOn() {
-    var twoEvents =
-        new EpochLimits() {
-          @Override
-          public Usage measure(long epoch, List<Event> events) {
-            return NONE.measure(epoch, events);
-          }
-
-          @Override
-          public Optional<String> excess(Usage usage) {
-            return Optional.of("is full").filter(_ -> usage.events() > 2);
-          }
-        };
-    var node = new TestNode(ANY, 1 << 24, twoEvents);
+    var node = new TestNode(ANY, 1 << 24, ofEvents(2));
     node.runUntil(20_000);
     node.post("", sale(1, 18_000) + sale(2, 18_000));
     node.failOverFor(0);
