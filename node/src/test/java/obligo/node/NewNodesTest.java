@@ -1,14 +1,20 @@
 package obligo.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import obligo.engine.Core;
 import obligo.golden.KnownBug;
+import obligo.node.deployment.AddedNodes;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Placement;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -111,6 +117,20 @@ class NewNodesTest {
           .as("the late reply")
           .isEqualTo(200);
     }
+  }
+
+  @Test
+  void itsJournalGetsNoReplicaAtAProcessThatIsDown() {
+    Deployment before = Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), NEW_CORE);
+    String machine = before.process("a").machine();
+
+    assertThat(
+            AddedNodes.place("east", machine, before, Set.of("a")).addedNodes().getFirst().seats())
+        .containsExactlyInAnyOrder("east", "b", "c");
+    Set<String> all =
+        before.processes().stream().map(ProcessSpec::name).collect(Collectors.toSet());
+    assertThatThrownBy(() -> AddedNodes.place("east", machine, before, all))
+        .hasMessageContaining("which is down");
   }
 
   private static int ask(LocalServers cluster, String node) {

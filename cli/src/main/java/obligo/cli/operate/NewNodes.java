@@ -3,6 +3,8 @@ package obligo.cli.operate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
@@ -12,6 +14,8 @@ import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
 import obligo.node.security.Secrets;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +29,13 @@ record NewNodes(DataFolder folder, @Nullable String machine) {
     List<String> machines =
         written.processes().stream().map(ProcessSpec::machine).distinct().toList();
     Topology placed = written.names();
+    Set<String> down = processesDown();
     for (String name : names.stream().filter(it -> placed.number(it).isEmpty()).toList()) {
       if (machine == null && machines.size() > 1) {
         throw new BadInput("say with --machine where the process of " + name + " is to run");
       }
       String chosen = machine == null ? machines.getFirst() : machine;
-      written = AddedNodes.place(name, chosen, written);
+      written = AddedNodes.place(name, chosen, written, down);
       Secrets secrets = Secrets.of(folder.deployment());
       secrets.certify(List.of(written.process(name)));
       DeploymentFile.write(written, folder.deploymentFile());
@@ -46,5 +51,13 @@ record NewNodes(DataFolder folder, @Nullable String machine) {
       ProcessSpec process = connection.deployment().process(name);
       var _ = new Operator(connection.only(process).withPatience(TIME_TO_START)).get("/healthz");
     }
+  }
+
+  private Set<String> processesDown() throws IOException {
+    String status = new Operator(Connection.to(folder).any()).get("/v1/status");
+    return ReportJson.read(status, ClusterStatus.class).processes().stream()
+        .filter(process -> !process.up())
+        .map(ClusterStatus.Member::name)
+        .collect(Collectors.toSet());
   }
 }

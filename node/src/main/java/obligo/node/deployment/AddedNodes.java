@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import obligo.engine.Core;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -16,6 +17,13 @@ public final class AddedNodes {
 
   /** The deployment with one more node, whose process runs on one of its machines. */
   public static Deployment place(String name, String machine, Deployment before) {
+    return place(name, machine, before, Set.of());
+  }
+
+  /**
+   * The same while some processes are down. A new journal cannot start without all its replicas.
+   */
+  public static Deployment place(String name, String machine, Deployment before, Set<String> down) {
     if (before.settings().core() != Core.NEW) {
       throw new BadInput("the node '" + name + "' is new, and only the new core can add a node");
     }
@@ -36,8 +44,15 @@ public final class AddedNodes {
             0);
     Layout layout = before.layout();
     int partition = layout.partitionOf(layout.participants() + before.addedNodes().size());
-    Deployment after =
-        before.with(new Deployment.Node(name, partition, seatsFor(process, before)), process);
+    List<String> seats = seatsFor(process, before, down);
+    for (String seat : seats) {
+      if (down.contains(seat)) {
+        throw new BadInput(
+            "the journal of '%s' needs a replica at %s, which is down. Start that process, and apply again"
+                .formatted(name, seat));
+      }
+    }
+    Deployment after = before.with(new Deployment.Node(name, partition, seats), process);
     Checks.check(after);
     return after;
   }
@@ -61,7 +76,7 @@ public final class AddedNodes {
   }
 
   /** Copies go to other machines, in the sites that the journal's kind asks for, to the idlest. */
-  private static List<String> seatsFor(ProcessSpec own, Deployment deployment) {
+  private static List<String> seatsFor(ProcessSpec own, Deployment deployment, Set<String> down) {
     Settings.JournalMode mode = deployment.settings().journal();
     boolean spansSites = mode == Settings.JournalMode.SITES;
     var seats = new Seats(deployment);
@@ -71,6 +86,7 @@ public final class AddedNodes {
                 (ProcessSpec it) ->
                     chosen.stream().map(ProcessSpec::machine).anyMatch(it.machine()::equals))
             .thenComparing(Journals.bySite(chosen, spansSites))
+            .thenComparing(it -> down.contains(it.name()))
             .thenComparing(ProcessSpec::role)
             .thenComparingInt(it -> seats.heldBy(it.name()).size());
     while (chosen.size() < mode.seats()) {
