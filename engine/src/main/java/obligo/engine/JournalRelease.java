@@ -2,6 +2,7 @@ package obligo.engine;
 
 import java.util.function.LongSupplier;
 import obligo.engine.settler.Settler;
+import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
 import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * journal is released to that only once a checkpoint has the states as they were then.
  */
 final class JournalRelease {
+  /** A checkpoint of up to this size is saved at every review. */
+  private static final int SMALL_BYTES = 4096;
+
+  private static final int CHECKPOINTS_IN_A_JOURNAL = 4;
+
   private record Unlogged(long lowWatermark, long newsStamp) {}
 
   private final MonitorContext context;
@@ -25,6 +31,8 @@ final class JournalRelease {
   private long reviewAtEpoch;
   private long reviewAtMs;
   private boolean awaitsSettler;
+  private int lastBytes;
+  private boolean wasLastForRoom;
 
   JournalRelease(
       MonitorContext context, SavedEpochs journal, VerdictProducer producer, Settler settler) {
@@ -63,15 +71,35 @@ final class JournalRelease {
   }
 
   private void checkpoint() {
-    long keepFrom = Math.min(Math.min(announced, ofTheCluster), journal.next());
-    awaitsSettler = keepFrom > checkpointed && !settler.prepareCheckpoint(keepFrom);
-    if (keepFrom > checkpointed && !awaitsSettler) {
+    long needed = Math.min(announced, ofTheCluster);
+    long keepFrom = Math.min(needed, journal.next());
+    boolean isDue = isWorthACheckpoint(keepFrom);
+    awaitsSettler = isDue && !settler.prepareCheckpoint(keepFrom);
+    if (isDue && !awaitsSettler) {
+      byte[] checkpoint = settler.checkpoint(keepFrom, journal.first());
+      lastBytes = checkpoint.length;
+      wasLastForRoom = journal.isShortOfRoom();
       journal.saveCheckpoint(
-          settler.checkpoint(keepFrom, journal.first()),
+          checkpoint,
           () -> {
             checkpointed = Math.max(checkpointed, keepFrom);
             journal.releaseBefore(checkpointed);
           });
+    } else if (journal.closed() && checkpointed == journal.next() && needed < Epochs.MAX) {
+      // Its store's commits go on, and only this tells it that its retention is over.
+      journal.releaseBefore(needed);
     }
+  }
+
+  /**
+   * A checkpoint has every change of a state in the epochs that are kept, and the journal has every
+   * checkpoint since the first of those. So a large one waits until it frees a good part of them.
+   */
+  private boolean isWorthACheckpoint(long keepFrom) {
+    long freed = keepFrom - checkpointed;
+    return freed > 0
+        && (lastBytes <= SMALL_BYTES
+            || freed >= (journal.next() - keepFrom) / CHECKPOINTS_IN_A_JOURNAL
+            || (journal.isShortOfRoom() && !wasLastForRoom));
   }
 }

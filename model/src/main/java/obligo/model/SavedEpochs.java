@@ -67,6 +67,6 @@ public interface SavedEpochs {
    */
   void saveCheckpoint(byte[] checkpoint, Runnable whenSaved);
 
-  /** Says that no monitor will read an epoch before this one again. */
+  /** Says that no monitor will read an epoch before this one again. It may lie after a close. */
   void releaseBefore(long epoch);
 }

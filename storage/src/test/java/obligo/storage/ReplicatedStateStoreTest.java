@@ -21,6 +21,9 @@ import obligo.engine.store.StateStore;
 import obligo.engine.store.StoreClosed;
 import obligo.engine.store.Table;
 import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.storage.journal.Frontier;
 import obligo.storage.state.StoreFolder;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +120,36 @@ class ReplicatedStateStoreTest {
     FileUtils.deleteFully(storeAt(0));
     cluster.start(0);
     assertThat(commitsIn(open())).isEqualTo(2);
+  }
+
+  @Test
+  void aClosedJournalDropsItsCommitsOnceItsRetentionIsOver() throws Exception {
+    start(3);
+    Journals.feed(cluster, 0, 5);
+    var _ = Journals.send(cluster, List.of(Batch.closing(new Position(5, 0))));
+    Journals.view(cluster, cluster.leader()).releaseBefore(30);
+    save(20);
+    Journals.assertHolds(cluster, 1, 0, 5);
+    int segments = cluster.files(1, "log_.*").size();
+    assertThat(segments).isGreaterThan(10);
+    cluster.kill(2);
+    cluster.wipe(2);
+
+    for (int round = 1; round <= 2; round++) {
+      save(20);
+      Journals.view(cluster, cluster.leader()).releaseBefore(100L * round);
+      save(1);
+      Cluster.await("it is trimmed", () -> cluster.files(1, "log_.*").size() < segments / 2);
+    }
+
+    cluster.start(2);
+    awaitServing(2);
+    cluster.killAll();
+    cluster.startAll();
+    save(1);
+    assertThat(commitsIn(open())).isEqualTo(commits);
+    assertThat(cluster.at(cluster.leader()).savedHere())
+        .isEqualTo(new Frontier(new Position(5, 0), true));
   }
 
   @Test

@@ -132,7 +132,7 @@ final class DurableSettler {
     long before = workDone;
     isReplaying = false;
     store(budget);
-    int kept = keepers.step(budget);
+    int kept = keepers.step(budget, nowMs);
     if (kept > 0) {
       workDone += kept;
       table.noteEpoch();

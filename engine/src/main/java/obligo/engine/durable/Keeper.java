@@ -6,9 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.IntStream;
+import obligo.engine.rules.Plans;
+import obligo.language.Place;
 import obligo.model.Epochs;
+import obligo.planner.Lookup;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.protocol.Lasting;
@@ -18,6 +23,9 @@ import obligo.protocol.Lasting;
  * share one stream from each member. One that is behind gets another, until that has caught up.
  */
 final class Keeper {
+  /** A share's first question usually comes well within this time. */
+  private static final int FIRST_QUESTION_MS = 10_000;
+
   private final DurableContext context;
   private final ObligationTable table;
   private final StoredQuestions questions;
@@ -31,6 +39,8 @@ final class Keeper {
 
   /** The feeds that may lack a stream of some member. */
   private final Set<Feed> waiting = new LinkedHashSet<>();
+
+  private long unaskedSinceMs = Long.MAX_VALUE;
 
   Keeper(
       DurableContext context,
@@ -59,7 +69,12 @@ final class Keeper {
   }
 
   /** Does about so much work, and returns how much. */
-  int step(int budget) {
+  int step(int budget, long nowMs) {
+    unaskedSinceMs = Math.min(unaskedSinceMs, nowMs);
+    if (subjects.isEmpty() && nowMs - unaskedSinceMs >= FIRST_QUESTION_MS) {
+      unaskedSinceMs = nowMs;
+      anyQueryOfTheGroup().ifPresent(this::follow);
+    }
     for (Feed feed : List.copyOf(waiting)) {
       if (feed.takesEpochs()) {
         waiting.remove(feed);
@@ -76,6 +91,21 @@ final class Keeper {
       }
     }
     return work;
+  }
+
+  /**
+   * A share gets no question if its rows are decided before they are sent. Only a subject moves its
+   * streams on, and with them the owners' cursors, which hold back all journals.
+   */
+  private Optional<Query> anyQueryOfTheGroup() {
+    Plans plans = context.plans();
+    return IntStream.iterate(plans.rulebook().version(), number -> number > 0, number -> number - 1)
+        .mapToObj(plans::version)
+        .flatMap(plan -> plan.rules().stream())
+        .flatMap(Plans::allLookups)
+        .filter(it -> it.place() instanceof Place.Named at && at.members().equals(share.members()))
+        .map(Lookup::query)
+        .findFirst();
   }
 
   private void join(Feed feed, int member, List<MemberStream> all) {

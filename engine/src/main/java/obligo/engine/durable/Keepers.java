@@ -74,14 +74,14 @@ final class Keepers {
   }
 
   /** Does about so much work for each share, and returns how much. All questions must be known. */
-  int step(int budget) {
+  int step(int budget, long nowMs) {
     for (; subjectsFollowed < subjects.size(); subjectsFollowed++) {
       Subject subject = subjects.get(subjectsFollowed);
       of(subject.share()).follow(questions.query(subject.question()));
     }
     int work = 0;
     for (Keeper keeper : byShare.values()) {
-      work += keeper.step(budget);
+      work += keeper.step(budget, nowMs);
     }
     return work;
   }

@@ -98,6 +98,7 @@ final class JournalMachine implements Machine {
   }
 
   private final long retention;
+  private final int segmentBytes;
   private final long mostRecentBytes;
   private final BatchBytes codec;
   private final Commands log;
@@ -122,7 +123,14 @@ final class JournalMachine implements Machine {
   private byte @Nullable [] arriving;
   private int arrivedBytes;
 
-  /** A snapshot need not hold this, since the last batches are never trimmed. */
+  private Pieces.@Nullable Span lastCommand;
+
+  /** Where a closed journal will be cut, once the store has flushed that far. */
+  private Pieces.@Nullable Span closedCut;
+
+  private long releasedAtClosedCut;
+
+  /** A snapshot need not hold this, since an open journal's last batches are never trimmed. */
   private byte @Nullable [] sourcePosition;
 
   JournalMachine(
@@ -135,6 +143,7 @@ final class JournalMachine implements Machine {
       Rows rows) {
     this.rows = rows;
     this.retention = settings.journalEpochs();
+    this.segmentBytes = settings.segmentBytes();
     this.mostRecentBytes = settings.decodedEventBytes();
     this.lastRead = new ReadCommands(2 * mostRecentBytes);
     this.index = new EpochIndex(settings, log);
@@ -276,6 +285,7 @@ final class JournalMachine implements Machine {
       recentBytes = 0;
       lastRead.clear();
     }
+    lastCommand = span;
     bytesSinceBatches += in.remaining();
     Format.JOURNAL.readHeader(in);
     released = Math.max(released, in.readVarint());
@@ -358,6 +368,37 @@ final class JournalMachine implements Machine {
 
   @Override
   public synchronized Optional<Cut> dueCut() {
+    if (closedCut == null && hasOutgrownItsClose()) {
+      closedCut = lastCommand;
+    }
+    return closedCut == null ? cutOfEpochs() : cutAfterTheClose(closedCut);
+  }
+
+  /**
+   * A closed node's store goes on making commits, which lie after all its epochs. They can go only
+   * with those, whose retention is then counted in the epochs that the cluster has released.
+   */
+  private boolean hasOutgrownItsClose() {
+    return frontier.closed()
+        && released - frontier.wholeEpochs() > retention
+        && released - releasedAtClosedCut > retention / CUTS_IN_RETENTION
+        && bytesSinceBatches > segmentBytes;
+  }
+
+  private Optional<Cut> cutAfterTheClose(Pieces.Span last) {
+    if (!commits.allowsTrimmingThrough(last) || arriving != null) {
+      rows.wake().run();
+      return Optional.empty();
+    }
+    closedCut = null;
+    releasedAtClosedCut = released;
+    bytesSinceBatches = 0;
+    first = frontier.wholeEpochs();
+    var _ = index.dropBefore(Long.MAX_VALUE);
+    return Optional.of(cutAfter(last, frontier));
+  }
+
+  private Optional<Cut> cutOfEpochs() {
     long horizon =
         Math.min(Math.min(released, posts.trimLimit()), frontier.next().epoch() - retention);
     if (horizon - first <= retention / CUTS_IN_RETENTION || arriving != null) {
@@ -370,20 +411,22 @@ final class JournalMachine implements Machine {
     if (dropped.isEmpty()) {
       return Optional.empty();
     }
-    Entry last = dropped.get();
     first = horizon;
+    return Optional.of(cutAfter(dropped.get().span(), dropped.get().after()));
+  }
+
+  private Cut cutAfter(Pieces.Span last, Frontier reached) {
     ByteWriter state = new ByteWriter();
     Format.JOURNAL.writeHeader(state);
     state.writeVarint(first);
-    last.after().write(state);
+    reached.write(state);
     state.writeBool(checkpoint != null);
     checkpoint().ifPresent(state::writeBytes);
     recovery.write(state);
     commits.base().write(state);
     knownFields.steps().forEach(step -> step.write(state));
-    TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
-    return Optional.of(
-        new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));
+    TermIndex at = TermIndex.valueOf(last.term(), last.last());
+    return new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex());
   }
 
   private List<Entry> entriesOf(long epoch) throws IOException {

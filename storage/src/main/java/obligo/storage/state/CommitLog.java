@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import obligo.formats.ByteWriter;
 import obligo.storage.disk.Pieces;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,18 @@ public final class CommitLog {
   }
 
   /** Whether the log before an epoch may go. If not, the store is to flush. */
-  public synchronized boolean allowsTrimmingTo(long epoch) {
-    holdsBackACut = !unflushed.isEmpty() && unflushed.firstEntry().getValue().epoch() < epoch;
-    return !holdsBackACut && (arriving == null || arriving.epoch() >= epoch);
+  public boolean allowsTrimmingTo(long epoch) {
+    return allowsDropping(commit -> commit.epoch() < epoch);
+  }
+
+  /** The same for the log up to the end of a command. */
+  public boolean allowsTrimmingThrough(Pieces.Span command) {
+    return allowsDropping(commit -> commit.parts().getFirst().first() <= command.last());
+  }
+
+  private synchronized boolean allowsDropping(Predicate<Commit> isDropped) {
+    holdsBackACut = !unflushed.isEmpty() && isDropped.test(unflushed.firstEntry().getValue());
+    return !holdsBackACut && (arriving == null || !isDropped.test(arriving));
   }
 
   /** The commit for a snapshot to name. The log keeps all later ones. */
