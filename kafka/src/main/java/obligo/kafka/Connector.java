@@ -76,12 +76,14 @@ public final class Connector {
     }
     for (Sink sink : duties.sinksOf(local)) {
       Endpoints any = endpoints(duties.sinksToken());
+      Path scratch =
+          Path.of(deployment.process(local.getFirst()).data(), "sink-" + sink.topic().name());
       var watcher =
           new LocalLeader(
               any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
       threads.add(
           new Thread(
-              new VerdictWriter(sink, origin(sources, workload), folder, any, watcher),
+              new VerdictWriter(sink, origin(sources, workload), folder, scratch, any, watcher),
               sink.topic().name()));
     }
     threads.forEach(Thread::start);

@@ -1,15 +1,10 @@
 package obligo.kafka;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.OptionalInt;
 import obligo.formats.Sha256;
-import obligo.model.BadInput;
+import obligo.storage.state.ScratchMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -17,13 +12,12 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The instances whose verdicts a topic got before a restore, in limited room. A restore can give an
- * event's index to another, so they are known by their triggers too. Met verdicts have none. A
- * trigger alone never names one, since two events can be equal.
+ * The instances whose verdicts a topic got before a restore. A restore can give an event's index to
+ * another, so they are known by their triggers too. Met verdicts have none. A trigger alone never
+ * names one, since two events can be equal.
  */
 final class Instances {
-  private static final int BYTES_OF_AN_INSTANCE = 64;
-  private static final int BYTES_OF_A_GROUP = 480;
+  private static final String NOT_MET = "not met";
   private static final long NO_TRIGGER = 0;
   private static final ObjectReader READER =
       JsonMapper.shared().reader().with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -62,59 +56,31 @@ final class Instances {
       return version == null ? 0 : version;
     }
 
-    private Group group() {
-      return new Group(rule, node, epoch >>> Integer.SIZE);
+    private String key(String kind) {
+      return rule + " " + node + " " + epoch + " " + index + " " + kind;
     }
 
-    private long numberInGroup() {
-      return epoch << Integer.SIZE | index;
-    }
-
-    private long numberAndDigest() {
-      return numberInGroup() ^ digest;
+    private String keyWithTrigger(long itsDigest) {
+      return key(Long.toHexString(itsDigest));
     }
   }
 
-  private record Group(String rule, @Nullable String node, long era) {}
+  /** Each has a key with its trigger, and one more unless it was met. */
+  private final ScratchMap versions;
 
-  /**
-   * The numbers of those that were met, with their versions, and of the others, with their
-   * triggers.
-   */
-  private record Members(Long2IntMap met, LongSet notMet, LongSet numbersAndDigests) {
-    Members() {
-      this(new Long2IntOpenHashMap(1), new LongOpenHashSet(1), new LongOpenHashSet(1));
-    }
-  }
-
-  private final Map<Group, Members> groups = new HashMap<>();
-  private final long roomBytes;
   private final ResealedEpochs resealed;
-  private long size;
 
-  Instances(long roomBytes, ResealedEpochs resealed) {
-    this.roomBytes = roomBytes;
+  Instances(ScratchMap empty, ResealedEpochs resealed) {
+    this.versions = empty;
     this.resealed = resealed;
   }
 
   /** Returns whether it is new. */
   boolean add(Instance instance) {
-    if (size * BYTES_OF_AN_INSTANCE + (long) groups.size() * BYTES_OF_A_GROUP > roomBytes) {
-      throw new BadInput(
-          "the topic has over %d verdicts from after a backup that was restored, and the connector needs a larger heap to leave them out"
-              .formatted(size));
+    if (instance.digest != NO_TRIGGER) {
+      versions.add(instance.key(NOT_MET), instance.versionOrZero());
     }
-    Members group = groups.computeIfAbsent(instance.group(), _ -> new Members());
-    boolean isNew;
-    if (instance.digest == NO_TRIGGER) {
-      isNew = !group.met.containsKey(instance.numberInGroup());
-      group.met.putIfAbsent(instance.numberInGroup(), instance.versionOrZero());
-    } else {
-      group.notMet.add(instance.numberInGroup());
-      isNew = group.numbersAndDigests.add(instance.numberAndDigest());
-    }
-    size += isNew ? 1 : 0;
-    return isNew;
+    return versions.add(instance.keyWithTrigger(instance.digest), instance.versionOrZero());
   }
 
   /**
@@ -122,28 +88,24 @@ final class Instances {
    * this reads no JSON.
    */
   boolean hasThatOf(byte[] line) {
-    if (size == 0) {
+    if (versions.isEmpty()) {
       return false;
     }
     JsonNode verdict = READER.readTree(line);
     Instance instance = Instance.of(verdict);
-    Members group = groups.get(instance.group());
-    if (group == null) {
-      return false;
-    }
-    boolean isMet = instance.digest == NO_TRIGGER;
-    boolean wasMet = group.met.containsKey(instance.numberInGroup());
-    if (isMet ? wasMet : group.numbersAndDigests.contains(instance.numberAndDigest())) {
+    if (versions.get(instance.keyWithTrigger(instance.digest)).isPresent()) {
       return true;
     }
-    boolean isOneMet = isMet ? group.notMet.contains(instance.numberInGroup()) : wasMet;
-    if (!isOneMet || mayHaveMoved(verdict)) {
+    boolean isMet = instance.digest == NO_TRIGGER;
+    OptionalInt otherVerdict =
+        versions.get(isMet ? instance.key(NOT_MET) : instance.keyWithTrigger(NO_TRIGGER));
+    if (otherVerdict.isEmpty() || mayHaveMoved(verdict)) {
       return false;
     }
     // Indexes can also move unnoticed, as when a topic's late events are on time in its second
     // reading. So unless other rules explain that a met instance is broken, it may be another
     // event.
-    int metByVersion = group.met.get(instance.numberInGroup());
+    int metByVersion = otherVerdict.getAsInt();
     return !verdict.required("verdict").asString().equals("broken")
         || (metByVersion != 0 && metByVersion != instance.versionOrZero());
   }

@@ -70,14 +70,11 @@ final class SinkHistory {
   private final Instances written;
 
   SinkHistory(
-      WrittenTopic verdicts,
-      Origin origin,
-      ResealedEpochs resealed,
-      Producer<byte[], byte[]> producer)
+      WrittenTopic verdicts, Origin origin, Instances written, Producer<byte[], byte[]> producer)
       throws InterruptedException {
     this.verdicts = verdicts;
     this.origin = origin;
-    written = new Instances(Runtime.getRuntime().maxMemory() / 2, resealed);
+    this.written = written;
     this.producer = producer;
     topic = new WrittenTopic(verdicts.clients(), verdicts.admin(), nameFor(verdicts.name()));
     topic.read(0, topic.firsts().getFirst(), topic.ends().getFirst(), this::load);

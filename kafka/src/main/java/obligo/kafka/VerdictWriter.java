@@ -19,6 +19,7 @@ import obligo.formats.VerdictQuery;
 import obligo.kafka.VerdictBlocks.Block;
 import obligo.model.BadInput;
 import obligo.sources.Sink;
+import obligo.storage.state.ScratchMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -44,6 +45,7 @@ final class VerdictWriter implements Runnable {
   private final Sink sink;
   private final SinkHistory.Origin origin;
   private final Clients clients;
+  private final Path scratchFolder;
   private final CursorTopic cursors;
   private final Endpoints cluster;
   private final LocalLeader watcher;
@@ -53,9 +55,15 @@ final class VerdictWriter implements Runnable {
   private boolean isSuperseded;
 
   VerdictWriter(
-      Sink sink, SinkHistory.Origin origin, Path folder, Endpoints cluster, LocalLeader watcher) {
+      Sink sink,
+      SinkHistory.Origin origin,
+      Path folder,
+      Path scratchFolder,
+      Endpoints cluster,
+      LocalLeader watcher) {
     this.origin = origin;
     this.sink = sink;
+    this.scratchFolder = scratchFolder;
     this.clients = new Clients(sink.topic(), folder);
     this.cursors = new CursorTopic(clients);
     this.cluster = cluster;
@@ -89,9 +97,9 @@ final class VerdictWriter implements Runnable {
     try {
       cursors.createAll(admin);
       Producer<byte[], byte[]> producer = clients.producer(origin.sinks());
-      try {
+      try (var scratch = new ScratchMap(scratchFolder)) {
         producer.initTransactions();
-        resume(admin, producer);
+        resume(admin, producer, scratch);
       } finally {
         producer.close(Clients.TIME_TO_CLOSE);
       }
@@ -100,12 +108,16 @@ final class VerdictWriter implements Runnable {
     }
   }
 
-  private void resume(Admin admin, Producer<byte[], byte[]> producer) throws InterruptedException {
+  private void resume(Admin admin, Producer<byte[], byte[]> producer, ScratchMap scratch)
+      throws InterruptedException {
     var resealed =
         new ResealedEpochs(origin.sourceNodes(), () -> new Operator(cluster).get("/v1/status"));
     var history =
         new SinkHistory(
-            new WrittenTopic(clients, admin, sink.topic().name()), origin, resealed, producer);
+            new WrittenTopic(clients, admin, sink.topic().name()),
+            origin,
+            new Instances(scratch, resealed),
+            producer);
     isSuperseded = history.isSuperseded();
     if (isSuperseded) {
       throw new BadInput(

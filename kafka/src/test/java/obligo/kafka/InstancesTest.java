@@ -2,15 +2,19 @@ package obligo.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import obligo.golden.KnownBug;
+import obligo.storage.state.ScratchMap;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,8 +33,18 @@ class InstancesTest {
         {"sealed_until": "1970-01-01T00:00:09Z", "lost": [{"from_ms": 5000, "until_ms": 8000}]}}]}
       """;
 
-  private final Instances written =
-      new Instances(1 << 20, new ResealedEpochs(Set.of("a", "t"), () -> STATUS));
+  private final ScratchMap scratch;
+  private final Instances written;
+
+  InstancesTest(@TempDir Path folder) {
+    scratch = new ScratchMap(folder.resolve("scratch"));
+    written = new Instances(scratch, new ResealedEpochs(Set.of("a", "t"), () -> STATUS));
+  }
+
+  @AfterEach
+  void close() {
+    scratch.close();
+  }
 
   @ParameterizedTest(name = "in epoch {0}, after {1}, {2} is left out: {3}")
   @CsvSource({
@@ -97,13 +111,22 @@ class InstancesTest {
   }
 
   @Test
-  @KnownBug("restore")
   void aSinkGoesOnThoughTheVerdictsAfterTheBackupExceedItsHeap() {
-    assertThatCode(
-            () ->
-                LongStream.range(0, 20_000)
-                    .forEach(epoch -> written.add(Instances.Instance.of(line(epoch, "0 met")))))
-        .doesNotThrowAnyException();
+    written.add(Instances.Instance.of(line(0, "0 met")));
+    long before = liveHeapBytes();
+    LongStream.range(1, 200_000)
+        .forEach(epoch -> written.add(Instances.Instance.of(line(epoch, "0 met"))));
+
+    assertThat(liveHeapBytes() - before).isLessThan(1 << 20);
+    assertThat(
+            LongStream.rangeClosed(0, 200_000)
+                .filter(epoch -> !written.hasThatOf(line(epoch, "0 met"))))
+        .containsExactly(200_000L);
+  }
+
+  private static long liveHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test
