@@ -9,7 +9,7 @@ import obligo.model.EpochTimes;
  * stated since, if that is history. Its first epoch was fixed before that, perhaps by hours, and
  * the time in between is as unknown as the time before.
  */
-final class FirstWatch {
+public final class FirstWatch {
   private final SourceContext context;
   private final EpochTimes times;
 
@@ -26,10 +26,15 @@ final class FirstWatch {
   }
 
   void saw(SourceRecord record, long nextEpoch) {
+    stated(shownBy(record, context.source()), nextEpoch);
+  }
+
+  /** The time from which a source has watched, if this is its earliest record. */
+  public static long shownBy(SourceRecord record, Source source) {
     // States begin off only with an epoch, which must not undo a change that came before it.
-    boolean needsItsEpoch = record.changesState() && context.source().statesBeginOff();
+    boolean needsItsEpoch = record.changesState() && source.statesBeginOff();
     long timeMs = record.timeMs();
-    stated(needsItsEpoch ? times.startMs(times.epochAt(timeMs)) : timeMs, nextEpoch);
+    return needsItsEpoch ? source.times().startMs(source.times().epochAt(timeMs)) : timeMs;
   }
 
   /** A writer has all its events from this time on. */

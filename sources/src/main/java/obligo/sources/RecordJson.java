@@ -73,7 +73,7 @@ public final class RecordJson {
     List<SourceRecord> records = new ArrayList<>();
     try (var reader = new Reader(JsonLines.parser(body), JsonLines.parser(body), nowMs)) {
       for (SourceRecord record = reader.next(); record != null; record = reader.next()) {
-        if (record.node() != SourceRecord.NO_NODE && record.node() != node) {
+        if (record.matters() && record.node() != SourceRecord.NO_NODE && record.node() != node) {
           throw new BadInput(reader.where() + "this record is another node's; post it there");
         }
         memory.accept(heapOf(record));

@@ -189,8 +189,8 @@ public final class RecordMaker {
       // No rule reads it, so it is no reason to refuse the records beside it.
       timeNs = SourceRecord.NO_TIME;
     }
-    return new SourceRecord(
-        timeNs, type, null, null, EarlierIds.NONE, List.of(), false, SourceRecord.NO_NODE);
+    int node = parts.node == null ? SourceRecord.NO_NODE : memberCalled(parts.node);
+    return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, List.of(), false, node);
   }
 
   private long timeNs(Parts parts, long nowMs) {
@@ -255,13 +255,18 @@ public final class RecordMaker {
       return SourceRecord.NO_NODE;
     }
     String name = require("node", pointer, parts.node);
-    int node = topology.number(name).orElse(SourceRecord.NO_NODE);
-    if (Collections.binarySearch(source.nodes(), node) < 0) {
+    int node = memberCalled(name);
+    if (node == SourceRecord.NO_NODE) {
       throw new BadInput(
           "the node at %s is %s, which is not of %s"
               .formatted(pointer, Json.quote(name), source.at()));
     }
     return node;
+  }
+
+  private int memberCalled(String name) {
+    int node = topology.number(name).orElse(SourceRecord.NO_NODE);
+    return Collections.binarySearch(source.nodes(), node) < 0 ? SourceRecord.NO_NODE : node;
   }
 
   private static String require(String part, JsonPointer pointer, @Nullable String found) {

@@ -6,32 +6,45 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.language.FolderListing;
 import obligo.model.BadInput;
+import obligo.sources.FirstWatch;
 import obligo.sources.RecordCsv;
 import obligo.sources.RecordJson;
 import obligo.sources.RecordMaker;
 import obligo.sources.RecordReader;
+import obligo.sources.Source;
 import obligo.sources.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One writer's records, of which a first reading has found the times.
  *
+ * @param watchedFromMs from when it shows its source to have watched
+ * @param latestMsByNode lacks the nodes of which it says nothing
  * @param disorderMs how far any record is behind the latest one before it
  */
-record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, long disorderMs) {
+record RecordFile(
+    Path path,
+    RecordMaker maker,
+    long earliestMs,
+    long latestMs,
+    long watchedFromMs,
+    Map<Integer, Long> latestMsByNode,
+    long disorderMs) {
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
 
   private static final int HEADER_CHARS = 1 << 16;
 
   /** Empty if no record of it has a time. */
-  static Optional<RecordFile> survey(Path path, RecordMaker maker) {
+  static Optional<RecordFile> survey(Path path, Source source, RecordMaker maker) {
     if (Files.exists(path.resolveSibling(path.getFileName() + ".gz"))) {
       throw new BadInput(
           path
@@ -39,19 +52,26 @@ record RecordFile(Path path, RecordMaker maker, long earliestMs, long latestMs, 
     }
     long earliestMs = Long.MAX_VALUE;
     long latestMs = 0;
+    long watchedFromMs = Long.MAX_VALUE;
+    Map<Integer, Long> latestMsByNode = new HashMap<>();
     long disorderMs = 0;
     try (RecordReader records = open(path, maker)) {
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
         if (each.timeNs() != SourceRecord.NO_TIME) {
           earliestMs = Math.min(earliestMs, each.timeMs());
           latestMs = Math.max(latestMs, each.timeMs());
+          watchedFromMs = Math.min(watchedFromMs, FirstWatch.shownBy(each, source));
+          int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
+          latestMsByNode.merge(node, each.timeMs(), Math::max);
           disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
         }
       }
     }
     return latestMs == 0
         ? Optional.empty()
-        : Optional.of(new RecordFile(path, maker, earliestMs, latestMs, disorderMs));
+        : Optional.of(
+            new RecordFile(
+                path, maker, earliestMs, latestMs, watchedFromMs, latestMsByNode, disorderMs));
   }
 
   /** The file's name without its endings. */

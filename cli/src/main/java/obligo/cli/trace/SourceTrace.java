@@ -1,6 +1,7 @@
 package obligo.cli.trace;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -35,7 +36,7 @@ final class SourceTrace implements AutoCloseable {
   private final Source source;
   private final EpochTimes times;
   private final long firstEpoch;
-  private final long gapsFrom;
+  private final Map<Integer, Long> gapsFromByNode = new HashMap<>();
   private final long endEpoch;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<Cursor> unfinished =
@@ -43,21 +44,21 @@ final class SourceTrace implements AutoCloseable {
   private final Map<Integer, Batcher> batchers = new HashMap<>();
   private final LatenessReport report;
 
-  /** Its nodes seal the epochs before {@code gapsFrom}. Later records are in gaps. */
-  SourceTrace(
-      Source source, Schema schema, List<RecordFile> files, long firstEpoch, long gapsFrom) {
+  SourceTrace(Source source, Schema schema, List<RecordFile> files, CoveredEpochs covered) {
     this.source = source;
     this.times = source.times();
-    this.firstEpoch = firstEpoch;
-    this.gapsFrom = gapsFrom;
+    this.firstEpoch = covered.offset().firstEpoch();
+    for (int node : source.nodes()) {
+      gapsFromByNode.put(node, covered.endOf(node, source.timing().writers(), files));
+    }
     this.endEpoch =
         files.stream()
             .mapToLong(file -> source.times().epochAt(file.latestMs()) + 1)
-            .reduce(gapsFrom, Math::max);
+            .reduce(Collections.max(gapsFromByNode.values()), Math::max);
     var context =
         new SourceContext(
             source,
-            firstEpoch,
+            covered.first(),
             schema,
             () -> schema,
             EpochLimits.NONE,
@@ -76,7 +77,8 @@ final class SourceTrace implements AutoCloseable {
 
   Iterator<Batch> batchesOf(int node) {
     Batcher batcher = Objects.requireNonNull(batchers.get(node));
-    return Stream.generate(() -> nextBatches(batcher))
+    long gapsFrom = Objects.requireNonNull(gapsFromByNode.get(node));
+    return Stream.generate(() -> nextBatches(batcher, gapsFrom))
         .takeWhile(batches -> !batches.isEmpty())
         .flatMap(List::stream)
         .iterator();
@@ -87,7 +89,7 @@ final class SourceTrace implements AutoCloseable {
     return report.text();
   }
 
-  private List<Batch> nextBatches(Batcher batcher) {
+  private List<Batch> nextBatches(Batcher batcher, long gapsFrom) {
     while (!unfinished.isEmpty() && completeBefore() <= batcher.nextEpoch()) {
       Cursor slowest = unfinished.remove();
       if (slowest.readMore()) {

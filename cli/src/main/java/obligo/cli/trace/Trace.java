@@ -48,20 +48,10 @@ public final class Trace implements AutoCloseable {
     EpochTimes times = Sources.timesOf(folder.ruleSet());
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
+    var covered = new CoveredEpochs(all, times, offset);
     files.forEach(
         (source, own) -> {
-          // As in a cluster, only the clock's source takes silence for absence.
-          long latestMs =
-              source.timing().writers().isEmpty()
-                  ? latestMs(all.stream())
-                  : latestOfSlowestWriterMs(source, own);
-          var trace =
-              new SourceTrace(
-                  source,
-                  vocabulary.schema(),
-                  own,
-                  offset.firstEpoch(),
-                  times.epochAt(latestMs) + 1);
+          var trace = new SourceTrace(source, vocabulary.schema(), own, covered);
           for (int node : source.nodes()) {
             if (byNode.put(node, trace) != null) {
               throw new BadInput(
@@ -70,22 +60,6 @@ public final class Trace implements AutoCloseable {
             }
           }
         });
-  }
-
-  /** Files that are not named after the writers are taken to hold the records of them all. */
-  private static long latestOfSlowestWriterMs(Source source, List<RecordFile> files) {
-    List<String> writers = source.timing().writers();
-    if (files.stream().map(RecordFile::writer).anyMatch(name -> !writers.contains(name))) {
-      return latestMs(files.stream());
-    }
-    return writers.stream()
-        .mapToLong(writer -> latestMs(files.stream().filter(file -> file.writer().equals(writer))))
-        .min()
-        .orElseThrow();
-  }
-
-  private static long latestMs(Stream<RecordFile> files) {
-    return files.mapToLong(RecordFile::latestMs).max().orElse(-1);
   }
 
   public EpochOffset offset() {
@@ -139,7 +113,7 @@ public final class Trace implements AutoCloseable {
           new RecordMaker(source, vocabulary, folder.ruleSet().states(), vocabulary.schema(), 0);
       List<RecordFile> own = files.computeIfAbsent(source, _ -> new ArrayList<>());
       for (Path file : Files.isDirectory(entry) ? FolderListing.entries(entry) : List.of(entry)) {
-        RecordFile.survey(file, maker).ifPresent(own::add);
+        RecordFile.survey(file, source, maker).ifPresent(own::add);
       }
     }
     return files;

@@ -261,6 +261,35 @@ class TraceTest {
     assertThat(backtest()).containsExactly("0.0 broken");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1050, undecided", "1099, broken"})
+  void anEpochInWhichTheFilesEndIsAGap(long endMs, String verdict) throws IOException {
+    write("trace/till.jsonl", line("sale", 1, 0));
+    write("trace/bank.jsonl", line("tick", 0, endMs));
+    assertThat(backtest()).containsExactly("0.0 " + verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tick, 50, undecided", "tick, 0, broken", "paid, 50, met"})
+  void anEpochInWhichTheFilesBeginIsAGap(String first, long startMs, String verdict)
+      throws IOException {
+    write("rules.obl", Files.readString(folder.resolve("rules.obl")).replace("eventually", "once"));
+    write("trace/till.jsonl", line("sale", 1, 1000) + line("tick", 0, 5000));
+    write("trace/bank.jsonl", line(first, 1, startMs));
+    assertThat(backtest()).containsExactly("10.0 " + verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"paid, till, undecided", "tick, till, undecided", "tick, bank, broken"})
+  void aGroupsFileCoversEachNodeUpToItsOwnLatestRecord(String last, String at, String verdict)
+      throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a'], 'node': '/at'}]}");
+    write(
+        "trace/all.csv",
+        "type,n,ts,at\nsale,1,%d,till\n%s,2,%d,%s".formatted(NOON_MS, last, NOON_MS + 5000, at));
+    assertThat(backtest()).containsExactly("0.0 " + verdict);
+  }
+
   @Test
   void recordsBeyondTheSlowestWriterStillCount() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
@@ -277,7 +306,7 @@ class TraceTest {
     var out = new ByteArrayOutputStream();
     report =
         BacktestCommand.print(
-            core, WorkloadFolder.loadAnyForms(folder), EpochOffset.NONE, false, out);
+            core, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, true), false, out);
     return out.toString(UTF_8)
         .lines()
         .map(Json::parse)
