@@ -6,7 +6,7 @@
  * if the gate lets them. Checks that they have every committed entry.
  *
  * A group survives one bad disk at a time. A lost site's disk is that one, so the record of the loss
- * opens the gate. Nothing less does: a replica that is merely absent leaves the fault unspent, and
+ * opens the gate. Nothing less does, but for a pledge (pledge.pml): a replica that is merely absent leaves the fault unspent, and
  * the control log's count of the group's entries is always a little old.
  *
  * Each BROKEN_ name drops one precaution, and must make the check fail.

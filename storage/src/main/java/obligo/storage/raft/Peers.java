@@ -49,10 +49,19 @@ public final class Peers {
     STORE,
 
     /** A file of a shelf. Even a replica that cannot start answers this. */
-    SHELF
+    SHELF,
+
+    /** See {@link HeldPledges}. Even a replica that cannot start answers this. */
+    PLEDGE;
+
+    /** Whether it can commit an entry or elect a leader. */
+    boolean decides() {
+      return this == APPEND || this == VOTE || this == TAKE_OVER;
+    }
   }
 
   private static final int PATIENCE_IN_ELECTION_TIMEOUTS = 5;
+  private static final int NOBODY = -1;
   private static final long MIN_PATIENCE_MS = 2_000;
 
   private final Group group;
@@ -61,6 +70,7 @@ public final class Peers {
   private final long patienceMs;
   private final RaftGroupId groupId;
   private volatile long extraPatienceMs;
+  private volatile int shunned = NOBODY;
 
   public Peers(Group group, Settings settings, Transport transport) {
     this.group = group;
@@ -114,6 +124,19 @@ public final class Peers {
     return others().stream().filter(other -> other != second).findAny().orElseThrow();
   }
 
+  /** From now on, nothing that {@linkplain Call#decides decides} passes to or from that seat. */
+  void shun(int other) {
+    shunned = other;
+  }
+
+  void shunNobody() {
+    shunned = NOBODY;
+  }
+
+  boolean shuns(int other) {
+    return shunned == other;
+  }
+
   RaftGroupId groupId() {
     return groupId;
   }
@@ -146,6 +169,10 @@ public final class Peers {
   public CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
     ByteWriter out = request(group, call);
     body.accept(out);
+    if (call.decides() && shuns(to)) {
+      return CompletableFuture.failedFuture(
+          new IOException(this + " has pledged to do without seat " + to));
+    }
     return transport
         .call(group.seats().get(to), group.participant(), out.toByteArray())
         .orTimeout(patienceMs(), TimeUnit.MILLISECONDS)

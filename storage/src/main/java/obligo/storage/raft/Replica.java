@@ -116,6 +116,7 @@ public final class Replica implements AutoCloseable {
     return supervisor
         .absences()
         .explanation()
+        .or(supervisor.pledger()::explanation)
         .filter(_ -> status().leaderSeat().isEmpty())
         .or(supervisor::whyTorn);
   }
@@ -146,6 +147,12 @@ public final class Replica implements AutoCloseable {
     if (call == Peers.Call.SHELF) {
       return serveShelf(request);
     }
+    if (peers.shuns(sender)) {
+      supervisor.pledger().lookAt(sender);
+    }
+    if (call == Peers.Call.PLEDGE) {
+      return CompletableFuture.completedFuture(supervisor.heldPledges().serve(sender, request));
+    }
     Member member = supervisor.member().orElseThrow(this::down);
     if (call == Peers.Call.BARRIER) {
       return serveBarrier(member, sender);
@@ -166,7 +173,7 @@ public final class Replica implements AutoCloseable {
 
   private byte[] answer(Member member, int sender, Peers.Call call, ByteReader in)
       throws IOException, InterruptedException {
-    if (!member.isHealthy()) {
+    if (!member.isHealthy() || (call.decides() && peers.shuns(sender))) {
       throw down();
     }
     Receiver receiver = new Receiver(member, peers, member.barrier(), sender);
@@ -195,7 +202,7 @@ public final class Replica implements AutoCloseable {
           out.writeBytes(new byte[0]);
         }
       }
-      case BARRIER, FRONTIER, STORE, SHELF ->
+      case BARRIER, FRONTIER, STORE, SHELF, PLEDGE ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }
     return out.toByteArray();

@@ -46,6 +46,8 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final Succession succession;
   private final ElectionTimer electionTimer;
   private final Absences absences;
+  private final Pledger pledger;
+  private final HeldPledges heldPledges = new HeldPledges();
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -67,6 +69,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     this.shelfMender = new ShelfMender(peers, disk, fetcher);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
+    this.pledger = new Pledger(peers, heldPledges, this::member);
     this.electionTimer = new ElectionTimer(peers, settings.electionTimeout());
   }
 
@@ -124,6 +127,14 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     return absences;
   }
 
+  Pledger pledger() {
+    return pledger;
+  }
+
+  HeldPledges heldPledges() {
+    return heldPledges;
+  }
+
   Room room() {
     return room;
   }
@@ -140,6 +151,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
 
   public void giveUpOn(int seat) {
     givenUp.add(seat);
+    pledger.giveUpOn(seat);
   }
 
   private void run(
@@ -225,6 +237,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       measureRoom();
       absences.review(running.status());
       askAround(running);
+      pledger.review(running.hasASilentFollower());
       reviewHeadStart(running);
       checkSnapshot();
       succession.review(running, isFitToLead());
@@ -279,10 +292,16 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     List<Integer> seats = barrier.isOpen() && leaderless ? peers.others() : barrier.unheard();
     for (int seat : seats) {
       try {
+        if (barrier.unheard().contains(seat)) {
+          pledger.recall(seat);
+        }
         barrier.heard(seat, Standing.ask(peers, seat));
       } catch (IOException e) {
         // It is asked again in the next round, and the status shows who waits at the barrier.
-        if (givenUp.remove(seat)) {
+        Optional<Standing> pledged = pledger.floorWith(seat);
+        if (pledged.isPresent() && barrier.unheard().contains(seat)) {
+          barrier.heard(seat, pledged.get());
+        } else if (givenUp.remove(seat)) {
           LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
           barrier.heard(seat, Standing.NOTHING);
         }

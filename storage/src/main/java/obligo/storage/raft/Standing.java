@@ -15,7 +15,12 @@ import org.apache.ratis.server.protocol.TermIndex;
  *     that is known to be damaged
  */
 public record Standing(long term, TermIndex last, Phase phase, long applied, boolean fitToLead) {
-  static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1, false);
+  static final Standing NOTHING = floor(0, TermIndex.INITIAL_VALUE);
+
+  /** What stands for the answer of a seat that gives none. */
+  static Standing floor(long term, TermIndex last) {
+    return new Standing(term, last, Phase.DOWN, -1, false);
+  }
 
   static Standing ask(Peers peers, int seat) throws IOException {
     return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);

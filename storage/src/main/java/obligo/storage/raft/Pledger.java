@@ -1,0 +1,221 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import obligo.formats.ByteWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets this replica restart while another seat is absent. It pledges to the third, the witness, to
+ * exchange no entry or vote with the absent one, and says how far it is. That stands for the absent
+ * one's answer at its next {@link RecoveryBarrier}. The model is control/models/pledge.pml.
+ */
+final class Pledger {
+  /** Only the witness can release a pledge, so none is made for an absence that soon passes. */
+  private static final Duration LONG_ABSENCE = Duration.ofSeconds(10);
+
+  private static final Duration REVIEW_EVERY = Duration.ofMillis(500);
+  private static final Logger LOG = LoggerFactory.getLogger(Pledger.class);
+
+  private record Pledge(int absent, int witness, Standing standing) {}
+
+  private final Peers peers;
+  private final HeldPledges held;
+  private final Supplier<Optional<Member>> member;
+  private final Set<Integer> beingAsked = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
+  private volatile @Nullable Pledge pledge;
+  private volatile boolean isWitnessGivenUp;
+  private volatile boolean awaitsRelease;
+  private long ticket;
+  private long reviewedNanos = System.nanoTime();
+
+  Pledger(Peers peers, HeldPledges held, Supplier<Optional<Member>> member) {
+    this.peers = peers;
+    this.held = held;
+    this.member = member;
+  }
+
+  /** Asks both others if one may be absent. It does not wait for them. */
+  void review(boolean oneSeemsAbsent) {
+    boolean isDue = System.nanoTime() - reviewedNanos > REVIEW_EVERY.toNanos();
+    if (isDue
+        && (oneSeemsAbsent
+            || peers.others().stream().anyMatch(held::has)
+            || pledge != null
+            || !absentSinceNanos.isEmpty())) {
+      reviewedNanos = System.nanoTime();
+      peers.others().forEach(this::lookAt);
+    }
+  }
+
+  /** Makes, renews or withdraws a pledge about that seat, as its answer or its silence requires. */
+  void lookAt(int seat) {
+    if (beingAsked.add(seat)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              if (answers(seat)) {
+                absentSinceNanos.remove(seat);
+                withdraw(seat);
+              } else if (System.nanoTime()
+                          - absentSinceNanos.computeIfAbsent(seat, _ -> System.nanoTime())
+                      > LONG_ABSENCE.toNanos()
+                  || peers.shuns(seat)
+                  || held.has(peers.thirdSeat(seat))) {
+                make(seat);
+              }
+            } catch (IOException | RuntimeException e) {
+              LOG.debug("{} will look at seat {} again", peers, seat, e);
+            } finally {
+              beingAsked.remove(seat);
+            }
+          });
+    }
+  }
+
+  /**
+   * Must succeed before that seat's answer counts at a barrier. A pledge that it holds binds again.
+   */
+  synchronized void recall(int witness) throws IOException {
+    ask(witness, out -> out.writeVarint(HeldPledges.RECALL))
+        .ifPresent(
+            standing -> {
+              int absent = peers.thirdSeat(witness);
+              peers.shun(absent);
+              pledge = new Pledge(absent, witness, standing);
+            });
+  }
+
+  /**
+   * A floor under all that this replica has done with that seat, if it has pledged to do no more.
+   */
+  Optional<Standing> floorWith(int seat) {
+    return Optional.ofNullable(pledge).filter(it -> it.absent == seat).map(Pledge::standing);
+  }
+
+  /** The operator's word that a seat is gone for good, and so is any pledge that it held. */
+  void giveUpOn(int seat) {
+    Pledge made = pledge;
+    if (made != null && made.witness == seat) {
+      isWitnessGivenUp = true;
+    }
+  }
+
+  /** What to tell an operator if the absent seat is back, and the witness has gone. */
+  Optional<String> explanation() {
+    var names = peers.group().seats();
+    return Optional.ofNullable(pledge)
+        .filter(_ -> awaitsRelease)
+        .map(
+            it ->
+                "%s was long absent, and can rejoin only once %s answers. Start that or, if its machine is gone for good, run './obligo replace'"
+                    .formatted(names.get(it.absent), names.get(it.witness)));
+  }
+
+  private boolean answers(int seat) {
+    try {
+      var _ = Standing.ask(peers, seat);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void make(int absent) throws IOException {
+    int witness = peers.thirdSeat(absent);
+    // One that is cut off from both must be free to go on with whichever it reaches first.
+    if (!answers(witness)) {
+      absentSinceNanos.clear();
+      return;
+    }
+    synchronized (this) {
+      if (pledge == null) {
+        member.get().ifPresent(running -> bind(running, absent, witness));
+      }
+      Pledge made = pledge;
+      if (made != null && made.absent == absent) {
+        awaitsRelease = false;
+        isWitnessGivenUp = false;
+        var _ =
+            ask(
+                witness,
+                out -> {
+                  out.writeVarint(HeldPledges.MAKE);
+                  out.writeVarint(ticket);
+                  made.standing.write(out);
+                });
+      }
+    }
+  }
+
+  private void bind(Member running, int absent, int witness) {
+    peers.shun(absent);
+    try {
+      // Under the lock no request of the absent one is still being answered.
+      synchronized (running.receiving()) {
+        Standing own = running.standing(false);
+        if (running.isHealthy()
+            && running.barrier().covers(own.last())
+            && running.barrier().mayFollow(own.term())
+            && member.get().equals(Optional.of(running))) {
+          pledge = new Pledge(absent, witness, Standing.floor(own.term(), own.last()));
+          LOG.info(
+              "{} goes on without seat {}, until seat {} knows that it is back",
+              peers,
+              absent,
+              witness);
+        }
+      }
+    } finally {
+      if (pledge == null) {
+        peers.shunNobody();
+      }
+    }
+  }
+
+  private void withdraw(int returned) throws IOException {
+    if (!peers.shuns(returned)) {
+      return;
+    }
+    synchronized (this) {
+      Pledge made = pledge;
+      if (made == null || made.absent != returned) {
+        return;
+      }
+      try {
+        var _ = ask(made.witness, out -> out.writeVarint(HeldPledges.WITHDRAW));
+      } catch (IOException e) {
+        if (!isWitnessGivenUp) {
+          awaitsRelease = true;
+          throw e;
+        }
+      }
+      pledge = null;
+      awaitsRelease = false;
+      isWitnessGivenUp = false;
+      peers.shunNobody();
+      LOG.info("{} goes on with seat {} again", peers, returned);
+    }
+  }
+
+  /** Gives the pledge that the witness then holds. */
+  private Optional<Standing> ask(int witness, Consumer<ByteWriter> request) throws IOException {
+    return peers.ask(
+        witness,
+        Peers.Call.PLEDGE,
+        request,
+        reply -> {
+          ticket = reply.readVarint();
+          return reply.readBool() ? Optional.of(Standing.read(reply)) : Optional.empty();
+        });
+  }
+}
