@@ -265,6 +265,43 @@ class LostSiteTest {
   }
 
   @Test
+  void aSuccessorWithASurvivingCopyTakesNothingBeforeItHasHeardTheControlLog() throws IOException {
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"), "c", OTHERS);
+    try (var cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT, RULES), seats).startAll()) {
+      askAt(cluster, "b", 0);
+      Await.until("it is judged", () -> verdicts(cluster).size() == 1);
+      WEST.parallelStream().forEach(cluster::stop);
+      loseTheWest(cluster);
+      askAt(cluster, "c", 0);
+      askAt(cluster, "c", 4);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 3);
+      List.of("log-1", "log-2").forEach(cluster::stop);
+
+      replaceTheWest(cluster, 1);
+
+      String inTheGap = "{\"node\":\"b\",\"epoch\":4,\"events\":[{\"type\":\"ask\",\"id\":1}]}";
+      Await.until(
+          "the successor leads",
+          () -> cluster.server("b").host().journal(1).orElseThrow().leading());
+      // A journal that the log has not checked takes batches after five seconds.
+      Instant end = Instant.now().plusSeconds(8);
+      Await.until(
+          "it has refused for long enough",
+          () -> {
+            var request =
+                cluster
+                    .request("b", "/v1/batches", cluster.token)
+                    .POST(BodyPublishers.ofString(inTheGap));
+            assertThat(cluster.send(request).statusCode()).isIn(307, 503);
+            return Instant.now().isAfter(end);
+          });
+      List.of("log-1", "log-2").forEach(cluster::start);
+      assertThat(positionOnceAccepted(cluster, "b")).isGreaterThan(4);
+    }
+  }
+
+  @Test
   void aSecondSiteIsNotLostWhileTheLogNeedsIt() throws IOException {
     try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
       startWithoutTheWest(cluster);
@@ -308,6 +345,11 @@ class LostSiteTest {
   }
 
   private static LocalServers inThreeSites(LocalServers cluster) throws IOException {
+    return inThreeSites(cluster, SEATS);
+  }
+
+  private static LocalServers inThreeSites(LocalServers cluster, Map<String, List<String>> seats)
+      throws IOException {
     Deployment placed = cluster.deployment().withProcesses(LostSiteTest::inItsSite);
     var deployment =
         new Deployment(
@@ -320,7 +362,7 @@ class LostSiteTest {
                 .map(
                     it ->
                         new Deployment.Node(
-                            it.name(), it.partition(), SEATS.getOrDefault(it.name(), OTHERS)))
+                            it.name(), it.partition(), seats.getOrDefault(it.name(), OTHERS)))
                 .toList(),
             placed.partitions());
     DeploymentFile.write(deployment, cluster.file);

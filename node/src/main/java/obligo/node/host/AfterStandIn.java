@@ -159,7 +159,8 @@ final class AfterStandIn {
     if (2 * gone > seats.size()) {
       return gone < seats.size() || isEmpty();
     }
-    return 2 * count(lost::mayBeSuccessor) > seats.size() && isEmpty();
+    // A journal with several seats may have its epochs from one that survived.
+    return 2 * count(lost::mayBeSuccessor) > seats.size() && (seats.size() > 1 || isEmpty());
   }
 
   private boolean isEmpty() {
