@@ -12,4 +12,4 @@ Found by a model that tested changes of rules at e2d2d397.
 
 **Tests.** `NewStatesTest`.
 
-**Cost.** A logged change may have one more number, from format level 5.
+**Cost.** A logged change may have one more number, from format level 5 (`verdict-records` 9 and `control-log` 4).

@@ -37,8 +37,9 @@ public enum Format {
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
+   * Version 9 adds to a change of rules the epoch from which its states are followed.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 8),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 9),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),

@@ -44,12 +44,12 @@ class GoldenShelfTest {
     var log = new Log(rulebook);
     commands.subList(0, COMMANDS_IN_SNAPSHOT).forEach(log::apply);
     assertThat(log.shelfManifest().files()).hasSizeGreaterThan(2);
-    GOLDEN.pin("snapshot", log.snapshot());
+    Golden.of(Format.VERDICT_RECORDS.id()).pin("snapshot-with-a-shelf", log.snapshot());
     var manifest = new ByteWriter();
     log.shelfManifest().write(manifest);
     GOLDEN.pin("manifest", manifest.toByteArray());
 
-    log.restore(GOLDEN.sample("snapshot", log::snapshot));
+    log.restore(GOLDEN.sample("snapshot", log::snapshot), log.snapshot());
     commands.subList(COMMANDS_IN_SNAPSHOT, commands.size()).forEach(log::apply);
 
     assertThat(log.rejected).isEmpty();

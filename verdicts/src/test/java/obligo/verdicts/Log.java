@@ -111,13 +111,18 @@ final class Log {
   }
 
   void restore(byte[] snapshot) {
+    restore(snapshot, snapshot);
+  }
+
+  /** The same for a snapshot of an earlier version, which must be saved again as these bytes. */
+  void restore(byte[] snapshot, byte[] asSavedNow) {
     stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook).withShelfSizes(sizes);
     try {
       stateMachine.load(new ByteArrayInputStream(snapshot));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    assertThat(snapshot()).isEqualTo(snapshot);
+    assertThat(snapshot()).isEqualTo(asSavedNow);
   }
 
   /** Lets a producer talk to a new log server, with no faults, until it has nothing more to say. */
