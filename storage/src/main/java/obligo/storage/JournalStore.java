@@ -10,8 +10,8 @@ import obligo.engine.store.StateStore;
 public interface JournalStore {
   /**
    * The store for a new monitor of the leader, with every commit of its predecessors. The one that
-   * was opened before is closed. It waits a few seconds at most, and then throws {@link
-   * obligo.model.BadInput} with the reason.
+   * was opened before is closed. It waits for a store that is catching up. For one that is faulty
+   * or stuck, it throws {@link obligo.model.BadInput} with the reason.
    */
   StateStore open(Executor monitorThread);
 

@@ -26,7 +26,8 @@ import obligo.storage.state.StoreReplica.Problem;
 /** Gives a journal's leader its state store, and puts that one's commits into the journal. */
 final class ReplicatedStore implements JournalStore {
   private static final int PART_BYTES = Pieces.PIECE_BYTES - 128;
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE_WITH_A_FAULT = Duration.ofSeconds(3);
+  private static final Duration PATIENCE_WITH_A_COMMIT = Duration.ofMinutes(1);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
   private static final String LOST =
       ", and no other replica has sent a sound one. Bring back one that has it, restore a backup,"
@@ -53,8 +54,9 @@ final class ReplicatedStore implements JournalStore {
   @Override
   public StateStore open(Executor monitorThread) {
     LeaderTerm leaderTerm = replica.leaderTerm().orElseThrow(StoreClosed::new);
-    long untilNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (System.nanoTime() - untilNanos < 0) {
+    CommitId applied = rows.folder().last();
+    long appliedAtNanos = System.nanoTime();
+    while (true) {
       // An earlier monitor of this term may have left a commit on its way.
       boolean isSettled = lastCommit.isDone();
       CommitId latest = commits.get().latest();
@@ -73,8 +75,22 @@ final class ReplicatedStore implements JournalStore {
         var _ = submit(leaderTerm, LeadersStore.idAfter(latest), CommitId.NONE, new Changes());
       }
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      if (rows.folder().last().number() > applied.number()) {
+        applied = rows.folder().last();
+        appliedAtNanos = System.nanoTime();
+      }
+      requireNotStuck(Duration.ofNanos(System.nanoTime() - appliedAtNanos));
     }
-    throw new BadInput(whyLacking().orElse("its state store is still catching up"));
+  }
+
+  /** After a crash a sound store applies hundreds of commits again, which is no failure. */
+  private void requireNotStuck(Duration sinceACommit) {
+    Optional<String> fault = whyLacking();
+    Duration patience = fault.isPresent() ? PATIENCE_WITH_A_FAULT : PATIENCE_WITH_A_COMMIT;
+    if (sinceACommit.compareTo(patience) > 0) {
+      throw new BadInput(
+          fault.orElse("its state store has applied no commit for " + patience.toSeconds() + " s"));
+    }
   }
 
   @Override
