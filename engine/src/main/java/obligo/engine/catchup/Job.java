@@ -108,11 +108,14 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return !woken.isEmpty();
   }
 
+  @SuppressWarnings("ReferenceEquality") // An event that was read twice is in the heap twice.
   void add(OpenInstance instance) {
     open++;
-    long bytes = InstanceRoom.bytesOf(instance.trigger().words(), instance.trigger().texts());
-    triggerBytes += bytes;
-    grow(bytes);
+    if (rows.size() == 0 || rows.trigger[rows.size() - 1] != instance.trigger()) {
+      long bytes = InstanceRoom.bytesOf(instance.trigger().words(), instance.trigger().texts());
+      triggerBytes += bytes;
+      grow(bytes);
+    }
     firstEpoch = Math.min(firstEpoch, instance.epoch());
     firstUnoffered = Math.min(firstUnoffered, instance.epoch());
     RulePlan rule = plan.rule(instance.rule());

@@ -66,9 +66,6 @@ final class Slab implements InstanceHolder {
 
   private static final int USUAL_BATCHES = 32;
 
-  /** To weigh a trigger reads all its texts, so one in so many stands for the rest. */
-  private static final int WEIGHED_EVERY = 17;
-
   /** The first of its epochs. */
   final long epoch;
 
@@ -109,7 +106,12 @@ final class Slab implements InstanceHolder {
   private int batchCount;
   private int open;
   private int woken;
-  private long weighedBytes;
+  private long lastTriggerBytes;
+
+  /** The bytes of its triggers, counting each once, and once for each of its instances. */
+  private long distinctTriggerBytes;
+
+  private long repeatedTriggerBytes;
 
   Slab(
       long epoch,
@@ -166,8 +168,9 @@ final class Slab implements InstanceHolder {
     return bytes;
   }
 
+  /** By estimate, of the triggers that open instances keep. Those of one event share it. */
   long triggerBytes() {
-    return weighedBytes * open / Math.max(1, Math.ceilDiv(size, WEIGHED_EVERY));
+    return Math.min(distinctTriggerBytes, repeatedTriggerBytes / Math.max(1, size) * open);
   }
 
   @Override
@@ -224,9 +227,11 @@ final class Slab implements InstanceHolder {
     rows[at + SHAPE] = shape;
     rows[at + NEXT_TWIN] = NONE;
     triggers[size] = trigger;
-    if (size % WEIGHED_EVERY == 0) {
-      weighedBytes += InstanceRoom.bytesOf(trigger.words(), trigger.texts());
+    if (size == 0 || size == firstOfSecondEpoch || entry != entry(size - 1)) {
+      lastTriggerBytes = InstanceRoom.bytesOf(trigger.words(), trigger.texts());
+      distinctTriggerBytes += lastTriggerBytes;
     }
+    repeatedTriggerBytes += lastTriggerBytes;
     bits[2 * (size >>> 6)] |= 1L << size;
     open++;
     return size++;

@@ -125,6 +125,21 @@ class InstanceRoomTest {
     assertThat(cluster.leader(1).orElseThrow().monitor().workDone()).isLessThan(200_000);
   }
 
+  @Test
+  void aLargeTriggerTakesItsRoomOnceHoweverManyRulesItStarts() {
+    VirtualCluster cluster =
+        start(
+            """
+            ack at b
+            event document(k: int, body: text)
+            rule filed for each n in 1..100
+              on d: document at a expect eventually[0,2] ack(k == d.k) at b
+            """);
+    var document = new Event(4, new long[] {7}, new String[] {"x".repeat((int) ROOM / 20)});
+    run(cluster, 8, epoch -> epoch == 0 ? List.of(document, document) : List.of(), _ -> List.of());
+    check(cluster, Verdict.BROKEN, 200);
+  }
+
   private void check(VirtualCluster cluster, Verdict verdict, int count) {
     assertThat(mostHeap).isLessThan(MOST_HEAP);
     assertThat(verdicts[verdict.ordinal()]).isEqualTo(count);
