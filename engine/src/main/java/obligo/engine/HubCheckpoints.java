@@ -26,12 +26,17 @@ final class HubCheckpoints {
   private byte[] last = new byte[0];
   private long dueEpoch;
   private long dueMs;
+  private long announced;
 
   HubCheckpoints(
       MonitorContext context, VerdictProducer producer, LongConsumer announceLowWatermark) {
     this.context = context;
     this.producer = producer;
     this.announceLowWatermark = announceLowWatermark;
+  }
+
+  long lowWatermark() {
+    return announced;
   }
 
   void restore(GlobalOwner owner) {
@@ -52,7 +57,8 @@ final class HubCheckpoints {
       dueMs = nowMs + 2 * epochs * context.epochMs();
     }
     if (saving != null && producer.logged(saving.newsStamp())) {
-      announceLowWatermark.accept(saving.lowWatermark());
+      announced = saving.lowWatermark();
+      announceLowWatermark.accept(announced);
       saving = null;
     }
   }

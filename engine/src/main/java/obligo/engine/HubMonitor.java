@@ -205,9 +205,11 @@ public final class HubMonitor implements Hub {
     }
     // A version that is on its way may bring instances of "on start", whatever the ledgers do.
     boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
+    long needed = checkpoints.lowWatermark();
     return Producers.status(
         producer,
         owner.waits(membership.ended().epoch() - LATE_EPOCHS),
+        new JournalNeed(needed, "its global rules" + plans.lookBackInWords(needed)),
         hasAllVersions && logServer.hasCheckedEveryNode(),
         nowMs);
   }

@@ -1,6 +1,6 @@
 package obligo.engine;
 
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import obligo.engine.settler.Settler;
 import obligo.model.Epochs;
 import obligo.model.SavedEpochs;
@@ -18,14 +18,14 @@ final class JournalRelease {
 
   private static final int CHECKPOINTS_IN_A_JOURNAL = 4;
 
-  private record Unlogged(long lowWatermark, long newsStamp) {}
+  private record Unlogged(JournalNeed need, long newsStamp) {}
 
   private final MonitorContext context;
   private final SavedEpochs journal;
   private final VerdictProducer producer;
   private final Settler settler;
   private @Nullable Unlogged unlogged;
-  private long announced;
+  private JournalNeed announced = JournalNeed.AT_THE_START;
   private long ofTheCluster;
   private long checkpointed;
   private long reviewAtEpoch;
@@ -44,6 +44,10 @@ final class JournalRelease {
 
   /** The low watermark that the hub may be told. */
   long lowWatermark() {
+    return announced.fromEpoch();
+  }
+
+  JournalNeed need() {
     return announced;
   }
 
@@ -52,26 +56,26 @@ final class JournalRelease {
   }
 
   /** {@code needed} gives the first epoch that a successor of this owner could ask about. */
-  void step(LongSupplier needed, long nowMs) {
+  void step(Supplier<JournalNeed> needed, long nowMs) {
     if (journal.next() >= reviewAtEpoch || nowMs >= reviewAtMs) {
       reviewAtEpoch = journal.next() + context.checkpointEpochs();
       reviewAtMs =
           nowMs + (journal.isShortOfRoom() ? 1 : context.checkpointEpochs()) * context.epochMs();
       if (unlogged == null) {
-        unlogged = new Unlogged(needed.getAsLong(), producer.newsStamp());
+        unlogged = new Unlogged(needed.get(), producer.newsStamp());
       }
       checkpoint();
     } else if (awaitsSettler) {
       checkpoint();
     }
     if (unlogged != null && producer.logged(unlogged.newsStamp())) {
-      announced = unlogged.lowWatermark();
+      announced = unlogged.need();
       unlogged = null;
     }
   }
 
   private void checkpoint() {
-    long needed = Math.min(announced, ofTheCluster);
+    long needed = Math.min(lowWatermark(), ofTheCluster);
     long keepFrom = Math.min(needed, journal.next());
     boolean isDue = isWorthACheckpoint(keepFrom);
     awaitsSettler = isDue && !settler.prepareCheckpoint(keepFrom);

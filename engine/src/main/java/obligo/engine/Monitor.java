@@ -40,6 +40,11 @@ public interface Monitor {
     return false;
   }
 
+  /** Whether its node should take no events, because the log's disks are short of room. */
+  default boolean logIsShortOfDisk() {
+    return false;
+  }
+
   /** Whether it starts no instances because the log has no room for them. */
   default boolean logIsFull() {
     return false;

@@ -2,6 +2,7 @@ package obligo.engine;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a monitor has come, and what it waits for. Taking one walks the open instances.
@@ -16,6 +17,7 @@ import java.util.Map;
  * @param costly the rules that are late because of what they cost, here or at a settler, each with
  *     the instances that are held up. If one is changed or removed, its open instances are
  *     undecided
+ * @param need what it has all journals keep, if it says so
  */
 public record MonitorStatus(
     boolean recovered,
@@ -25,7 +27,8 @@ public record MonitorStatus(
     long openInstances,
     boolean logged,
     List<Wait> waits,
-    Map<String, Long> costly) {
+    Map<String, Long> costly,
+    @Nullable JournalNeed need) {
 
   /** Instances that wait for a node's answers, counted by the name of their rule. */
   public record Wait(int node, long answeredThrough, Map<String, Long> instances) {}

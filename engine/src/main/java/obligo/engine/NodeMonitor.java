@@ -223,7 +223,7 @@ public final class NodeMonitor implements Monitor {
       producer.requestPromptAck();
       records.noteNews(-1, nowMs);
     }
-    release.step(() -> lowWatermark(leased, lasting), nowMs);
+    release.step(() -> need(leased, lasting), nowMs);
     tellTheHub();
     if (!isBehind && !settler.isBehind()) {
       sessions.reach(journal.closed() ? Epochs.FOREVER : journal.next());
@@ -232,13 +232,26 @@ public final class NodeMonitor implements Monitor {
   }
 
   /** Any release would replace the old core's checkpoint, so none comes while that is needed. */
-  private long lowWatermark(EventOwner leased, DurablePath lasting) {
-    long first = Math.min(leased.lowWatermark(), lasting.lowWatermark());
-    if (first < plans.inherited().end()) {
-      return 0;
+  private JournalNeed need(EventOwner leased, DurablePath lasting) {
+    long ofTheHeap = leased.lowWatermark();
+    long first = Math.min(ofTheHeap, lasting.lowWatermark());
+    long inheritedEnd = plans.inherited().end();
+    if (inheritedEnd > 0 && first <= plans.firstReadFrom(inheritedEnd - 1)) {
+      return new JournalNeed(0, "the instances that it took over from the old core");
     }
     plans.inherited().forget();
-    return first;
+    String why;
+    if (first < ofTheHeap) {
+      why =
+          durability.isReplicated()
+              ? "answers that its stored instances lack"
+              : "its stored instances, whose store has no replica";
+    } else if (first < plans.firstReadFrom(producer.pending().firstUndeclared())) {
+      why = "its open instances";
+    } else {
+      why = "its next epoch";
+    }
+    return new JournalNeed(first, why + plans.lookBackInWords(first));
   }
 
   private void tellTheHub() {
@@ -292,7 +305,8 @@ public final class NodeMonitor implements Monitor {
   public MonitorStatus status() {
     return owner == null
         ? Producers.RECOVERING
-        : Producers.status(producer, owner.waits(), /* knowsAllInstances= */ true, nowMs);
+        : Producers.status(
+            producer, owner.waits(), release.need(), /* knowsAllInstances= */ true, nowMs);
   }
 
   /** The watcher is told at each step, once this monitor has its lease. */
@@ -339,6 +353,11 @@ public final class NodeMonitor implements Monitor {
   @Override
   public boolean postponesInstances() {
     return owner != null && !producer.pending().postponed().isEmpty();
+  }
+
+  @Override
+  public boolean logIsShortOfDisk() {
+    return producer.logIsShortOfDisk(nowMs);
   }
 
   @Override

@@ -9,7 +9,7 @@ import obligo.verdicts.VerdictProducer;
 /** What nodes and hubs do alike with their client of the verdict log. */
 final class Producers {
   static final MonitorStatus RECOVERING =
-      new MonitorStatus(false, -1, -1, 0, 0, false, List.of(), Map.of());
+      new MonitorStatus(false, -1, -1, 0, 0, false, List.of(), Map.of(), JournalNeed.AT_THE_START);
 
   private Producers() {}
 
@@ -24,7 +24,11 @@ final class Producers {
   }
 
   static MonitorStatus status(
-      VerdictProducer producer, Waits waits, boolean knowsAllInstances, long nowMs) {
+      VerdictProducer producer,
+      Waits waits,
+      JournalNeed need,
+      boolean knowsAllInstances,
+      long nowMs) {
     return new MonitorStatus(
         true,
         producer.pending().firstUndeclared() - 1,
@@ -35,6 +39,7 @@ final class Producers {
         waits.all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.through(), each.instances()))
             .toList(),
-        waits.costly());
+        waits.costly(),
+        need);
   }
 }

@@ -290,6 +290,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public boolean logIsShortOfDisk() {
+    return producer.logIsShortOfDisk(policy.nowMs());
+  }
+
+  @Override
   public boolean logIsFull() {
     return producer.logIsFull();
   }

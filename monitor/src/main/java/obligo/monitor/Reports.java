@@ -49,10 +49,11 @@ final class Reports {
         producer.pending().openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,
-        costly);
+        costly,
+        null);
   }
 
   static MonitorStatus recovering() {
-    return new MonitorStatus(false, -1, -1, 0, 0, false, List.of(), Map.of());
+    return new MonitorStatus(false, -1, -1, 0, 0, false, List.of(), Map.of(), null);
   }
 }

@@ -17,6 +17,9 @@ public interface LogPartition {
    */
   Partition proposer(long term);
 
+  /** As {@link Partition#isShortOfDisk}. */
+  boolean isShortOfDisk();
+
   /** Whether this replica led when that verdict was logged, as far back as its own start. */
   boolean wasProposedHere(long verdict);
 

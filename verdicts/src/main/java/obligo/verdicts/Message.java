@@ -72,6 +72,9 @@ sealed interface Message {
     }
   }
 
+  /** The partition's disks have less than their reserve free. This is never logged. */
+  record DiskShort() implements Message {}
+
   /** An owner whose store lacks some of its shelved instances asks for those from a key on. */
   record ShelfQuery(long fencingToken, ShelfKey from) implements FromOwner {}
 
@@ -263,6 +266,7 @@ sealed interface Message {
       }
       case AckRequest() -> out.writeByte(17);
       case Begin() -> out.writeByte(33);
+      case DiskShort() -> out.writeByte(60);
       case Holder(long fencingToken) -> {
         out.writeByte(8);
         out.writeVarint(fencingToken);
@@ -387,6 +391,7 @@ sealed interface Message {
       case 48, 49 -> readAck(in, kind == 49, true);
       case 50 -> new ShelfQuery(readToken(in), ShelfKey.read(in));
       case 51 -> new ShelfPage(readToken(in), ShelfKey.read(in), in.readBytes());
+      case 60 -> new DiskShort();
       default -> new OfLevelOne(LevelOneMessage.read(kind, in));
     };
   }

@@ -11,4 +11,9 @@ public interface Partition {
    * reply, on the monitor's thread. If leadership is lost first, it may never be called.
    */
   void propose(byte[] command, Consumer<byte[]> onReply);
+
+  /** Whether more commands would use up the reserve of the leader's disk, or of all followers'. */
+  default boolean isShortOfDisk() {
+    return false;
+  }
 }

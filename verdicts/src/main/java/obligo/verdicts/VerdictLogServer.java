@@ -38,6 +38,8 @@ public final class VerdictLogServer {
   /** The least time between commands. To wait so long for each could cost a busy hub a step. */
   private static final int GATHER_MS = 12;
 
+  private static final int EMPTY_COMMAND_MS = 25;
+
   /** A partition that has had no record for so long is idle. */
   static final int IDLE_MS = 1_000;
 
@@ -70,6 +72,7 @@ public final class VerdictLogServer {
   private final ControlSession control;
   private final LeaseAudit audit;
   private final HistoryCheck history;
+  private final DiskWarning diskWarning;
   private boolean hasBegun;
   private boolean hasServed;
   private @Nullable ColdStart cold;
@@ -123,6 +126,7 @@ public final class VerdictLogServer {
     distributor = new VersionDistributor(versions, listener);
     control = new ControlSession(partition, epochMs, link, versions, this::proposeAtOnce);
     history = new HistoryCheck(link, control);
+    diskWarning = new DiskWarning(listener);
     audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
     new Envelope(0, 0, new Message.Begin()).write(command);
   }
@@ -243,6 +247,11 @@ public final class VerdictLogServer {
     if (nowMs >= dueMs) {
       propose();
     }
+    if (hasBegun && log.isShortOfDisk()) {
+      diskWarning.repeat(nowMs);
+      // A retention is applied only every so many entries, and the owners may now write none.
+      dueMs = Math.min(dueMs, proposedMs + EMPTY_COMMAND_MS);
+    }
     long auditMs = hasBegun ? audit.step(nowMs) : Long.MAX_VALUE;
     return LongStream.of(distributor.step(nowMs), auditMs, controlMs, historyMs, dueMs, expectAtMs)
         .min()
@@ -305,6 +314,7 @@ public final class VerdictLogServer {
   private void leased(int owner, int replica, long fencingToken) {
     listener.leased(owner, replica, fencingToken);
     distributor.leased(owner, replica, fencingToken);
+    diskWarning.leased(owner, replica);
   }
 
   /** The hub shares its partition's history, so its failover need not wait for the control log. */

@@ -52,6 +52,7 @@ public final class VerdictProducer {
   private boolean owesCheck;
   private boolean wantsPromptAck;
   private long requestAtMs;
+  private long diskIsShortUntilMs = Long.MIN_VALUE;
   private long fencingToken;
   private long laterToken;
   private long laterTerm;
@@ -128,6 +129,7 @@ public final class VerdictProducer {
           refusal = reason;
         }
       }
+      case Message.DiskShort _ -> diskIsShortUntilMs = nowMs + DiskWarning.LASTS_MS;
       case Message.LeaseQuery _ -> owesCheck = lease != null;
       case Message.VersionQuery _ -> {
         owesVersion = true;
@@ -141,6 +143,11 @@ public final class VerdictProducer {
       }
       default -> throw new BadInput("A hub sent what only an owner may say");
     }
+  }
+
+  /** Whether the partition has lately said that its disks are short of room. */
+  public boolean logIsShortOfDisk(long nowMs) {
+    return nowMs < diskIsShortUntilMs;
   }
 
   /** Writes any unreported changes as records, and sends what is due, in messages under 1 MiB. */

@@ -23,6 +23,7 @@ import obligo.sources.SourceStatus;
 record StatusText(ClusterStatus status, boolean all) {
   private static final int NODES_TO_SHOW = 20;
   private static final int RULES_TO_SHOW = 3;
+  private static final int NEEDS_TO_SHOW = 3;
   private static final int TROUBLES_OF_A_CAUSE = 5;
 
   String text() {
@@ -34,6 +35,7 @@ record StatusText(ClusterStatus status, boolean all) {
     silentLedgers(out);
     clocks(out);
     costly(out);
+    journals(out);
     status
         .stopped()
         .forEach(
@@ -186,6 +188,19 @@ record StatusText(ClusterStatus status, boolean all) {
             "%nThe ledger of %s is %d epochs ahead of the others. Check its clock.%n"
                 .formatted(node.name(), node.aheadEpochs()));
       }
+    }
+  }
+
+  private void journals(StringBuilder out) {
+    List<ClusterStatus.KeptFor> needs = status.journalsKeptFor();
+    out.append(needs.isEmpty() ? "" : "\nAll journals are kept for:\n");
+    int shown = all ? needs.size() : Math.min(NEEDS_TO_SHOW, needs.size());
+    for (ClusterStatus.KeptFor need : needs.subList(0, shown)) {
+      String from = need.fromEpoch() == null ? "" : ", from epoch " + need.fromEpoch();
+      out.append("  " + need.owner() + from + ": " + need.why() + "\n");
+    }
+    if (shown < needs.size()) {
+      out.append("  and " + (needs.size() - shown) + " more, none further back; see --all\n");
     }
   }
 

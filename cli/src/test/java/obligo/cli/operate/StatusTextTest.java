@@ -29,6 +29,7 @@ class StatusTextTest {
             List.of(new Partition(0, null, null, null, null)),
             List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
             Map.of(),
+            List.of(),
             List.of());
     assertThat(new StatusText(status, false).text())
         .isEqualTo(
@@ -62,7 +63,8 @@ class StatusTextTest {
   void aMonitorThatCannotWorkIsNamedWithWhatToDo() {
     var stopped = Map.of("partition 1", "restore every process");
     var status =
-        new ClusterStatus(false, List.of(), List.of(), List.of(), List.of(), stopped, List.of());
+        new ClusterStatus(
+            false, List.of(), List.of(), List.of(), List.of(), stopped, List.of(), List.of());
 
     assertThat(new StatusText(status, false).text())
         .contains("The monitor of partition 1 needs attention: restore every process.");
@@ -74,10 +76,21 @@ class StatusTextTest {
     var nodes = List.of(node("a", true), node("b", true));
     var status =
         new ClusterStatus(
-            false, List.of(), nodes, List.of(), List.of(), Map.of(), List.of(refusal));
+            false, List.of(), nodes, List.of(), List.of(), Map.of(), List.of(refusal), List.of());
 
     assertThat(new StatusText(status, false).text())
         .contains("not sending: b\n", "  a: it has no room\n");
+  }
+
+  @Test
+  void whatJournalsAreKeptForIsNamed() {
+    var needs = List.of(new ClusterStatus.KeptFor("a", 7L, "its open instances"));
+    var status =
+        new ClusterStatus(
+            false, List.of(), List.of(), List.of(), List.of(), Map.of(), List.of(), needs);
+
+    assertThat(new StatusText(status, false).text())
+        .contains("All journals are kept for:\n  a, from epoch 7: its open instances\n");
   }
 
   private static Node node(String name, boolean silent) {
@@ -87,7 +100,14 @@ class StatusTextTest {
   private static String textOf(Node... nodes) {
     return new StatusText(
             new ClusterStatus(
-                true, List.of(), List.of(nodes), List.of(), List.of(), Map.of(), List.of()),
+                true,
+                List.of(),
+                List.of(nodes),
+                List.of(),
+                List.of(),
+                Map.of(),
+                List.of(),
+                List.of()),
             false)
         .text();
   }

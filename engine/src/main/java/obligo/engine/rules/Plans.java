@@ -2,8 +2,10 @@ package obligo.engine.rules;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import obligo.control.Proposal;
@@ -30,6 +32,10 @@ public final class Plans {
   private final Deque<Plan> newest = new ArrayDeque<>();
 
   private final LongArrayList lookBacks = new LongArrayList();
+
+  /** For each version, the name of the rule that has its longest look-back. */
+  private final List<String> furthestBack = new ArrayList<>();
+
   private Rulebook rulebook;
   private OldInstances inherited;
 
@@ -69,7 +75,11 @@ public final class Plans {
       if (newest.size() > 2) {
         newest.remove();
       }
-      lookBacks.add(Arrays.stream(lookBacksOf(plan)).max().orElse(0));
+      long[] ofRules = lookBacksOf(plan);
+      long longest = Arrays.stream(ofRules).max().orElse(0);
+      int rule = LongArrayList.wrap(ofRules).indexOf(longest);
+      lookBacks.add(longest);
+      furthestBack.add(rule < 0 ? "" : plan.rules().get(rule).source().name());
       listener.accept(rulebook.version(lookBacks.size()), plan);
     }
   }
@@ -123,6 +133,18 @@ public final class Plans {
       first = Math.min(first, Math.max(keptFrom, start - lookBacks.getLong(number - 1)));
     }
     return Math.max(0, first);
+  }
+
+  /** Continues a sentence with the longest look-back since an epoch, if any rule has had one. */
+  public String lookBackInWords(long epoch) {
+    int longest = rulebook.inForceAt(epoch).number() - 1;
+    for (int later = longest + 1; later < lookBacks.size(); later++) {
+      longest = lookBacks.getLong(later) >= lookBacks.getLong(longest) ? later : longest;
+    }
+    return lookBacks.getLong(longest) == 0
+        ? ""
+        : ", and rule %s, which looks back %d epochs"
+            .formatted(furthestBack.get(longest), lookBacks.getLong(longest));
   }
 
   /**

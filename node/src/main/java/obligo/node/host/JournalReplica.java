@@ -159,10 +159,19 @@ public final class JournalReplica extends Replica {
     return source;
   }
 
+  /** Batches without events are always taken, since they let journals be trimmed. */
+  private Optional<String> whyTheLogLacksDisk(List<Batch> more) {
+    Position saved = journal.savedHere().next();
+    return monitors
+        .whyTheLogLacksDisk()
+        .filter(
+            _ -> more.stream().anyMatch(it -> !it.events().isEmpty() && it.next().isAfter(saved)));
+  }
+
   /** Why the monitor has too much to do already to be given these batches, if that is so. */
   Optional<String> whyOverloaded(List<Batch> more) {
     Position saved = journal.savedHere().next();
-    Optional<String> shortage = core.whyNoRoom(more, saved);
+    Optional<String> shortage = core.whyNoRoom(more, saved).or(() -> whyTheLogLacksDisk(more));
     if (shortage.isPresent()) {
       return busy(shortage.get());
     }
@@ -182,6 +191,10 @@ public final class JournalReplica extends Replica {
     boolean isUnchecked = doubt.filter(JournalLoss.UNCHECKED::equals).isPresent();
     if (doubt.isPresent() && !(isUnchecked && loss.takesUnchecked(more, System.nanoTime()))) {
       return unavailable(doubt.get());
+    }
+    Optional<String> fullDisk = whyTheLogLacksDisk(more);
+    if (fullDisk.isPresent()) {
+      return unavailable(fullDisk.get());
     }
     Optional<String> overload = whyOverloaded(more);
     if (overload.isPresent()) {

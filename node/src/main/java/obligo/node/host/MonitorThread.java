@@ -51,6 +51,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
     Monitor create(long term, Inbox inbox, ProcessHeap.Account heap);
   }
 
+  private static final String LOG_LACKS_DISK =
+      "the verdict log's disks have less free than min_free_disk_mib, so it takes no events. Make"
+          + " room there, or lower verdict_retention_mib";
+
   private static final String LOG_IS_FULL =
       "the verdict log has no room for more open instances, so it starts none, and its epochs wait in"
           + " the journal until some are decided. End a silent ledger's epochs as a gap, abandon the rule"
@@ -88,6 +92,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile long laterTerm;
   private volatile @Nullable String lackOfThePast;
   private volatile boolean logIsFull;
+  private volatile boolean logLacksDisk;
   private volatile boolean postpones;
   private volatile boolean hasBegun;
   private volatile boolean hasLease;
@@ -207,8 +212,14 @@ final class MonitorThread implements Leadership, AutoCloseable {
         .map(Refusal::reason)
         .or(() -> Optional.ofNullable(whyTheLogWaits))
         .or(() -> Optional.ofNullable(lackOfThePast))
+        .or(this::whyTheLogLacksDisk)
         .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty())
         .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
+  }
+
+  /** Present while its node should take no events for the sake of the log's disks. */
+  Optional<String> whyTheLogLacksDisk() {
+    return logLacksDisk ? Optional.of(LOG_LACKS_DISK) : Optional.empty();
   }
 
   /** Present from when one of its hubs throws {@link PartitionHalted} until one gets a lease. */
@@ -334,6 +345,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       whyTheLogWaits = null;
       lackOfThePast = null;
       logIsFull = false;
+      logLacksDisk = false;
       postpones = false;
       inbox.close();
     }
@@ -349,6 +361,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       whyThePartitionHalted = null;
     }
     isCatchingUp = monitor.isCatchingUp();
+    logLacksDisk = monitor.logIsShortOfDisk();
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());

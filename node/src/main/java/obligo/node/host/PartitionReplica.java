@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.control.ControlLink;
 import obligo.engine.Hub;
@@ -63,17 +64,28 @@ public final class PartitionReplica extends Replica {
     monitors.start(
         (term, inbox, account) -> {
           tally.resume();
-          Partition proposer = log.proposer(term);
-          Partition onOwnThread =
-              (command, onReply) ->
-                  proposer.propose(
-                      command,
-                      reply -> {
-                        inbox.execute(() -> onReply.accept(reply));
-                        tally.stamp();
-                      });
-          return newHub(term, account, onOwnThread, control.linkFor(inbox), wire);
+          return newHub(term, account, onOwnThread(term, inbox), control.linkFor(inbox), wire);
         });
+  }
+
+  private Partition onOwnThread(long term, Inbox inbox) {
+    Partition proposer = log.proposer(term);
+    return new Partition() {
+      @Override
+      public void propose(byte[] command, Consumer<byte[]> onReply) {
+        proposer.propose(
+            command,
+            reply -> {
+              inbox.execute(() -> onReply.accept(reply));
+              tally.stamp();
+            });
+      }
+
+      @Override
+      public boolean isShortOfDisk() {
+        return log.isShortOfDisk();
+      }
+    };
   }
 
   private Monitor newHub(

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import obligo.engine.JournalNeed;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.catchup.CatchUpLimits;
@@ -286,6 +287,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
             .toList(),
         monitor.costly(),
         knownFields(),
-        sourceStatus().orElse(null));
+        sourceStatus().orElse(null),
+        Optional.ofNullable(monitor.need())
+            .map(need -> new JournalNeed(cluster.offset().external(need.fromEpoch()), need.why()))
+            .orElse(null));
   }
 }

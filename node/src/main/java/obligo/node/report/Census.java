@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
@@ -18,6 +21,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Seats;
 import obligo.node.report.ClusterStatus.CostlyRule;
+import obligo.node.report.ClusterStatus.KeptFor;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.ProcessReport.Replica;
 import obligo.node.report.Trouble.Cause;
@@ -80,7 +84,27 @@ public final class Census {
         IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
         costly(),
         stopped(),
-        troubles());
+        troubles(),
+        journalsKeptFor());
+  }
+
+  private List<KeptFor> journalsKeptFor() {
+    long retainedFrom = newestEnded + 1 - deployment.settings().journalRetentionEpochs();
+    List<KeptFor> all = new ArrayList<>();
+    names.numbers().forEach(node -> needOf(node, names.name(node)).ifPresent(all::add));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      needOf(layout.hub(partition), "partition " + partition).ifPresent(all::add);
+    }
+    ToLongFunction<KeptFor> from = it -> requireNonNullElse(it.fromEpoch(), Long.MIN_VALUE);
+    all.removeIf(it -> from.applyAsLong(it) >= retainedFrom);
+    all.sort(Comparator.comparingLong(from));
+    return all;
+  }
+
+  private Optional<KeptFor> needOf(int participant, String name) {
+    return lead(participant).isEmpty()
+        ? Optional.of(new KeptFor(name, null, "its monitor, which does not answer"))
+        : lead(participant).map(Lead::need).map(it -> new KeptFor(name, it.fromEpoch(), it.why()));
   }
 
   private List<Trouble> troubles() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopped the nodes and partitions whose monitors cannot do all their work, each with what
  *     to do
  * @param troubles all that stops or delays verdicts or pages
+ * @param journalsKeptFor those who need more than the retention, the furthest back first
  */
 public record ClusterStatus(
     boolean settled,
@@ -24,7 +25,15 @@ public record ClusterStatus(
     List<Partition> partitions,
     List<CostlyRule> costly,
     Map<String, String> stopped,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trouble> troubles) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Trouble> troubles,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<KeptFor> journalsKeptFor) {
+  /**
+   * A node or a partition that holds back the trimming of every journal.
+   *
+   * @param fromEpoch the first that it needs, if its monitor answered
+   */
+  public record KeptFor(String owner, @Nullable Long fromEpoch, String why) {}
+
   /**
    * A rule that is late because of what it costs. A change of rules can abandon its open instances.
    *

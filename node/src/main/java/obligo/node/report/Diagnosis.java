@@ -119,8 +119,8 @@ public final class Diagnosis {
       troubles.add(
           Cause.FULL_DISK.of(
               process,
-              "its disk has less free than min_free_disk_mib. Make room before ledgers are"
-                  + " refused and the log stops"));
+              "its disk has less free than min_free_disk_mib. Make room before events are"
+                  + " refused"));
     }
     return troubles;
   }

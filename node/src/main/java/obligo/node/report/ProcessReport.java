@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
+import obligo.engine.JournalNeed;
 import obligo.model.Position;
 import obligo.node.link.Traffic;
 import obligo.sources.SourceStatus;
@@ -86,7 +87,8 @@ public record ProcessReport(
       List<Wait> waits,
       Map<String, Long> costly,
       KnownFields knownFields,
-      @Nullable SourceStatus source) {
+      @Nullable SourceStatus source,
+      @Nullable JournalNeed need) {
 
     /** Whether every instance through that epoch has its verdict in the log, and none is open. */
     public boolean settledThrough(long epoch) {

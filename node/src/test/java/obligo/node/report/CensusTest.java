@@ -51,6 +51,7 @@ class CensusTest {
             List.of(),
             Map.of(),
             KnownFields.NONE,
+            null,
             null);
     var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);

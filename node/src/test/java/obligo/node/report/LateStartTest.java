@@ -13,7 +13,7 @@ class LateStartTest {
         new ClusterStatus.Node("a", "a", null, false, false, 900L, 0L, 0L, 0, Map.of(), null);
     var status =
         new ClusterStatus(
-            false, List.of(), List.of(node), List.of(), List.of(), Map.of(), List.of());
+            false, List.of(), List.of(node), List.of(), List.of(), Map.of(), List.of(), List.of());
 
     assertThat(LateStart.earliest(150, 0, status)).isEqualTo(150);
     assertThat(LateStart.earliest(950, 0, status)).isEqualTo(901);

@@ -84,6 +84,11 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   }
 
   @Override
+  public boolean isShortOfDisk() {
+    return !replica.isMajorityRoomy();
+  }
+
+  @Override
   public boolean wasProposedHere(long verdict) {
     PartitionMachine running = machine;
     return running != null && running.wasProposedHere(verdict);

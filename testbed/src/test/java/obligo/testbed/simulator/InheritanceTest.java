@@ -42,8 +42,8 @@ class InheritanceTest {
   private static final int BANK = 1;
 
   private final Layout layout = new Layout(List.of(0, 0), 1);
-  private final RuleSet rules =
-      Rules.compile(RULES, new Topology(List.of("till", "bank"), Map.of()));
+  private final Topology nodes = new Topology(List.of("till", "bank"), Map.of());
+  private RuleSet rules = Rules.compile(RULES, nodes);
   private final List<String> verdicts = new ArrayList<>();
   private VirtualCluster cluster = newCluster(EpochOffset.NONE);
   private long next;
@@ -81,6 +81,28 @@ class InheritanceTest {
     seal(List.of(), List.of(event("refund", 2)));
     idleUntil(4_100);
     assertThat(verdicts).containsExactly("0/1 " + Verdict.BROKEN);
+  }
+
+  @Test
+  void aLookBackDoesNotProlongTheWaitForInheritedInstances() {
+    String lookBack = "rule paid on t: use at till expect once[0,3000] pay(k == t.k) at till";
+    rules = Rules.compile(RULES + lookBack, nodes);
+    takeOver(
+        "look-back",
+        EpochOffset.NONE,
+        () -> {
+          idleUntil(3_500);
+          seal(List.of(event("pay", 1)), List.of());
+          idleUntil(4_500);
+        });
+
+    idleUntil(6_400);
+    assertThat(cluster.journal(BANK).first()).isGreaterThan(2_400);
+
+    restartOnTheNewCore(2);
+    seal(List.of(), List.of(event("refund", 1)));
+    idleUntil(6_500);
+    assertThat(verdicts).containsExactly("3500/0 " + Verdict.BROKEN);
   }
 
   @Test

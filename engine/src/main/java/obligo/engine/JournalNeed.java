@@ -1,0 +1,10 @@
+package obligo.engine;
+
+/**
+ * An owner's low watermark. No journal of the cluster is trimmed past it.
+ *
+ * @param why what the epochs are needed for, in words for an operator
+ */
+public record JournalNeed(long fromEpoch, String why) {
+  static final JournalNeed AT_THE_START = new JournalNeed(0, "its monitor, which is starting");
+}
