@@ -54,7 +54,7 @@ class Spoiling(unittest.TestCase):
 
     def assert_caught(self, *names, at=100):
         self.subscribe("last", at)
-        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, digest_secrets=["00c0ffee00c0ffee"], business=Business(SHAPE["groups"]),
+        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, digest_secret="00c0ffee00c0ffee", business=Business(SHAPE["groups"]),
                                      partition_of=dict.fromkeys(SHAPE["nodes"], 0))
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
 

@@ -20,7 +20,7 @@ A fix for another test had broken them unseen, since they are not in `./verify` 
 
 ## How they are ported
 
-`-Dobligo.core=new` puts every simulated cluster on the new core, so there is one copy of each test. All of that second pass takes over ten minutes, so `./verify` makes it only for tests marked `@OnBothCores` or `@NewCoreOnly`. Those include all 29. `@KnownBug(core = "new")` expects a failure on that core alone.
+`-Dobligo.core=new` puts every simulated cluster on the new core, so there is one copy of each test. `./verify` first made that second pass only for marked tests, since it takes over ten minutes. It now makes it for all of `testbed`, `node` and `cli`. `@KnownBug(core = "new")` expects a failure on that core alone.
 
 ```sh
 mvn -q -pl testbed -am test -Dobligo.core=new -Dtest=FailoverTest -Dsurefire.failIfNoSpecifiedTests=false

@@ -212,7 +212,7 @@ def check_logs(deployment, record, violations):
 
 
 def check_secrets(deployment, violations):
-    secrets = ["PRIVATE KEY", *deployment.tokens.values(), *deployment.digest_secrets]
+    secrets = ["PRIVATE KEY", *deployment.tokens.values(), deployment.digest_secret]
     for log in deployment.folder.glob("**/logs/*"):
         text = log.read_text(errors="replace")
         if any(secret in text for secret in secrets):

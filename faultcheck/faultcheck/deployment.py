@@ -58,7 +58,7 @@ class Deployment:
     def reload(self):
         plan = json.loads(self.file.read_text())
         self.journal, self.retention = plan["settings"]["journal"], plan["settings"]["journal_retention_epochs"]
-        self.digest_secrets = [value for name, value in {**plan, **plan["settings"]}.items() if name == "digest_secret"]
+        self.digest_secret = plan["digest_secret"]
         self.processes = {process["name"]: process for process in plan["processes"]}
         nodes = plan["nodes"] + plan.get("added_nodes", [])
         self.seats = {node["name"]: node["seats"] for node in nodes}

@@ -58,8 +58,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VirtualCluster {
   /** What runs where nobody has chosen. {@code -Dobligo.core=new} puts the tests on that core. */
-  public static final Core USUAL_CORE =
-      "new".equals(System.getProperty("obligo.core")) ? Core.NEW : Core.DEFAULT;
+  public static final Core USUAL_CORE = Core.chosenBy(System.getProperty("obligo.core", ""));
 
   /** How long a monitor's spare thread takes over a task. */
   private static final int COMPILING_MS = 300;

@@ -15,6 +15,11 @@ public enum Core {
   /** What runs where nobody has chosen. */
   public static final Core DEFAULT = OLD;
 
+  /** The core that the property {@code obligo.core} chooses, by which tests run on the new one. */
+  public static Core chosenBy(String property) {
+    return property.equals(NEW.toString()) ? NEW : DEFAULT;
+  }
+
   /** Throws {@link obligo.model.BadInput} unless it can monitor these rules. */
   public void requireFitFor(RuleSet rules) {
     if (this == OLD) {

@@ -33,7 +33,7 @@ public @interface KnownBug {
    * The assertion that is expected to fail. This pattern must be found in the name of the project's
    * method that made it, a colon, and its message on one line.
    */
-  String fails() default "";
+  String fails();
 
   /** Whether the test may also pass. */
   boolean race() default false;

@@ -6,9 +6,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** Marks a test that runs only in the {@linkplain OnBothCores second pass}, on the new core. */
+/** Marks a test that runs only in the second pass of {@code ./verify}, on the new core. */
 @Target({ElementType.METHOD, ElementType.TYPE})
 @Retention(RetentionPolicy.RUNTIME)
-@OnBothCores
 @EnabledIfSystemProperty(named = "obligo.core", matches = "new")
 public @interface NewCoreOnly {}

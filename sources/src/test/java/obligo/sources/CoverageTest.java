@@ -151,7 +151,7 @@ class CoverageTest {
   }
 
   @Test
-  @KnownBug("late-event")
+  @KnownBug(value = "late-event", fails = "found these extra elements")
   void aLateEventIsAMatchInNoEpochButItsOwn() {
     var node = new TestNode(ANY);
     node.runUntil(20_000);

@@ -19,6 +19,7 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import obligo.cli.Obligo;
 import obligo.formats.Json;
+import obligo.golden.OldCoreOnly;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Legal input that used to fill a heap or stall a node, on real processes with 128 MiB each. */
 @Timeout(180)
+@OldCoreOnly("a full node refuses its ledger")
 class SmallHeapTest {
   private static final String KEPT_RULES =
       """

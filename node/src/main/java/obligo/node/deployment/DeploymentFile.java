@@ -84,7 +84,7 @@ public final class DeploymentFile {
       root.putIfAbsent("added_nodes", JSON.createArrayNode());
       root.putIfAbsent("control_seats", JSON.createArrayNode());
       root.putIfAbsent("settings", JSON.createObjectNode());
-      fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
+      fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT.withCore(Core.OLD)));
       for (JsonNode process : root.path("processes")) {
         fillIn(process, JSON.createObjectNode().put("busy", false).put("generation", 0));
       }

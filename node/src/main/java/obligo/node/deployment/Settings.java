@@ -71,7 +71,7 @@ public record Settings(
           Timetable.DEFAULT,
           IngestLimits.DEFAULT,
           Tuning.DEFAULT,
-          Core.DEFAULT,
+          Core.chosenBy(System.getProperty("obligo.core", "")),
           "");
 
   /** What "saved" means. */

@@ -10,7 +10,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -78,7 +77,6 @@ class AbsenceTest {
 
   @ParameterizedTest
   @EnumSource
-  @OnBothCores
   void settlersAndHubsDoNotGrow(Absence absence) {
     VirtualCluster cluster = start(RULES, Budget.DEFAULT);
     run(cluster, 20, NODES.size());

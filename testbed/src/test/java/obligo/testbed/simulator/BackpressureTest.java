@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -67,7 +66,6 @@ class BackpressureTest {
   }
 
   @Test
-  @OnBothCores
   @KnownBug(value = "H65", core = "old", fails = "expected: 200L but")
   void instancesWithADeadlineOfADayDoNotStopTheirLedger() {
     SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
@@ -148,7 +146,6 @@ class BackpressureTest {
 
   /** Here they are so many that their entries in the pending set alone fill the room. */
   @Test
-  @OnBothCores
   void norDoTheyHoweverLongTheirLedgerInsists() {
     var cluster =
         new SmallCluster(

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -43,7 +42,6 @@ class ChangeAsLedgersBeginTest {
   /** A negative lead puts the change after the end of the first epoch. */
   @ParameterizedTest
   @MethodSource("leads")
-  @OnBothCores
   void everyVerdictIsOnTimeWheneverTheChangeComes(int changeLeadsByMs) {
     int epochs = 4;
     run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
@@ -66,7 +64,6 @@ class ChangeAsLedgersBeginTest {
   /** The owners of partition 0 waited for their own poll, and then for those of the others. */
   @ParameterizedTest
   @MethodSource("leads")
-  @OnBothCores
   void soIsItWithSeveralPartitions(int changeLeadsByMs) {
     for (var partitionOfNode : List.of(List.of(0, 1, 2), List.of(1, 0, 2), List.of(1, 2, 2))) {
       run = start(new Layout(partitionOfNode, 3));

@@ -11,7 +11,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.OnBothCores;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -43,7 +42,6 @@ class ClosingTest {
 
   /** Under load, the evidence of what a close leaves undecided holds up all that is behind it. */
   @Test
-  @OnBothCores
   void whatTheLastEpochProvesIsLoggedBeforeWhatTheCloseEnds() {
     VirtualCluster cluster = start();
     cluster.save(0, Batch.sealed(0, List.of(event(0, 1), event(0, 2))));

@@ -10,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.MonitorStatus;
-import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,6 @@ class CostOfStatusTest {
   private static final int EVENTS = 2_000;
 
   @Test
-  @OnBothCores
   void theInstancesThatWaitAreCountedWithoutAnObjectForEach() {
     var cluster =
         new SmallCluster(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import obligo.golden.NewCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -24,7 +23,6 @@ class DrainingTest {
       "rule long on r: req at a expect eventually[0,864000] ack(k == r.k) at s";
 
   @Test
-  @OnBothCores
   void aBacklogThatFlowsThroughAFullPeerKeepsUpWithItsAnswers() {
     var cluster = new SmallCluster(List.of("a", "s"), RULE, withShortSteps(64), 50);
     cluster.failOver(S, withShortSteps(16));

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import obligo.engine.Monitor;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -69,7 +68,6 @@ class EpochRunsTest {
   }
 
   @Test
-  @OnBothCores
   void theirVerdictsFitInTheHeapAndHoldUpNoOtherRule() {
     String slow = "rule slow on epoch expect always[0,300] not req at a\n";
     String other = "rule other on epoch expect always not req(k == 2) at b\n";
@@ -162,7 +160,6 @@ class EpochRunsTest {
 
   /** The first ack meets every other instance, and leaves the rest to the second. */
   @Test
-  @OnBothCores
   void verdictsThatScatterARunDoNotOverfillTheLog() {
     var cluster =
         new SmallCluster(

@@ -13,7 +13,6 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -56,27 +55,23 @@ class FailoverTest {
   private boolean isTGone;
 
   @Test
-  @OnBothCores
   void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
     failOver(A);
   }
 
   @Test
-  @OnBothCores
   void norDoesItsSettlers() {
     failOver(S);
   }
 
   /** Its successor has had no watermark yet when it first looks for nodes that are far behind. */
   @Test
-  @OnBothCores
   void norDoesAnOwnersWhoseSettlerIsSlowToAnswerAtFirst() {
     settlersPauseMs = 700;
     failOver(A);
   }
 
   @Test
-  @OnBothCores
   @KnownBug(value = "P2", core = "old", fails = "failOver:.*actual: .700, .*. to contain exactly")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
@@ -85,7 +80,6 @@ class FailoverTest {
 
   /** The holds are over four times the room. */
   @Test
-  @OnBothCores
   void aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns() {
     successorsHeapBytes = 32L << 20;
     capturesJudgedInMs = 150_000;
@@ -94,7 +88,6 @@ class FailoverTest {
 
   /** With node t alive, they take 35 s. */
   @Test
-  @OnBothCores
   void aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother() {
     VirtualCluster cluster =
         start(
@@ -121,7 +114,6 @@ class FailoverTest {
 
   /** The holds are asked of a group, and so through the hub. */
   @Test
-  @OnBothCores
   @KnownBug(value = "hub change", core = "new", fails = "expected: 200 but")
   void openInstancesAreJudgedSoonAfterTheirHubFailsOver() {
     VirtualCluster cluster =

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.Monitor;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ class HeavyGroupsTest {
       "rule large on epoch expect always[0,3000] nodes(ack(n >= 0) at others) >= 20\n";
 
   @Test
-  @OnBothCores
   void aGroupThatIsAsideWhenASilentLedgerReturnsCountsEachEventOnce() {
     int rules = 60;
     var cluster =
@@ -55,7 +53,6 @@ class HeavyGroupsTest {
   }
 
   @Test
-  @OnBothCores
   void rulesThatLookBackDoNotKeepTheRoomOfThoseThatFillTheLog() {
     var cluster =
         new SmallCluster(
@@ -96,7 +93,6 @@ class HeavyGroupsTest {
   }
 
   @Test
-  @OnBothCores
   void aRuleThatIsAsideCanBeAbandonedThoughAnotherKeepsTheRoom() {
     String lasting = "on epoch expect always[0,90000] count[0,0](ack(k == #, n >= 0) at a) <= 1";
     var cluster = new SmallCluster(List.of("a"), copies(16, "lasting", lasting), BUDGET);

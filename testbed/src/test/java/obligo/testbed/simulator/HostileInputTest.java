@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
@@ -27,13 +26,11 @@ class HostileInputTest {
    * All of them take minutes on two cores: run {@code ./obligo simulate --mode hostile --seeds 15}.
    */
   @Test
-  @OnBothCores
   void hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap() {
     assertAttacksFail(Attack.HOT_KEY, Attack.SILENT_LEDGER);
   }
 
   @Test
-  @OnBothCores
   void floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap() {
     assertAttacksFail(Attack.ENDLESS_EPOCHS, Attack.EVER_MORE_KEYS, Attack.FLOOD_OF_FAILURES);
   }
@@ -77,7 +74,6 @@ class HostileInputTest {
 
   /** With this seed the owner learns from a settler's answer that the rule was given up. */
   @Test
-  @OnBothCores
   void aSubformulaThatWasGivenUpIsNotBlamedOnAGap() {
     assertThat(new HostileRun(Attack.DENSE_MATCHES.ordinal()).run().violations()).isEmpty();
   }
@@ -107,7 +103,6 @@ class HostileInputTest {
    */
   @ParameterizedTest
   @CsvSource({"10006, 0", "10228, 0", "10254, 4", "10300, 0"})
-  @OnBothCores
   @Timeout(300) // A monitor that spins while it waits for the log makes this hang.
   void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed, int mostSlowRuns) {
     Scenario scenario = Scenario.of(seed, Mode.STARVED);

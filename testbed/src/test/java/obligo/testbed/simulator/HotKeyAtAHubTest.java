@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -36,7 +35,6 @@ class HotKeyAtAHubTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"k == r.k", "k == r.k, n >= r.n"})
-  @OnBothCores
   void theCandidatesOfEventsThatCameFirstStayWithinTheShare(String tests) {
     SmallCluster cluster = start("count[-100,0](ack(" + tests + ") at others) == " + 101 * MEMBERS);
     feed(cluster, 150);

@@ -15,7 +15,6 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -79,7 +78,6 @@ class HubRecoveryTest {
 
   /** A stand-in goes by this to keep its lead. */
   @Test
-  @OnBothCores
   void theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre() {
     start("always[0,5] not recall", Tuning.DEFAULT, 3L << 30);
     run(50);
@@ -95,7 +93,6 @@ class HubRecoveryTest {
 
   /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
-  @OnBothCores
   @KnownBug(value = "ported tests", core = "new", fails = "to be less than: 38400L")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;

@@ -15,7 +15,6 @@ import obligo.engine.heap.HeapShare;
 import obligo.engine.heap.ProcessHeap;
 import obligo.golden.KnownBug;
 import obligo.golden.NewCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -192,7 +191,6 @@ class InstanceHeapTest {
   }
 
   @Test
-  @OnBothCores
   void anEpochThatLaterRulesMakeTooLargeIsJudged() {
     assertThat(withRulesAddedAfterAnEpochWasSaved().verdictsOf("added0")).hasSize(20_000);
   }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
-import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -27,7 +26,6 @@ class LogHeapTest {
   private static final Budget BUDGET = Budget.forHeap(HEAP);
 
   @Test
-  @OnBothCores
   void whatWaitsForASilentLedgerLeavesRoomForASnapshotAndAGrant() throws IOException {
     var cluster =
         new SmallCluster(
@@ -50,7 +48,6 @@ class LogHeapTest {
   }
 
   @Test
-  @OnBothCores
   void anOwnerSaysThatTheLogIsFullAndAbandoningMakesRoom() {
     String prompt = "rule prompt on r: req at a expect not ack(k == r.k) at here\n";
     var cluster =
@@ -128,7 +125,6 @@ class LogHeapTest {
   }
 
   @Test
-  @OnBothCores
   void rulesOfOnEpochWhoseMatchesDoNotFitTakeTurns() {
     long heap = 4 << 20;
     var cluster =

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -137,7 +136,6 @@ class MatchesDuringAnAbsenceTest {
 
   /** The blocks that began before the absence cannot end, and between them they fill the room. */
   @Test
-  @OnBothCores
   void blocksThatWaitForTheNodeLeaveOtherRulesTheirTurns() {
     int rules = 30;
     SmallCluster cluster = withBlocksThatFillTheRoom(rules);

@@ -13,7 +13,6 @@ import obligo.backtest.VirtualCluster;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -53,7 +52,6 @@ class OldVersionsTest {
   }
 
   @Test
-  @OnBothCores
   void aChangeOfOneRuleKeepsNoPlanOfTheOthers() throws Exception {
     runAlone(Case.ONE_RULE_CHANGES);
   }

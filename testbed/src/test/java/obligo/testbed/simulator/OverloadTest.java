@@ -11,7 +11,6 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Tuning;
-import obligo.golden.OnBothCores;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -51,7 +50,6 @@ class OverloadTest {
   }
 
   @Test
-  @OnBothCores
   void aHubThatFallsBehindGivesItsOwnersNoMoreWork() {
     long usualWork = run(_ -> Capacity.UNLIMITED);
     long work =

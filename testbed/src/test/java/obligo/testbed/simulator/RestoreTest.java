@@ -15,7 +15,6 @@ import obligo.control.Proposal;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
@@ -385,7 +384,6 @@ class RestoreTest {
     "0, true, 0",
     "1, true, 0"
   })
-  @OnBothCores
   void onePartitionFromAHistoryThatWasUndone(int partition, boolean withMemory, int epochsSince) {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
@@ -432,7 +430,6 @@ class RestoreTest {
   }
 
   @Test
-  @OnBothCores
   void onePartitionFromAnUndoneHistoryWhileTheControlLogIsAway() {
     var cluster = started(paidWithin(2));
     byte[] control = cluster.virtual.control().copy();
@@ -649,7 +646,6 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 100})
-  @OnBothCores
   void allPartitionsWithARetiredNodesInstanceOpenThatHeldNoJournalBack(int ageAtTheClose) {
     String rule =
         "rule kept on s: sale(id == 40) at t1 expect always[0,5000] not refund(id == s.id) at bank";

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import obligo.cli.traffic.Sites;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
 import obligo.testbed.oracle.RandomCase;
@@ -113,6 +114,10 @@ class SimulatorTest {
   }
 
   @Test
+  @KnownBug(
+      value = "lossy load",
+      core = "new",
+      fails = "but was: .seed 782291690220 broke NOTHING_SAVED_IS_DROPPED(?!.*seed \\d+ broke)")
   void faultsUnderLoadCostNoVerdictEither() {
     assertEveryInvariantHolds(Mode.LOADED, 2);
   }

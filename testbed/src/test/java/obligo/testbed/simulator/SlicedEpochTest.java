@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
-import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -96,7 +95,6 @@ class SlicedEpochTest {
 
   /** Those with a deadline wait for s, and are too many for a whole slice to join them. */
   @Test
-  @OnBothCores
   void thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline() {
     var cluster =
         new SmallCluster(
@@ -119,7 +117,6 @@ class SlicedEpochTest {
 
   /** Only a whole epoch can leave the heap, and this one's slices never all fit there. */
   @Test
-  @OnBothCores
   @KnownBug(value = "large epoch", fails = "actual: .. to contain exactly")
   void oneWithTooManyDistantDeadlinesHoldsUpNoLaterEpoch() {
     SmallCluster cluster =

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import obligo.golden.KnownBug;
 import obligo.golden.NewCoreOnly;
 import obligo.golden.OldCoreOnly;
-import obligo.golden.OnBothCores;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -33,7 +32,6 @@ class SlicedInstancesTest {
   private static final int GAP = 100;
 
   @Test
-  @OnBothCores
   void anOwnerStaysWithinItsHeapWhileItCountsTheNodesOfALongPast() {
     SmallCluster cluster =
         afterADensePast(

@@ -1,0 +1,9 @@
+# The new core falls far behind under load and lost packets
+
+**Still open.** Found by running every test of a cluster on the new core, where it was the only failure. e2d2d397 gives the same figures.
+
+**How it shows.** `./obligo simulate --seed 782291690220 --mode loaded --core new` has four nodes, 20,000 events a second for eight seconds, and 30 faults. A fifth of its packets are lost throughout. It ends with 240,546 verdicts logged, and 496,398 missing. The test passes on the old core.
+
+**Cause.** Not known.
+
+**Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` is expected to fail on the new core.
