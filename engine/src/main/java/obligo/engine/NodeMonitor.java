@@ -351,6 +351,14 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public boolean isHeldUpByAnAbsentNode() {
+    return owner != null
+        && durable != null
+        && owner.awaitsAnAbsentNode()
+        && (durable.holdsUpABacklog() || owner.isFull() || producer.logIsFull());
+  }
+
+  @Override
   public boolean postponesInstances() {
     return owner != null && !producer.pending().postponed().isEmpty();
   }

@@ -200,6 +200,16 @@ public final class EventOwner {
     return recovering != null || nextToRecover < firstOwnEpoch;
   }
 
+  /** Whether so many instances wait to be opened that it declares no more. */
+  public boolean isFull() {
+    return paths.held.partOfTheRoom() > MOST_HELD;
+  }
+
+  /** Whether instances wait for a node whose answers are long overdue. */
+  public boolean awaitsAnAbsentNode() {
+    return paths.awaitsAnAbsentNode();
+  }
+
   /** The first epoch that a successor could ask about, once the log has all that is decided. */
   public long lowWatermark() {
     boolean startsNoMore = journal.closed() && pending.firstUndeclared() >= journal.next();
@@ -254,7 +264,7 @@ public final class EventOwner {
     if (producer.awaitsAVersion(nowMs)) {
       delayedBefore = journal.next();
       return 0;
-    } else if (!producer.logHasRoom() || paths.held.partOfTheRoom() > MOST_HELD) {
+    } else if (!producer.logHasRoom() || isFull()) {
       return 0;
     } else if (pending.firstIncomplete() < end && (pending.restFrom() == 0 || mayAddSlice)) {
       return declare(read(pending.firstIncomplete()), end, nowMs);

@@ -48,6 +48,7 @@ final class Paths {
   private final CatchUpLimits limits;
   private int versionSeen;
   private long reviewAtMs = Long.MIN_VALUE;
+  private long parkedAtMs = Long.MIN_VALUE;
   private long turn;
   private long handedOverBefore;
   private long declaredBefore;
@@ -111,6 +112,7 @@ final class Paths {
       live.park(nowMs - jobs.patienceMs(), absentBefore);
       live.handOnStragglers(nowMs - limits.handBackAfterMs(), limits.handBackBelow());
       jobs.review(absentBefore, parked);
+      parkedAtMs = parked.firstEpoch() < Epochs.FOREVER ? nowMs : parkedAtMs;
       parked.handOver(durable, plans);
       durable.noteParked(parked.firstEpoch());
       endTurns();
@@ -127,6 +129,11 @@ final class Paths {
       live.handOver(durable);
       held.handOver(durable, plans);
     }
+  }
+
+  /** Whether instances have lately been parked. The store may have taken them since. */
+  boolean awaitsAnAbsentNode() {
+    return parkedAtMs > nowMs - limits.handBackAfterMs();
   }
 
   /** Whether answers have taken so much more heap that the next step should not wait. */

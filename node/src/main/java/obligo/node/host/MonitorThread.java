@@ -193,7 +193,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return current().map(Running::monitor);
   }
 
-  /** How much longer the monitor has lately worked than rested. Short breaks do not reset it. */
+  /**
+   * How much longer the monitor has lately worked than rested. Short breaks do not reset it, and
+   * time in which it {@linkplain Monitor#isHeldUpByAnAbsentNode is held up} counts as rest.
+   */
   Duration workingFor() {
     return Duration.ofMillis(effort.surplusAt(nowMs()));
   }
@@ -353,7 +356,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
     long startMs = nowMs();
-    effort = effort.change(startMs, true);
+    effort = effort.change(startMs, !monitor.isHeldUpByAnAbsentNode());
     long dueMs = monitor.step(startMs);
     effort = effort.change(nowMs(), false);
     hasLease = monitor.hasLease();

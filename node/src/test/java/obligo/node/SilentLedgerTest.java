@@ -1,0 +1,59 @@
+package obligo.node;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import obligo.engine.Core;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On the new core, the instances that wait for a silent ledger move to the state store. */
+@Timeout(180)
+class SilentLedgerTest {
+  private static final String RULES =
+      """
+      event ask(id: int)
+      event reply(id: int)
+      rule quiet for each n in 1..250
+        on q: ask at a expect always[0,30] not reply(id == q.id) at b
+      """;
+  private static final String ASKS =
+      IntStream.range(0, 100).mapToObj("{'type':'ask','id':%d}"::formatted).collect(joining(","));
+
+  @Test
+  void theWorkOfStoringThemGetsNoOtherLedgerRefused(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    try (var cluster =
+        new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW), RULES).startAll()) {
+      for (int epoch = 0; epoch < 100; epoch++) {
+        save(cluster, "'epoch':%d,'events':[%s]".formatted(epoch, ASKS));
+      }
+      save(cluster, "'epoch':100,'through':498");
+      save(cluster, "'epoch':499");
+      Path store = Path.of(cluster.deployment().process("a").data(), "journal-0", "state");
+      Await.until("a stores its instances", () -> Files.exists(store));
+
+      save(cluster, "'epoch':500,'through':1499");
+      for (int epoch = 1500; epoch < 1550; epoch++) {
+        Thread.sleep(100);
+        save(cluster, "'epoch':%d".formatted(epoch));
+      }
+    }
+  }
+
+  private static void save(LocalServers cluster, String members) {
+    Await.until(
+        "a saves its batch",
+        () -> {
+          var answer = cluster.post("a", "{'node':'a'," + members + "}");
+          assertThat(answer.statusCode()).as(answer.body()).isNotEqualTo(429);
+          return answer.statusCode() == 200;
+        });
+  }
+}
