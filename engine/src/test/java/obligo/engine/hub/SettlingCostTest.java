@@ -63,6 +63,20 @@ class SettlingCostTest {
   }
 
   @Test
+  void aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt() {
+    var world = new World(node -> distinctKeys(node, 1000), ROOMY);
+    world.run(1000);
+    world.first().restart();
+    world.first().learnRules();
+    long reads = world.first().journal.reads();
+
+    for (int from = 0; from < 1000; from += 50) {
+      assertThat(world.ask(FIRST, Need.COUNTS, from, 999, from * 10L).hasEnded()).isTrue();
+    }
+    assertThat(world.first().journal.reads() - reads).isLessThanOrEqualTo(2000);
+  }
+
+  @Test
   void aFullIndexKeepsToItsBytesAndAScanReadsOnlyWhatIsAsked() {
     var world = new World(SettlingCostTest::distinctKeys, 10_000);
     world.run(300);
@@ -177,7 +191,11 @@ class SettlingCostTest {
   }
 
   private static List<Batch> distinctKeys(int node) {
-    return LongStream.range(0, 300)
+    return distinctKeys(node, 300);
+  }
+
+  private static List<Batch> distinctKeys(int node, int epochs) {
+    return LongStream.range(0, epochs)
         .mapToObj(
             epoch ->
                 epoch(epoch, LongStream.range(0, 10).map(i -> node * 10_000L + epoch * 10 + i)))

@@ -1,0 +1,27 @@
+# A long backlog was scanned again and again
+
+Found by a model that ran the reproduction of H1 on the new core at e2d2d397.
+
+## How it showed
+
+24 nodes on four cores, with a deadline of 1,000 epochs at a group, were all killed and started again. 90 s later, verdicts were 53, 64 and 8 s late in three runs.
+
+## The cause
+
+The restart took over 400 epochs, and a settler's index kept 380, however much room it had. So a scan of the backlog kept nothing that it read.
+Owners ask about a backlog a few dozen epochs at a time, and each time every member scanned its journal up to the present.
+An owner gets an eighth of its budget while its settler scans, which made the pieces smaller still.
+
+We first suspected the durable path, which had more of the samples in thread dumps. It was left as it is.
+
+## The fix
+
+When a second scan soon begins that far back, the index keeps 16 times its epochs for a while, within its usual bytes. Verdicts were then on time 70 s after the kill, of which the processes took 40 s to start.
+
+## The test
+
+`SettlingCostTest.aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt`. Its 1,000 epochs took 9,750 reads before.
+
+## The cost
+
+The index can fill its tenth of the heap during a backlog. What is older or larger than that is still scanned for each piece.
