@@ -10,4 +10,4 @@
 
 **Cost.** Such a journal keeps up to a quarter more of the window, and a successor reads up to a quarter of the window to bring its states up to date, where it read 300 epochs. That time was not measured.
 
-**Test.** `TrimmingTest.aLongLookBackSpansFewCheckpointsOfAChangingState` counted 22 checkpoints before the fix, and allows 6.
+**Test.** `TrimmingTest.aLongLookBackSpansFewCheckpointsOfAChangingState` counted 22 checkpoints before the fix, and allows 6. The run that showed it now leaves 8.2 MiB.

@@ -10,7 +10,7 @@
 
 A retention is applied only when the log takes a snapshot, which is after so many entries. The refusal would have held back those entries, so a partition that is short also logs an empty command every 25 ms.
 
-In the same run, events were now refused at 254 MiB free, and all 240,000 saved ones had their verdicts.
+In the same run, events were now refused at 254 MiB free, and all 240,000 saved ones had their verdicts. In another, three minutes after a lower retention was set, two of the three replicas had freed their space and events were saved again.
 
 **Cost.** Nodes stop taking events although their journals have room. A backlog or a global rule whose verdicts need more than the reserve can still stop the log. A partition with no leader warns nobody, so events then wait in the journals, as in any outage of the log.
 
