@@ -12,10 +12,11 @@ The store answered a batch at once, with its rows times their epochs of matches,
 
 ## The fix
 
-It answers a stretch of epochs at a time, of about 16,384 matches, and only with credit. The owner then has time to give up instances. No process dies, but the rule is slow: 16 of the 500 verdicts came in two minutes. There are no running totals, so each instance reads every match.
+It answers a stretch of epochs at a time, of about 16,384 matches, and only with credit. The owner then has time to give up instances. No process dies, but the rule is slow: 16 of the 500 verdicts came in two minutes. Instances in the heap have no running totals, so each reads every match.
 
-Still open: `PastSearch` gathers all the past matches of a batch of stored instances in the heap.
+Stored instances had the same fault, since a settler gathered the whole past of a batch in its heap. A search that finds over 131,072 matches now begins again with a quarter of its rows, and a cursor can include part of a batch.
+A stored sum, minimum or maximum of a fixed window keeps a running total, large rows count as more work, and a scan stops at a MiB. One instance's past is still not divided, which is [H89](h89-one-instances-matches-have-no-bound.md).
 
 ## The test
 
-`StoredAnswersTest.aBusyKeysPastIsAnsweredInPieces`.
+`StoredAnswersTest.aBusyKeysPastIsAnsweredInPieces` and `aStoredSumKeepsATotalOfItsBusyPast`. `DurablePathTest.answersInTinyPiecesAreRightThroughCrashesAndLostStores` checks the verdicts of divided searches.

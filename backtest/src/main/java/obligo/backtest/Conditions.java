@@ -76,6 +76,11 @@ public interface Conditions {
     return Durability.USUAL_FEW_NODES;
   }
 
+  /** Likewise. */
+  default int weightOfAPiece() {
+    return Durability.USUAL_WEIGHT_OF_A_PIECE;
+  }
+
   default CatchUpLimits catchUpLimits() {
     return CatchUpLimits.USUAL;
   }

@@ -32,7 +32,8 @@ public final class VirtualStores {
             node, of(node), commit -> replica.afterTurn(() -> save(replica, commit))),
         isReplicated,
         conditions.durableAgeEpochs(),
-        conditions.fewNodes());
+        conditions.fewNodes(),
+        conditions.weightOfAPiece());
   }
 
   private void save(VirtualMonitor replica, Runnable commit) {

@@ -58,8 +58,11 @@ public enum Format {
 
   /** The states that a node's settler saves, in the new core. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
-  /** The rows of a node's state store, and the commits that change them. */
-  STATE_STORE(Scope.STORED, 'Q', 1, 2),
+  /**
+   * The rows of a node's state store, and the commits that change them. From version 3, a row may
+   * have matches that its cursor does not cover yet.
+   */
+  STATE_STORE(Scope.STORED, 'Q', 1, 3),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -71,7 +74,7 @@ public enum Format {
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 18),
 
   /** What the new core's monitors say in their sessions. */
-  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 5),
+  MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 6),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -126,11 +126,18 @@ public sealed interface Lasting extends Frame {
   /** The owner's store has all answers this far, so no successor will need them. */
   record Saved(InstanceId end, Frontier through) implements ToSettler {}
 
+  /** The owner has taken news of this weight out of its inbox, so as much more may be sent. */
+  record Taken(int weight) implements ToSettler {}
+
   /**
-   * Moves the cursor. The matches name places in {@code tags}.
+   * Moves the cursor. The matches name places in {@code tags}. Those of an epoch that has very many
+   * come <b>ahead</b> of the cursor, and may come again until it has passed them. An obligation's
+   * matches of one node come in order, and its events of one epoch in one frame.
    *
-   * @param mark unless it is {@link Cursor#NO_MARK}, the cursor now includes the next {@link Keep},
-   *     whose past these answers hold
+   * @param mark unless it is {@link Cursor#NO_MARK}, the cursor now includes more of the oldest
+   *     {@link Keep} that it lacks
+   * @param included how many more of its rows, whose past these answers hold
    */
-  record News(long mark, Frontier through, Answers answers, List<Tag> tags) implements ToOwner {}
+  record News(long mark, int included, Frontier through, Answers answers, List<Tag> tags)
+      implements ToOwner {}
 }

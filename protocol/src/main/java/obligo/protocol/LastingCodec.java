@@ -24,6 +24,7 @@ final class LastingCodec {
   private static final int SO_FAR = 12;
   private static final int LEFT_OUT = 13;
   private static final int BACK = 14;
+  private static final int TAKEN = 15;
 
   private final ObligationsCodec obligations;
   private final AnswersCodec answers;
@@ -82,9 +83,16 @@ final class LastingCodec {
         write(out, end);
         through.write(out);
       }
-      case Lasting.News(long mark, var through, var news, var tags) -> {
+      case Lasting.Taken(int weight) -> {
+        out.writeByte(TAKEN);
+        out.writeVarint(weight);
+      }
+      case Lasting.News(long mark, int included, var through, var news, var tags) -> {
         out.writeByte(through.nodes() == 1 ? NEWS : NEWS_OF_SEVERAL);
         out.writeVarint(mark);
+        if (mark != Lasting.Cursor.NO_MARK) {
+          out.writeVarint(included);
+        }
         answers.write(message, news);
         if (through.nodes() > 1) {
           through.write(out);
@@ -124,6 +132,7 @@ final class LastingCodec {
       }
       case RELEASED -> new Lasting.Released();
       case SAVED -> new Lasting.Saved(readId(in), Frontier.read(in));
+      case TAKEN -> new Lasting.Taken(in.readInt());
       case NEWS, NEWS_OF_SEVERAL -> readNews(message, kind);
       default -> throw in.bad("a frame about lasting obligations is of an unknown kind");
     };
@@ -142,9 +151,10 @@ final class LastingCodec {
   private Lasting.News readNews(MessageReader message, int kind) {
     ByteReader in = message.bytes;
     long mark = in.readVarint();
+    int included = mark == Lasting.Cursor.NO_MARK ? 0 : in.readInt();
     Answers found = answers.read(message);
     Frontier through = kind == NEWS ? Frontier.of(found.coverage().through()) : Frontier.read(in);
-    var news = new Lasting.News(mark, through, found, TagsCodec.read(in));
+    var news = new Lasting.News(mark, included, through, found, TagsCodec.read(in));
     for (int row = 0; row < news.answers().matches().size(); row++) {
       if (news.answers().matches().obligation(row) >= news.tags().size()) {
         throw in.bad("a match has no tag");

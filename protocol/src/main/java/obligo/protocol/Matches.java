@@ -261,6 +261,10 @@ public final class Matches {
     return report == null ? Values.NONE : report;
   }
 
+  public void replaceEpoch(int row, long epoch) {
+    words[row * WIDTH + 1] = epoch;
+  }
+
   public void replaceValue(int row, long value) {
     words[row * WIDTH + 2] = value;
   }

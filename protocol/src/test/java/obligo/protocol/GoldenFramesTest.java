@@ -81,8 +81,9 @@ class GoldenFramesTest {
         new Lasting.Resumed(false, 78),
         new Lasting.Keep(batch, tags, false),
         new Lasting.News(
-            79, Frontier.of(40), new Answers(matches, List.of(), Coverage.of(40)), tags),
+            79, 1, Frontier.of(40), new Answers(matches, List.of(), Coverage.of(40)), tags),
         new Lasting.Saved(new InstanceId(18, 0, 0), Frontier.of(40)),
+        new Lasting.Taken(20_000),
         new Lasting.Rest(),
         new Lasting.Back(),
         new Lasting.LeftOut(1),
@@ -98,7 +99,7 @@ class GoldenFramesTest {
         new Lasting.OfShare(
             3,
             new Lasting.News(
-                79, UNEVEN, new Answers(matches, List.of(), Coverage.EVERYTHING), tags)),
+                79, 2, UNEVEN, new Answers(matches, List.of(), Coverage.EVERYTHING), tags)),
         new Lasting.Release(batch, tags));
   }
 

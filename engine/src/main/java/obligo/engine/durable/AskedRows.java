@@ -88,6 +88,11 @@ final class AskedRows {
     return byParticipant.values().stream().allMatch(part -> part.isAnsweredBy(node, last));
   }
 
+  /** The {@link Weight} of all their matches. */
+  long found() {
+    return byParticipant.values().stream().mapToLong(part -> part.weight).sum();
+  }
+
   List<Gap> gaps() {
     return byParticipant.values().stream().flatMap(part -> part.gaps.stream()).toList();
   }
@@ -140,6 +145,7 @@ final class AskedRows {
     private Frontier through = Frontier.NOTHING;
     private Peers.Inquiry inquiry = () -> {};
     private int dropped;
+    private long weight;
 
     boolean isAnsweredBy(int node, long last) {
       long next = through.at(node) + 1;
@@ -161,6 +167,7 @@ final class AskedRows {
             found.value(at),
             found.report(at));
       }
+      weight += Weight.of(found);
       gaps.addAll(answers.gaps());
       long[] epochs = new long[nodes.length];
       Arrays.fill(epochs, answers.coverage().through());
@@ -174,6 +181,7 @@ final class AskedRows {
     @Override
     public void voided() {
       rows.forEach(row -> row.matches = NONE);
+      weight = 0;
       gaps.clear();
       through = Frontier.NOTHING;
     }

@@ -40,7 +40,9 @@ final class AskedSource {
   private final List<Integer> leaving = new ArrayList<>();
 
   private @Nullable Cursor written;
-  private long matchesSinceWritten;
+
+  /** The weight of the news that it has taken since it last said so. */
+  private int taken;
 
   AskedSource(DurableContext context, Source source, Heard heard, InstanceTable instances) {
     releases = new Releases(context.tables(), instances, source.number());
@@ -74,6 +76,8 @@ final class AskedSource {
     inbox.clear();
     leaving.clear();
     releases.restart();
+    taken = 0;
+    heard.forgetWhatWasWritten();
     firstUnasked = null;
     send(new Lasting.Resume(heard.cursor(), source.share()));
   }
@@ -146,6 +150,10 @@ final class AskedSource {
     send(new Lasting.Release(batch.obligations(), batch.tags()));
   }
 
+  boolean hasNews() {
+    return !inbox.isEmpty();
+  }
+
   /** The next news, if there is any. It acts on what comes before that. */
   Lasting.@Nullable News nextNews() {
     while (!inbox.isEmpty()) {
@@ -163,9 +171,13 @@ final class AskedSource {
     return null;
   }
 
-  /** Moves the cursor by this news, and returns the batch that it now includes, if any. */
+  /** Moves the cursor by this news, and returns the rows that it now includes, if any. */
   List<Tag> follow(Lasting.News news) {
-    matchesSinceWritten += Weight.of(news.answers().matches());
+    taken += 1 + Weight.of(news.answers().matches());
+    if (taken >= context.durability().weightOfAPiece()) {
+      send(new Lasting.Taken(taken));
+      taken = 0;
+    }
     Cursor was = heard.cursor();
     Frontier through = news.through();
     if (!through.covers(was.through(), nodes)
@@ -175,7 +187,7 @@ final class AskedSource {
       heard.moveTo(new Cursor(was.mark(), was.end(), through, was.leftOut()));
       return List.of();
     }
-    List<Tag> batch = unanswered.remove().tags();
+    List<Tag> batch = takeAnswered(news.included());
     Map<Integer, InstanceId> leftOut = new TreeMap<>(was.leftOut());
     leaving.forEach(member -> leftOut.putIfAbsent(member, batch.getFirst().instance()));
     leaving.clear();
@@ -184,20 +196,24 @@ final class AskedSource {
     return batch;
   }
 
-  /** Whether its {@link Feed} would soon pause until this owner has saved what it has heard. */
-  boolean isShortOfCredit() {
-    return matchesSinceWritten >= Feed.MOST_UNSAVED / 4;
+  private List<Tag> takeAnswered(int rows) {
+    Unanswered oldest = unanswered.remove();
+    List<Tag> tags = oldest.tags();
+    if (rows < tags.size()) {
+      unanswered.addFirst(new Unanswered(tags.subList(rows, tags.size()), oldest.weight()));
+    }
+    return tags.subList(0, rows);
   }
 
   boolean isWritten() {
     return heard.cursor().equals(written);
   }
 
-  /** Writes the cursor, and tells the node once it is saved. The rows must be as far on. */
+  /** Writes the cursor, and tells the node once it is saved. */
   void write() {
-    Cursor cursor = heard.cursor();
+    Cursor cursor = heard.cursorToWrite();
     written = cursor;
-    matchesSinceWritten = 0;
+
     Progress.HEARD.put(context.tables(), number(), heard::write);
     context
         .tables()

@@ -36,7 +36,7 @@ final class AskedSources {
   private final Names<Lasting.Share> shares;
 
   /** A step may add a source while they are being gone through. */
-  private final Map<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Integer, AskedSource> byNumber = new ConcurrentSkipListMap<>();
 
   /** The numbers of a group's shares, or 0. To hash a large group for each instance would cost. */
   private final IdentityHashMap<Place, int[]> sharesOfGroups = new IdentityHashMap<>();
@@ -63,6 +63,13 @@ final class AskedSources {
 
   Collection<AskedSource> all() {
     return byNumber.values();
+  }
+
+  /** All of them, beginning after the one with this number. */
+  List<AskedSource> inTurnAfter(int number) {
+    List<AskedSource> all = new ArrayList<>(byNumber.tailMap(number, false).values());
+    all.addAll(byNumber.headMap(number, true).values());
+    return all;
   }
 
   /** Those that answer a lookup, which are added if they are new. None if nothing could match. */
@@ -169,13 +176,14 @@ final class AskedSources {
     int work = 0;
     while (work < budget && !byFirst.isEmpty()) {
       var together = byFirst.pollLastEntry();
-      List<StoredInstance> rows = instances.scan(together.getKey(), end, STEPS_A_BATCH * budget);
+      InstanceTable.Page page = instances.scan(together.getKey(), end, STEPS_A_BATCH * budget);
+      List<StoredInstance> rows = page.rows();
       Map<AskedSource, Lasting.Keep> batches = new HashMap<>();
       int taken = 0;
       for (weight = new Weight(); taken < rows.size() && weight.rows() < WEIGHT_A_BATCH; ) {
         addWhatItLacks(rows.get(taken++), batches);
       }
-      boolean isAll = taken == rows.size() && taken < STEPS_A_BATCH * budget;
+      boolean isAll = taken == rows.size() && page.isLast();
       InstanceId reached = isAll ? end : rows.get(taken - 1).id.next();
       together.getValue().forEach(asked -> asked.ask(batches.get(asked), reached));
       work += 1 + rows.size();
@@ -246,10 +254,6 @@ final class AskedSources {
   /** The same, with no member left out. */
   boolean haveAllAnsweredBefore(InstanceId end) {
     return all().stream().noneMatch(asked -> asked.heard().cursor().endOfTheWhole().isBefore(end));
-  }
-
-  boolean isAnyShortOfCredit() {
-    return all().stream().anyMatch(AskedSource::isShortOfCredit);
   }
 
   boolean areWritten() {

@@ -44,6 +44,11 @@ final class Deadlines {
     }
   }
 
+  /** Waits until a share has answered for one of its members through an epoch. */
+  void add(AskedSource share, int member, long epoch, InstanceId id) {
+    add(laneOf(share, member), share.heard().cursor().through().at(member), epoch, id);
+  }
+
   private void add(long lane, long through, long epoch, InstanceId id) {
     if (through < epoch && epoch < Epochs.FOREVER) {
       table.add(lane, epoch, id);

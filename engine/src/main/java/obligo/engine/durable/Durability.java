@@ -12,8 +12,11 @@ import obligo.planner.RulePlan;
  *     take to make the store again
  * @param fewNodes each member of a group of at most so many keeps every obligation about it. This
  *     too must never change
+ * @param weightOfAPiece so many matches are sent at once, even if their epoch has more. All nodes
+ *     must be given the same
  */
-public record Durability(StateStore store, boolean isReplicated, long ageEpochs, int fewNodes) {
+public record Durability(
+    StateStore store, boolean isReplicated, long ageEpochs, int fewNodes, int weightOfAPiece) {
   /** A settler's index in memory then still has the epochs that a new lasting obligation missed. */
   public static final long USUAL_AGE_EPOCHS = RecentPast.STORED_AGE_EPOCHS;
 
@@ -23,4 +26,5 @@ public record Durability(StateStore store, boolean isReplicated, long ageEpochs,
   }
 
   public static final int USUAL_FEW_NODES = 8;
+  public static final int USUAL_WEIGHT_OF_A_PIECE = 1 << 14;
 }

@@ -1,9 +1,12 @@
 package obligo.engine.durable;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +22,7 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.planner.Lookup;
+import obligo.planner.Query;
 import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
@@ -42,6 +46,14 @@ final class DurableOwner {
   /** While answers are late, a rule is named as costly if they wake so many of its rows at once. */
   private static final int COSTLY_ROWS = 1024;
 
+  /** What one row lacks. */
+  private static final class Arrival {
+    /** By the news that they came in. Each match names its slot's stored number. */
+    final List<Matches> matches = new ArrayList<>(1);
+
+    boolean isNewlyIncluded;
+  }
+
   private final DurableContext context;
   private final PendingInstances pending;
   private final ShelvedSet shelved;
@@ -60,11 +72,11 @@ final class DurableOwner {
   private @Nullable AskedSource lastHeard;
 
   /**
-   * What a cursor has moved over and the rows still lack. Each match names its slot's stored
-   * number. Until these are done, no other instance may be judged and nothing may be cut. Steps
-   * come first, so that an instance is judged with all of its own.
+   * What a cursor has moved over and the rows still lack. Until these are done, no other instance
+   * may be judged and nothing may be cut. Steps come first, so that an instance is judged with all
+   * of its own.
    */
-  private final NavigableMap<InstanceId, Matches> arriving =
+  private final NavigableMap<InstanceId, Arrival> arriving =
       new TreeMap<>(
           Comparator.comparing((InstanceId id) -> !StepOrder.isStep(id))
               .thenComparing(Comparator.naturalOrder()));
@@ -91,6 +103,10 @@ final class DurableOwner {
   /** Whether the rows have all that the cursors say. */
   boolean isConsistent() {
     return arriving.isEmpty();
+  }
+
+  boolean hasNews() {
+    return !isConsistent() || sources.all().stream().anyMatch(AskedSource::hasNews);
   }
 
   /** Takes an open instance, for which it has had no answer. */
@@ -128,19 +144,30 @@ final class DurableOwner {
       return work;
     }
     int left = budget;
-    for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; left--) {
-      judge(instances.get(id));
+    for (InstanceId id; left > 0 && (id = steps.forerunners().takeWoken()) != null; ) {
+      left -= judge(instances.get(id));
     }
     for (AskedSource asked : sources.all()) {
       if (left > 0) {
-        List<InstanceId> due = deadlines.take(asked, left);
-        due.stream().distinct().forEachOrdered(id -> judge(instances.get(id)));
-        left -= due.size();
+        left -= judgeDue(deadlines.take(asked, left), budget);
       }
     }
     List<StoredInstance> reviewed = review.take(budget);
     reviewed.stream().filter(row -> row.step == null).forEach(this::judge);
     return work + budget - left + reviewed.size();
+  }
+
+  /** Their deadlines are gone, so those that large rows leave no time for come before a cut. */
+  private int judgeDue(List<InstanceId> due, int budget) {
+    int work = 0;
+    for (InstanceId id : new LinkedHashSet<>(due)) {
+      if (work < due.size() + budget) {
+        work += judge(instances.get(id));
+      } else {
+        var _ = arrivingFor(id);
+      }
+    }
+    return Math.max(work, due.size());
   }
 
   /** Asks about the steps that judging has added. */
@@ -157,6 +184,7 @@ final class DurableOwner {
         Set<InstanceId> due = new TreeSet<>(deadlines.peek(asked, epoch, limit));
         instances
             .scan(asked.heard().cursor().end(), end, limit)
+            .rows()
             .forEach(each -> due.add(each.instance()));
         due.stream()
             .filter(id -> id.isBefore(end))
@@ -203,8 +231,11 @@ final class DurableOwner {
    * on a hot key judges each instance once for many epochs, and catches up.
    */
   private int takeNews(int budget) {
-    int work = applyArriving(budget);
-    for (AskedSource asked : sources.all()) {
+    if (!isConsistent()) {
+      return applyArriving(budget); // More news must wait, or there might never be a cut.
+    }
+    int work = 0;
+    for (AskedSource asked : sources.inTurnAfter(lastHeard == null ? -1 : lastHeard.number())) {
       if (work < budget) {
         for (Lasting.News news; (news = asked.nextNews()) != null; work++) {
           open(asked, news);
@@ -222,12 +253,17 @@ final class DurableOwner {
     }
     lastHeard = asked;
     Matches matches = news.answers().matches();
+    Map<InstanceId, Matches> byRow = new HashMap<>();
     for (int row = 0; row < matches.size(); row++) {
       Lasting.Tag tag = news.tags().get(matches.obligation(row));
       int node = asked.nodes().length == 1 ? asked.nodes()[0] : matches.node(row);
       // A row that an earlier session stored may begin before what has been heard since.
       if (matches.epoch(row) > asked.heard().through(tag.instance()).at(node)) {
-        arriving
+        if (asked.nodes().length > 1 && matches.epoch(row) > news.through().at(node)) {
+          // It may count only once this keeper is further than the other.
+          deadlines.add(asked, node, matches.epoch(row), tag.instance());
+        }
+        byRow
             .computeIfAbsent(tag.instance(), _ -> new Matches())
             .add(
                 tag.slot(),
@@ -237,7 +273,8 @@ final class DurableOwner {
                 matches.report(row));
       }
     }
-    asked.follow(news).forEach(tag -> arriving.computeIfAbsent(tag.instance(), _ -> new Matches()));
+    byRow.forEach((id, found) -> arrivingFor(id).matches.add(found));
+    asked.follow(news).forEach(tag -> arrivingFor(tag.instance()).isNewlyIncluded = true);
     for (Gap gap : news.answers().gaps()) {
       if (asked.heard().add(gap)) {
         review.request();
@@ -245,7 +282,11 @@ final class DurableOwner {
     }
   }
 
-  /** Gives at most so many rows what they lack, and returns how many. */
+  private Arrival arrivingFor(InstanceId id) {
+    return arriving.computeIfAbsent(id, _ -> new Arrival());
+  }
+
+  /** Gives some rows what they lack, and returns the work done. */
   int applyArriving(int budget) {
     int work = 0;
     for (; work < budget && !arriving.isEmpty(); work++) {
@@ -257,21 +298,42 @@ final class DurableOwner {
       add(next.getValue(), instance);
       if (instance.step == null) {
         woken.merge(instance.rule.source().name(), 1, Integer::sum);
-        judge(instance);
+        work += judge(instance) - 1;
       } else {
         if (instance.isChanged) {
           instances.put(instance);
         }
-        arriving.computeIfAbsent(instance.instance(), _ -> new Matches());
+        var _ = arrivingFor(instance.instance());
       }
     }
     return work;
   }
 
-  private void add(Matches news, StoredInstance instance) {
+  private void add(Arrival arrival, StoredInstance instance) {
+    instance.hasOnlyNewEpochs = !arrival.isNewlyIncluded;
+    Matches own = instance.matches;
+    Long2LongMap lastTold = new Long2LongOpenHashMap(2);
+    int noted = 0;
+    for (Matches news : arrival.matches) {
+      for (; noted < own.size(); noted++) {
+        lastTold.mergeLong(StoredInstance.slotAndNode(own, noted), own.epoch(noted), Math::max);
+      }
+      add(news, instance, lastTold);
+    }
+  }
+
+  /** Matches that came ahead of their cursor may come again. A state's last in an epoch counts. */
+  private void add(Matches news, StoredInstance instance, Long2LongMap lastTold) {
     for (int row = 0; row < news.size(); row++) {
       Lookup lookup = instances.lookupOfTag(instance, news.obligation(row));
-      if (lookup != null && !instance.isSatisfied(lookup, news.epoch(row))) {
+      if (lookup == null || instance.isSatisfied(lookup, news.epoch(row))) {
+        continue;
+      }
+      long last =
+          lastTold.getOrDefault(StoredInstance.slotAndNode(lookup.slot(), news.node(row)), -1);
+      if (lookup.query() instanceof Query.States
+          ? news.epoch(row) >= last
+          : news.epoch(row) > last) {
         instance.isChanged = true;
         instances
             .reports()
@@ -286,12 +348,14 @@ final class DurableOwner {
     }
   }
 
-  /** Judges an instance, unless its row has gone. */
-  private void judge(@Nullable StoredInstance instance) {
+  /** Judges a row's instance, unless that has gone. Returns the work done. */
+  private int judge(@Nullable StoredInstance row) {
+    StoredInstance instance = row == null || row.step == null ? row : instances.get(row.instance());
     Judge.Decision decision = instance == null ? null : judge.judge(instance);
     if (instance != null && decision != null) {
       decide(instance.id, decision);
     }
+    return instance == null ? 1 : judge.lastWork();
   }
 
   /** Another path, or an earlier monitor, may have been first. */

@@ -41,8 +41,14 @@ public final class DurablePath implements Handover {
 
   private static final int MOST_EPOCHS_BETWEEN_COMMITS = 10;
 
-  /** Peers get their credit back with each commit, so long epochs must not make those rare. */
+  /** New obligations wait for commits, so long epochs must not make those rare. */
   private static final int MOST_MS_BETWEEN_COMMITS = 1_000;
+
+  /** Rows that a busy key keeps changing are saved with one cut in so many. */
+  private static final int CUTS_A_WHOLE_ONE = 10;
+
+  /** Keys are busy if rows are rewritten between two cuts for one part in so many of a piece. */
+  private static final int BUSY_PART_OF_A_PIECE = 16;
 
   /** A node that has not answered by then is away, and the heap must not wait for it. */
   private static final int MOST_EPOCHS_BEFORE_HANDOVER = 40;
@@ -88,6 +94,7 @@ public final class DurablePath implements Handover {
   private long lowWatermark;
   private long stampOfTheCut = NO_CUT;
   private long cutAtMs;
+  private int cutsSinceAWholeOne;
   private long closedAtMs = Long.MAX_VALUE;
   private long nowMs;
   private long workDone;
@@ -236,7 +243,7 @@ public final class DurablePath implements Handover {
       order.noteCopied(copier.next());
       work += owner.isConsistent() ? sources.askUpTo(endOfSaved, rowsAStep) : 0;
       work += sources.release(rowsAStep);
-      isLeft |= work >= rowsAStep;
+      isLeft |= work >= rowsAStep || owner.hasNews();
       workDone += work;
     } else if (!owner.isConsistent() && !failures.isFull()) {
       workDone += owner.applyArriving(rowsAStep); // Only a cut can make room.
@@ -289,8 +296,7 @@ public final class DurablePath implements Handover {
     }
     boolean wantsCut =
         !tables.hasCut() && (tables.hasUnsaved() || !sources.areWritten() || saved < copier.next());
-    boolean isPressing =
-        !tables.hasRoom() || sources.isAnyShortOfCredit() || settler.holdsUpAnOwner();
+    boolean isPressing = !tables.hasRoom() || settler.holdsUpAnOwner();
     if (wantsCut && owner.isConsistent() && (nowMs >= cutAtMs || isPressing)) {
       cut();
       wantsCut = false;
@@ -316,6 +322,8 @@ public final class DurablePath implements Handover {
     }
     long oldest =
         Math.min(copied, Math.min(pending.firstPendingFrom(0), producer.shelved().firstEpoch()));
+    boolean isWhole = ++cutsSinceAWholeOne == CUTS_A_WHOLE_ONE || !mayLeaveRowsOut();
+    sources.all().forEach(each -> each.heard().noteCut(isWhole));
     order.write(oldest, sources);
     long firstOwed = order.firstAsked();
     intake.write(oldest);
@@ -329,10 +337,22 @@ public final class DurablePath implements Handover {
           lowWatermark = firstOwed;
           overlapping.add(new Saved(copied, end, nowMs + handOverWithinMs));
         });
-    tables.cut();
+    if (isWhole) {
+      cutsSinceAWholeOne = 0;
+      tables.cut();
+    } else {
+      tables.cutAllButTheLazy();
+    }
     settler.noteCut();
     stampOfTheCut = producer.newsStamp();
     cutAtMs = nowMs + commitEveryMs;
+  }
+
+  /** The saved cursors then stay at their epochs, so a successor is told those matches again. */
+  private boolean mayLeaveRowsOut() {
+    return tables.lazyRewrites() > context.durability().weightOfAPiece() / BUSY_PART_OF_A_PIECE
+        && tables.hasRoom()
+        && sources.all().stream().allMatch(each -> each.heard().mayLag());
   }
 
   /** While it lags, the other paths get a few more epochs for the answers that are on their way. */

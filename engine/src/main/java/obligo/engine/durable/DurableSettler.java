@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import obligo.engine.settler.JournalReader;
 import obligo.engine.settler.LastingStates;
 import obligo.engine.settler.StateChanges;
@@ -49,11 +50,7 @@ final class DurableSettler {
   private record Caller(int owner, int source) {}
 
   /** An epoch that is being joined. Its feeds neither answer nor include a batch meanwhile. */
-  private record Unfinished(
-      Batch epochs,
-      Map<Integer, Feed> feeds,
-      ObligationTable.Join join,
-      List<Query.States> states) {}
+  private record Unfinished(Batch epochs, Map<Integer, Feed> feeds, Visits visits) {}
 
   private final DurableContext context;
 
@@ -70,8 +67,8 @@ final class DurableSettler {
   private final SplittableRandom marks;
   private final Map<Caller, Feed> feeds = new LinkedHashMap<>();
   private final Deque<Request> requests = new ArrayDeque<>();
-  private @Nullable Unfinished unfinished;
-  private boolean isReplaying;
+  private final Deque<Unfinished> unfinished = new ArrayDeque<>();
+  private boolean isLeft;
   private long rowsSinceTheCut;
   private long workDone;
 
@@ -105,6 +102,7 @@ final class DurableSettler {
         table.setAccount(
             feed.account(), table.account(feed.account()).savedThrough(saved.through()));
       }
+      case Lasting.Taken(int weight) -> feedOf(caller).noteTaken(weight);
       case Lasting.Rest _ -> {
         var _ = renew(feedOf(caller).account());
         end(caller);
@@ -130,7 +128,7 @@ final class DurableSettler {
       return Long.MAX_VALUE;
     }
     long before = workDone;
-    isReplaying = false;
+    isLeft = false;
     store(budget);
     int kept = keepers.step(budget, nowMs);
     if (kept > 0) {
@@ -138,19 +136,17 @@ final class DurableSettler {
       table.noteEpoch();
     }
     long dueMs = Long.MAX_VALUE;
-    if (unfinished != null) {
-      follow(unfinished, budget);
-      dueMs = nowMs;
-    } else if (!feeds.isEmpty()) {
+    if (!feeds.isEmpty()) {
       followJournal(budget);
     }
     for (Feed feed : feeds.values()) {
-      if (unfinished == null || !unfinished.feeds.containsKey(feed.account())) {
+      feed.limitSearches();
+      if (!isJoining(feed)) {
         feed.include(nowMs);
         dueMs = Math.min(dueMs, feed.answer(nowMs));
       }
     }
-    return isReplaying || workDone - before >= budget ? nowMs : dueMs;
+    return isLeft || workDone - before >= budget ? nowMs : dueMs;
   }
 
   /** Whether an owner may soon have to pause until these rows are saved. */
@@ -178,6 +174,8 @@ final class DurableSettler {
     Feed feed = feeds.remove(caller);
     if (feed != null) {
       feed.cancel();
+      unfinished.forEach(each -> each.feeds.remove(feed.account()));
+      unfinished.removeIf(each -> each.feeds.isEmpty());
       requests.removeIf(request -> request.feed().equals(feed));
       if (Keepers.isOfAShare(feed)) {
         keepers.of(feed).remove(feed);
@@ -277,7 +275,12 @@ final class DurableSettler {
     }
     var stored =
         new Feed.Stored(
-            keep, keys, aboutStates(keep.obligations()), table.account(feed.account()).mark());
+            keep,
+            keys,
+            aboutStates(keep.obligations()),
+            table.account(feed.account()).mark(),
+            0,
+            keys.size());
     context.tables().whenSaved(() -> feed.addBatch(stored));
     rowsSinceTheCut += keys.size();
   }
@@ -303,15 +306,21 @@ final class DurableSettler {
     for (Feed feed : feeds.values()) {
       if (!Keepers.isOfAShare(feed)
           && feed.takesEpochs()
+          && !isJoining(feed)
           && journal.has(feed.through(context.node()) + 1)) {
         byEpoch
             .computeIfAbsent(feed.through(context.node()) + 1, _ -> new HashMap<>())
             .put(feed.account(), feed);
       }
     }
-    if (!byEpoch.isEmpty()) {
-      replayStates(byEpoch.firstKey(), byEpoch.firstKey(), budget);
+    NavigableMap<Long, Long> needed = new TreeMap<>();
+    byEpoch.keySet().forEach(epoch -> needed.put(epoch, epoch));
+    List<Unfinished> ready = unfinished.stream().filter(DurableSettler::canGoOn).toList();
+    ready.forEach(each -> needed.merge(each.epochs.epoch(), each.epochs.through(), Math::max));
+    if (!needed.isEmpty()) {
+      replayStates(needed.firstKey(), needed.firstEntry().getValue(), budget);
     }
+    goOn(ready, budget);
     long enough = workDone + budget;
     byEpoch
         .descendingMap()
@@ -323,20 +332,39 @@ final class DurableSettler {
                       && journal.has(next)
                       && next < endOfStates(next); ) {
                 Batch epochs = journal.read(next, endOfStates(next) - 1);
-                var join = table.join(epochs.events());
-                follow(
-                    new Unfinished(epochs, together, join, List.copyOf(questions.states())),
-                    budget);
-                together.values().removeIf(feed -> unfinished == null && !feed.takesEpochs());
+                if (!finishes(join(epochs, together), budget)) {
+                  return;
+                }
+                together.values().removeIf(feed -> !feed.takesEpochs());
                 next = epochs.through() + 1;
               }
             });
   }
 
+  private boolean isJoining(Feed feed) {
+    return unfinished.stream().anyMatch(each -> each.feeds.containsKey(feed.account()));
+  }
+
+  private static boolean canGoOn(Unfinished rest) {
+    return rest.feeds.values().stream().anyMatch(Feed::hasCredit);
+  }
+
+  /** One whose states were shed meanwhile waits for their replay. */
+  private void goOn(List<Unfinished> ready, int budget) {
+    long enough = workDone + budget;
+    for (Unfinished rest : ready) {
+      if (workDone < enough && endOfStates(rest.epochs.epoch()) > rest.epochs.through()) {
+        unfinished.removeIf(each -> each.visits.equals(rest.visits));
+        var _ = Feed.leaveBehind(rest.feeds.values());
+        isLeft |= finishes(rest, budget);
+      }
+    }
+  }
+
   /** Sets about making the states of some epochs readable, if they have been shed. */
   private void replayStates(long epoch, long through, int budget) {
     if (!questions.states().isEmpty() && states.isShed(epoch)) {
-      isReplaying = true;
+      isLeft = true;
       workDone += states.replay(epoch, through, (long) EVENTS_A_UNIT * budget) / EVENTS_A_UNIT;
     } else if (feeds.values().stream().noneMatch(this::needsShedStates)) {
       states.endReplay();
@@ -351,70 +379,72 @@ final class DurableSettler {
     return questions.states().isEmpty() ? Epochs.FOREVER + 1 : states.endOfReadable(from);
   }
 
-  /**
-   * It leaves the epoch unfinished if it has used the whole budget, or its states were shed
-   * meanwhile.
-   */
-  private void follow(Unfinished rest, int budget) {
-    Batch epochs = rest.epochs;
-    Map<Integer, Feed> together = rest.feeds;
+  private Unfinished join(Batch epochs, Map<Integer, Feed> together) {
     long epoch = epochs.epoch();
-    workDone +=
-        rest.join.advance(
-            budget,
+    Visits visits =
+        table.join(
+            epochs.events(),
             (key, asked, positions) -> {
               Feed feed = together.get(asked.owner());
               if (feed != null && asked.from() <= epoch && epoch <= asked.to()) {
                 match(asked, questions.ifAny(asked, key), epochs, positions, feed);
               }
             });
-    boolean hasStates = rest.states.isEmpty() || endOfStates(epoch) > epochs.through();
-    if (!hasStates) {
-      replayStates(epoch, epochs.through(), budget);
+    questions.states().forEach(state -> follow(state, epochs, together, visits));
+    return new Unfinished(epochs, together, visits);
+  }
+
+  /** False if it has used the whole budget, and has left the rest for a later step. */
+  private boolean finishes(Unfinished rest, int budget) {
+    workDone += rest.visits.advance(budget);
+    if (!rest.visits.areOver()) {
+      unfinished.add(rest);
+      return false;
     }
-    unfinished = rest.join.isOver() && hasStates ? null : rest;
-    if (unfinished != null) {
-      return;
-    }
-    for (Query.States state : rest.states) {
-      follow(state, epochs, together);
-    }
+    Batch epochs = rest.epochs;
     List<Gap> gaps =
         epochs.end() == Batch.End.SEAL
             ? List.of()
-            : List.of(new Gap(context.node(), epoch, epochs.through()));
-    together.values().forEach(feed -> feed.advance(context.node(), epochs.through(), gaps));
+            : List.of(new Gap(context.node(), epochs.epoch(), epochs.through()));
+    rest.feeds.values().forEach(feed -> feed.advance(context.node(), epochs.through(), gaps));
     table.noteEpoch();
     workDone += 1L + epochs.events().size() / EVENTS_A_UNIT;
+    return true;
   }
 
   /**
    * A row is told every value from when its feed includes it, even before its window begins. A gap
    * or a restating sets all keys at once.
    */
-  private void follow(Query.States state, Batch epochs, Map<Integer, Feed> together) {
-    StateChanges changes = states.changesOf(state.state(), epochs.epoch());
+  private void follow(
+      Query.States state, Batch epochs, Map<Integer, Feed> together, Visits visits) {
+    // They may be shed and replayed between two steps.
+    Supplier<StateChanges> changes = () -> states.changesOf(state.state(), epochs.epoch());
     ObligationTable.KeyVisitor tell =
         (_, asked, high, low) -> {
           Feed feed = together.get(asked.owner());
           if (feed != null && epochs.epoch() <= asked.to()) {
 
-            changes.read(
-                high,
-                low,
-                epochs.epoch(),
-                Math.min(asked.to(), epochs.through()),
-                (epoch, value) ->
-                    feed.offer(
-                        new Feed.Found(
-                            asked.tag(), context.node(), epoch, value, Values.NONE, null)));
+            changes
+                .get()
+                .read(
+                    high,
+                    low,
+                    epochs.epoch(),
+                    Math.min(asked.to(), epochs.through()),
+                    (epoch, value) ->
+                        feed.offer(
+                            new Feed.Found(
+                                asked.tag(), context.node(), epoch, value, Values.NONE, null)));
           }
         };
-    if (!changes.keysSetIn(
-        epochs.epoch(),
-        epochs.through(),
-        (high, low) -> workDone += table.visit(state, high, low, tell))) {
-      workDone += table.visitAll(state, tell);
+    if (!changes
+        .get()
+        .keysSetIn(
+            epochs.epoch(),
+            epochs.through(),
+            (high, low) -> table.visit(state, high, low, 1, visits, tell))) {
+      table.visitAll(state, visits, tell);
     }
   }
 

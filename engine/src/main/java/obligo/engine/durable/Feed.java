@@ -1,8 +1,11 @@
 package obligo.engine.durable;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +29,14 @@ import org.jspecify.annotations.Nullable;
  * is the settler's side of the cursor.
  */
 final class Feed {
-  /** It pauses while the owner has yet to save answers of this {@link Weight}. */
-  static final int MOST_UNSAVED = 1 << 16;
+  /** It pauses while the owner has yet to take so many pieces, by their {@link Weight}. */
+  private static final int MOST_PIECES_UNTAKEN = 4;
+
+  /** Searches that find more begin again, with fewer rows. */
+  private static final int MOST_PIECES_SEARCHED = 8;
+
+  /** Further rows that are satisfied stay until their next match, or the end of their windows. */
+  private static final int MOST_SATISFIED = 1 << 17;
 
   /** A search takes a trip or more, so small batches go together, with about so many rows. */
   private static final int MOST_ROWS_SEARCHED = 4096;
@@ -35,8 +44,22 @@ final class Feed {
   /** The silence of some members waits so long for that of the others. */
   private static final int SILENCE_WAIT_MS = 110;
 
-  /** A batch that the store has saved, and that the cursor does not include yet. */
-  record Stored(Lasting.Keep batch, List<byte[]> keys, IntPredicate isAboutAState, long mark) {}
+  /** The rows from {@code first} up to {@code end} of a saved batch, which the cursor lacks. */
+  record Stored(
+      Lasting.Keep batch,
+      List<byte[]> keys,
+      IntPredicate isAboutAState,
+      long mark,
+      int first,
+      int end) {
+    InstanceId instanceAt(int row) {
+      return batch.tags().get(row).instance();
+    }
+
+    Stored part(int from, int to) {
+      return new Stored(batch, keys, isAboutAState, mark, from, to);
+    }
+  }
 
   /**
    * A match.
@@ -55,16 +78,16 @@ final class Feed {
     }
   }
 
-  /** An answer, with the rows that need no more matches once the owner has saved it. */
-  private record Unsaved(Frontier through, InstanceId end, int weight, List<byte[]> satisfied) {}
-
   private final DurableContext context;
   private final int account;
+  private final int piece;
   private final int[] nodes;
   private final Consumer<Lasting> toOwner;
   private final Deque<Stored> stored = new ArrayDeque<>();
   private final Deque<PastSearch> searches = new ArrayDeque<>();
-  private final Deque<Unsaved> unsaved = new ArrayDeque<>();
+
+  /** The matches whose rows can go once the owner has saved a cursor that covers them. */
+  private final Deque<Found> satisfied = new ArrayDeque<>();
 
   /** For each node: it has all matches through this epoch. */
   private final long[] through;
@@ -81,12 +104,12 @@ final class Feed {
   private Frontier told;
   private boolean hasMoved;
   private long answerAtMs = Long.MAX_VALUE;
-  private int unsavedWeight;
+  private int untakenWeight;
+  private int rowsAtOnce = Integer.MAX_VALUE;
   private Matches matches = new Matches();
   private Weight weight = new Weight();
   private final List<Tag> tags = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
-  private final List<byte[]> satisfied = new ArrayList<>();
 
   Feed(
       DurableContext context,
@@ -97,6 +120,7 @@ final class Feed {
       Consumer<Lasting> toOwner) {
     this.context = context;
     this.account = account;
+    piece = context.durability().weightOfAPiece();
     this.nodes = nodes;
     this.toOwner = toOwner;
     end = start.end();
@@ -122,7 +146,21 @@ final class Feed {
     for (PastSearch search : searches) {
       held += search.held();
     }
-    return hasCredit() && held < MOST_UNSAVED;
+    return hasCredit() && held < MOST_PIECES_UNTAKEN * piece;
+  }
+
+  /**
+   * Removes and returns those that have no credit, in the middle of an epoch. They hold up no other
+   * owner, and are later offered all of that epoch again.
+   */
+  static List<Feed> leaveBehind(Collection<Feed> together) {
+    List<Feed> paused = together.stream().filter(feed -> !feed.hasCredit()).toList();
+    for (Feed feed : paused) {
+      together.remove(feed);
+      feed.send(Cursor.NO_MARK, 0);
+      feed.putSearchesBack();
+    }
+    return paused;
   }
 
   void tell(Lasting frame) {
@@ -132,6 +170,10 @@ final class Feed {
   /** Takes a match of a new epoch. A row whose search has yet to begin will find it then. */
   void offer(Found found) {
     if (found.tag().instance().isBefore(end)) {
+      // One row's matches of an epoch stay together, or the owner would take some for repeats.
+      if (weight.rows() >= piece && !tags.getLast().equals(found.tag())) {
+        send(Cursor.NO_MARK, 0);
+      }
       add(found);
       return;
     }
@@ -153,8 +195,8 @@ final class Feed {
     }
     matches.add(tags.size() - 1, found.node(), found.epoch(), found.value(), found.report());
     weight.add(found.report());
-    if (found.satisfied() != null) {
-      satisfied.add(found.satisfied());
+    if (found.satisfied() != null && satisfied.size() < MOST_SATISFIED) {
+      satisfied.add(found);
     }
   }
 
@@ -177,7 +219,7 @@ final class Feed {
       if (nowMs >= answerAtMs
           || matches.size() + gaps.size() > 0
           || Arrays.stream(through).allMatch(epoch -> epoch > told.least())) {
-        send(Cursor.NO_MARK);
+        send(Cursor.NO_MARK, 0);
       }
     }
     return answerAtMs;
@@ -185,6 +227,39 @@ final class Feed {
 
   void addBatch(Stored batch) {
     stored.add(batch);
+  }
+
+  /** Keeps a busy key's past from filling the heap. One instance's is never divided. */
+  void limitSearches() {
+    if (searches.stream().mapToLong(PastSearch::found).sum() > (long) MOST_PIECES_SEARCHED * piece
+        && searches.getFirst().first().next().isBefore(searches.getLast().end())) {
+      rowsAtOnce = Math.ceilDiv(rowsSearched(), 4);
+      putSearchesBack();
+    }
+  }
+
+  private void putSearchesBack() {
+    while (!searches.isEmpty()) {
+      searches.getLast().cancel();
+      stored.addFirst(searches.removeLast().stored());
+    }
+  }
+
+  private int rowsSearched() {
+    return searches.stream().mapToInt(PastSearch::size).sum();
+  }
+
+  /** A cursor can end only between two instances. */
+  private Stored takeRowsToSearch() {
+    Stored all = stored.remove();
+    int cut = all.first + Math.min(all.end - all.first, rowsAtOnce - rowsSearched());
+    while (cut < all.end && all.instanceAt(cut).equals(all.instanceAt(cut - 1))) {
+      cut++;
+    }
+    if (cut < all.end) {
+      stored.addFirst(all.part(cut, all.end));
+    }
+    return all.part(all.first, cut);
   }
 
   /** Brings stored batches up to the cursor, in order. */
@@ -208,12 +283,18 @@ final class Feed {
         gaps.addAll(search.gaps());
         search.cancel();
         end = search.end();
-        send(search.mark());
-      } else if (!stored.isEmpty()
-          && searches.stream().mapToInt(PastSearch::size).sum() < MOST_ROWS_SEARCHED) {
+        send(search.mark(), search.size());
+        long fitting =
+            (long) search.size() * MOST_PIECES_SEARCHED * piece / (2 * search.found() + 1);
+        rowsAtOnce = Math.clamp(Math.min(2L * rowsAtOnce, fitting), 1, Integer.MAX_VALUE);
+      } else if (!stored.isEmpty() && rowsSearched() < Math.min(rowsAtOnce, MOST_ROWS_SEARCHED)) {
         searches.add(
             new PastSearch(
-                context, stored.remove(), nodes, Frontier.of(nodes, lookedUp), leftOut.keySet()));
+                context,
+                takeRowsToSearch(),
+                nodes,
+                Frontier.of(nodes, lookedUp),
+                leftOut.keySet()));
       } else {
         return;
       }
@@ -222,12 +303,15 @@ final class Feed {
 
   /** Gives the keys of the rows that the owner will never need again. */
   void noteSaved(Lasting.Saved saved, Consumer<byte[]> needless) {
-    while (!unsaved.isEmpty()
-        && !saved.end().isBefore(unsaved.getFirst().end())
-        && saved.through().covers(unsaved.getFirst().through(), nodes)) {
-      unsavedWeight -= unsaved.getFirst().weight();
-      unsaved.remove().satisfied().forEach(needless);
+    while (!satisfied.isEmpty()
+        && satisfied.getFirst().tag().instance().isBefore(saved.end())
+        && satisfied.getFirst().epoch() <= saved.through().at(satisfied.getFirst().node())) {
+      needless.accept(requireNonNull(satisfied.remove().satisfied()));
     }
+  }
+
+  void noteTaken(int taken) {
+    untakenWeight -= taken;
   }
 
   private void awaitTheLeftOut() {
@@ -249,22 +333,20 @@ final class Feed {
     searches.forEach(PastSearch::cancel);
   }
 
-  private boolean hasCredit() {
-    return unsavedWeight + weight.rows() < MOST_UNSAVED;
+  boolean hasCredit() {
+    return untakenWeight < MOST_PIECES_UNTAKEN * piece;
   }
 
-  private void send(long mark) {
+  private void send(long mark, int included) {
     told = Frontier.of(nodes, through);
     var answers = new Answers(matches, List.copyOf(gaps), Coverage.of(told.most()));
-    tell(new Lasting.News(mark, told, answers, List.copyOf(tags)));
-    unsaved.add(new Unsaved(told, end, 1 + weight.rows(), List.copyOf(satisfied)));
-    unsavedWeight += unsaved.getLast().weight();
+    tell(new Lasting.News(mark, included, told, answers, List.copyOf(tags)));
+    untakenWeight += 1 + weight.rows();
     hasMoved = false;
     answerAtMs = Long.MAX_VALUE;
     matches = new Matches();
     weight = new Weight();
     tags.clear();
     gaps.clear();
-    satisfied.clear();
   }
 }

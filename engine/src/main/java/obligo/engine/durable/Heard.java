@@ -15,6 +15,7 @@ import obligo.protocol.Frontier;
 import obligo.protocol.Gap;
 import obligo.protocol.InstanceId;
 import obligo.protocol.Lasting.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /** What an owner's store holds about one {@link Source}: how far it has answered, and its gaps. */
 final class Heard {
@@ -27,6 +28,11 @@ final class Heard {
    */
   private final Deque<Cursor> cursors = new ArrayDeque<>();
 
+  /** How far the store's rows will have been told, if some of them stay out of the next cut. */
+  private @Nullable Frontier written;
+
+  private boolean lags;
+
   private final int[] nodes;
   private final Map<Integer, GapRanges> gaps = new TreeMap<>();
 
@@ -38,6 +44,34 @@ final class Heard {
 
   Cursor cursor() {
     return cursors.getFirst();
+  }
+
+  /** Whether a cut may save its cursor with the epochs of the last cut that had all rows. */
+  boolean mayLag() {
+    return written != null;
+  }
+
+  void forgetWhatWasWritten() {
+    written = null;
+  }
+
+  /** Comes just before a cut, which has all rows unless it {@link #mayLag}. */
+  void noteCut(boolean isWhole) {
+    lags = !isWhole;
+    if (isWhole) {
+      // One that includes nothing holds back no journal.
+      written = cursors.size() == 1 && first.isBefore(cursor().end()) ? cursor().through() : null;
+    }
+  }
+
+  Cursor cursorToWrite() {
+    return toWrite(cursor());
+  }
+
+  private Cursor toWrite(Cursor cursor) {
+    return lags && written != null
+        ? new Cursor(cursor.mark(), cursor.end(), written, cursor.leftOut())
+        : cursor;
   }
 
   void moveTo(Cursor next) {
@@ -103,7 +137,7 @@ final class Heard {
   /** The first epoch that the instances with answers may still lack. */
   long firstOwedEpoch() {
     return first.isBefore(firstUnanswered())
-        ? Epochs.plus(cursors.getLast().through().least(), 1)
+        ? Epochs.plus(toWrite(cursors.getLast()).through().least(), 1)
         : Epochs.FOREVER;
   }
 
@@ -134,7 +168,7 @@ final class Heard {
     for (Cursor cursor : cursors.reversed()) {
       out.writeVarint(cursor.mark());
       InstanceKeys.write(out, cursor.end());
-      cursor.through().write(out);
+      toWrite(cursor).through().write(out);
       if (nodes.length > 1) {
         out.writeVarint(cursor.leftOut().size());
         cursor

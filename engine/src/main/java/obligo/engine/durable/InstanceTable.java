@@ -3,12 +3,14 @@ package obligo.engine.durable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Keys;
+import obligo.engine.store.Row;
 import obligo.engine.store.Table;
 import obligo.engine.store.Tables;
 import obligo.formats.BatchBytes;
@@ -40,8 +42,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstanceTable {
   private static final int USUAL_BYTES = 64;
+  private static final int ROWS_A_READ = 64;
+  private static final int BYTES_A_PAGE = 1 << 20;
   private static final long IS_LARGE = 1L << Integer.SIZE;
   private static final long HAS_STEPS = IS_LARGE << 1;
+
+  record Page(List<StoredInstance> rows, boolean isLast) {}
 
   /** The trigger and the index, with its flags. */
   record Head(Event small, long flagged) {
@@ -122,10 +128,26 @@ final class InstanceTable {
     return value == null ? null : read(id, new ByteReader(value));
   }
 
-  List<StoredInstance> scan(InstanceId from, InstanceId end, int limit) {
-    return tables.scan(Table.INSTANCES, InstanceKeys.of(from), InstanceKeys.of(end), limit).stream()
-        .map(row -> read(InstanceKeys.read(new ByteReader(row.key())), new ByteReader(row.value())))
-        .toList();
+  /** Up to so many rows. There are fewer if they are large, but none only in the last page. */
+  Page scan(InstanceId from, InstanceId end, int limit) {
+    List<StoredInstance> page = new ArrayList<>();
+    long bytes = 0;
+    for (byte[] next = InstanceKeys.of(from); page.size() < limit && bytes < BYTES_A_PAGE; ) {
+      int count = Math.min(ROWS_A_READ, limit - page.size());
+      List<Row> rows = tables.scan(Table.INSTANCES, next, InstanceKeys.of(end), count);
+      for (Row row : rows) {
+        if (bytes >= BYTES_A_PAGE) {
+          return new Page(page, false);
+        }
+        page.add(read(InstanceKeys.read(new ByteReader(row.key())), new ByteReader(row.value())));
+        bytes += row.value().length;
+      }
+      if (rows.size() < count) {
+        return new Page(page, true);
+      }
+      next = Keys.after(rows.getLast().key());
+    }
+    return new Page(page, false);
   }
 
   /** A large trigger may go with it, so that must not be asked for afterwards. */
@@ -161,8 +183,12 @@ final class InstanceTable {
       matches.report(row).write(out);
     }
     byte[] key = InstanceKeys.of(instance.id);
-    reports.keepOnly(matches, instance, key);
-    put(Table.INSTANCES, key, instance, out);
+    if (instance.canBeToldAgain()) {
+      tables.putLazily(Table.INSTANCES, key, out.toByteArray());
+    } else {
+      reports.keepOnly(matches, instance, key);
+      put(Table.INSTANCES, key, instance, out);
+    }
   }
 
   /** Puts it in another table, as it was before any answer. */

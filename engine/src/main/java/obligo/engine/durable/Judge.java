@@ -74,6 +74,11 @@ final class Judge {
     return decision;
   }
 
+  /** What the last judgement cost, in readings of a small row. */
+  int lastWork() {
+    return 1 + known.steps.size() + known.matches / LEAST_MATCHES_TO_FOLD;
+  }
+
   private @Nullable Decision decide(
       StoredInstance instance, Map<StoredSteps.Subject, StoredInstance> ownSteps) {
     if (plans.isAbandoned(instance.version, instance.id.rule())) {
@@ -188,6 +193,7 @@ final class Judge {
     long[] keepFrom = instance.residual.keepFrom(facts);
     instance.dropMatches(slot -> keepFrom[slot]);
     known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));
+    RunningTotals.addUp(instance);
     instance.matchesAfterFolding = matchesOf(instance);
   }
 

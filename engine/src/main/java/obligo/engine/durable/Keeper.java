@@ -87,7 +87,7 @@ final class Keeper {
       streams.put(next.getKey(), next.getValue());
       for (int done = 1; done > 0 && work < budget; work += done) {
         tend(next.getValue());
-        done = lookUp(next.getValue());
+        done = lookUp(next.getValue(), budget);
       }
     }
     return work;
@@ -112,12 +112,12 @@ final class Keeper {
     if (all.stream().noneMatch(stream -> stream.feeds().containsKey(feed.account()))) {
       all.add(new MemberStream(context, table, questions, share, member, feed.through(member)));
       all.getLast().feeds().put(feed.account(), feed);
-      all.sort(Comparator.comparingLong(MemberStream::lookedUp));
     }
   }
 
   /** Ends stretches, leaves behind the feeds that have no credit, and merges streams that meet. */
   private void tend(List<MemberStream> all) {
+    all.sort(Comparator.comparingLong(MemberStream::lookedUp));
     MemberStream ahead = null;
     for (int at = all.size() - 1; at >= 0; at--) {
       MemberStream stream = all.get(at);
@@ -141,12 +141,15 @@ final class Keeper {
     }
   }
 
-  private int lookUp(List<MemberStream> all) {
+  private int lookUp(List<MemberStream> all, int budget) {
     int work = 0;
     long limit = Epochs.FOREVER;
     for (MemberStream stream : all.reversed()) {
-      work += stream.lookUp(subjects, limit);
-      limit = stream.lookedUp();
+      if (stream.canGoOn()) {
+        waiting.addAll(Feed.leaveBehind(stream.feeds().values()));
+      }
+      work += stream.lookUp(subjects, limit, budget);
+      limit = stream.hasRowsLeft() ? limit : stream.lookedUp(); // Its owner may be away.
     }
     return work;
   }

@@ -3,14 +3,15 @@ package obligo.engine.durable;
 import static java.util.Objects.requireNonNull;
 import static obligo.protocol.Feed.RESET;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import obligo.planner.Query;
 import obligo.planner.QueryName;
 import obligo.planner.Values;
@@ -18,7 +19,6 @@ import obligo.protocol.Answers;
 import obligo.protocol.Gap;
 import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One member's keys, for the feeds of a share that are equally far. Each stretch of epochs is
@@ -26,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * about the rows that test or report their fields.
  */
 final class MemberStream {
-  private record Match(int account, Feed.Found found) {}
+  /** The member is asked about rows that may have about so many matches at a time. */
+  private static final int MOST_MATCHES_CHECKED = 1 << 16;
 
-  private record Check(StoredObligation obligation, AskedRows.Row asked) {}
+  private record Key(long high, int low) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Checks are never compared.
+  private record Check(StoredObligation obligation, byte[] key, AskedRows.Row asked) {}
 
   private final DurableContext context;
   private final ObligationTable table;
@@ -38,12 +42,15 @@ final class MemberStream {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final Map<QueryName, Tap> taps = new LinkedHashMap<>();
 
-  private final List<Match> matches = new ArrayList<>();
+  private final Visits visits = new Visits();
   private final Set<Gap> gaps = new LinkedHashSet<>();
-  private final Map<ByteBuffer, Check> checks = new LinkedHashMap<>();
+  private final List<Check> checks = new ArrayList<>();
+  private AskedRows checked;
+  private long mostMatchesOfChecks;
+  private boolean awaitsChecks;
 
-  /** Null unless a stretch has been looked up, and the feeds have yet to get it. */
-  private @Nullable AskedRows stretch;
+  /** The feeds have all through this epoch. The stretch after it ends with {@link #lookedUp}. */
+  private long delivered;
 
   private long lookedUp;
 
@@ -60,6 +67,8 @@ final class MemberStream {
     this.share = share;
     this.member = member;
     lookedUp = through;
+    delivered = through;
+    checked = new AskedRows(context, new int[] {member});
   }
 
   long lookedUp() {
@@ -72,14 +81,36 @@ final class MemberStream {
   }
 
   boolean isBetweenStretches() {
-    return stretch == null;
+    return delivered == lookedUp;
+  }
+
+  boolean hasRowsLeft() {
+    return !visits.areOver();
+  }
+
+  /** Whether it is in the middle of a stretch, and some feed can take more of that. */
+  boolean canGoOn() {
+    return hasRowsLeft() && !awaitsChecks && feeds.values().stream().anyMatch(Feed::hasCredit);
   }
 
   /**
-   * Looks up the next stretch, up to an epoch at most. Returns the work done, or 0 if it cannot.
+   * Looks up more of its stretch, or begins the next, up to an epoch at most. Returns the work
+   * done, or 0 if it cannot.
    */
-  int lookUp(Map<QueryName, Query> subjects, long limit) {
-    if (stretch != null || subjects.isEmpty() || lookedUp >= limit) {
+  int lookUp(Map<QueryName, Query> subjects, long limit, int budget) {
+    int work = isBetweenStretches() ? beginStretch(subjects, limit) : 0;
+    if (canGoOn()) {
+      work += visits.advance(budget);
+      if (!checks.isEmpty() && (visits.areOver() || mostMatchesOfChecks >= MOST_MATCHES_CHECKED)) {
+        checked.ask(/* isUrgent= */ true);
+        awaitsChecks = true;
+      }
+    }
+    return work;
+  }
+
+  private int beginStretch(Map<QueryName, Query> subjects, long limit) {
+    if (subjects.isEmpty() || lookedUp >= limit) {
       return 0;
     }
     subjects.forEach(
@@ -93,107 +124,129 @@ final class MemberStream {
     if (last == lookedUp) {
       return 0;
     }
-    var asked = new AskedRows(context, new int[] {member});
-    int work = 1;
-    for (Tap tap : taps.values()) {
-      work += lookUp(tap.query(), requireNonNull(tap.after(lookedUp)), last, asked);
-    }
-    asked.ask(/* isUrgent= */ true);
-    stretch = asked;
     lookedUp = last;
     feeds.values().forEach(feed -> feed.noteLookedUp(member, lookedUp));
+    int work = 1;
+    for (Tap tap : taps.values()) {
+      Answers fed = requireNonNull(tap.after(delivered));
+      work += fed.matches().size() / DurableSettler.EVENTS_A_UNIT;
+      switch (tap.query()) {
+        case Query.Events events -> visit(events, fed.matches());
+        case Query.States state -> visit(state, fed.matches());
+      }
+      for (Gap gap : fed.gaps()) {
+        if (gap.to() > delivered && gap.from() <= last) {
+          gaps.add(new Gap(member, Math.max(gap.from(), delivered + 1), Math.min(gap.to(), last)));
+        }
+      }
+    }
     return work;
   }
 
-  private int lookUp(Query subject, Answers fed, long last, AskedRows asked) {
-    Matches keys = fed.matches();
-    int work = keys.size() / DurableSettler.EVENTS_A_UNIT;
-    for (int at = 0; at < keys.size(); at++) {
+  private int[] inTheStretch(Matches keys) {
+    return IntStream.range(0, keys.size())
+        .filter(at -> delivered < keys.epoch(at) && keys.epoch(at) <= lookedUp)
+        .toArray();
+  }
+
+  private void visit(Query.States state, Matches keys) {
+    for (int at : inTheStretch(keys)) {
       long epoch = keys.epoch(at);
-      boolean isReset = subject instanceof Query.States && keys.value(at) >= RESET;
+      boolean isReset = keys.value(at) >= RESET;
       long value = keys.value(at) - (isReset ? RESET : 0);
-      if (lookedUp < epoch && epoch <= last) {
-        ObligationTable.KeyVisitor visitor =
-            (key, row, high, low) -> {
-              if (!feeds.containsKey(row.owner()) || epoch > row.to()) {
-                return;
-              }
-              if (!(questions.query(row.question()) instanceof Query.Events query)
-                  || (row.from() <= epoch && !EventFiler.readsEvents(query))) {
-                matches.add(
-                    new Match(
-                        row.owner(),
-                        new Feed.Found(
-                            row.tag(),
-                            member,
-                            epoch,
-                            value,
-                            Values.NONE,
-                            questions.ifAny(row, key))));
-              } else if (row.from() <= epoch) {
-                checks.computeIfAbsent(
-                    ByteBuffer.wrap(key), _ -> check(row, high, low, last, asked));
-              }
-            };
-        work +=
-            subject instanceof Query.States state && isReset
-                ? table.visitAll(state, visitor)
-                : table.visit(subject, keys.keyHigh(at), keys.keyLow(at), visitor);
+      ObligationTable.KeyVisitor visitor =
+          (key, row, _, _) -> {
+            if (epoch <= row.to()) {
+              offer(row, key, epoch, value);
+            }
+          };
+      if (isReset) {
+        table.visitAll(state, visits, visitor);
+      } else {
+        table.visit(state, keys.keyHigh(at), keys.keyLow(at), 1, visits, visitor);
       }
     }
-    for (Gap gap : fed.gaps()) {
-      if (gap.to() > lookedUp && gap.from() <= last) {
-        gaps.add(new Gap(member, Math.max(gap.from(), lookedUp + 1), Math.min(gap.to(), last)));
-      }
-    }
-    return work;
   }
 
-  private Check check(StoredObligation row, long high, int low, long last, AskedRows asked) {
-    return new Check(
+  /** Each row is visited once, and is given its matches in order. */
+  private void visit(Query.Events subject, Matches keys) {
+    Map<Key, NavigableMap<Long, Long>> countsByKey = new LinkedHashMap<>();
+    for (int at : inTheStretch(keys)) {
+      if (table.mayHave(subject, keys.keyHigh(at))) {
+        countsByKey
+            .computeIfAbsent(new Key(keys.keyHigh(at), keys.keyLow(at)), _ -> new TreeMap<>())
+            .merge(keys.epoch(at), keys.value(at), Long::sum);
+      }
+    }
+    countsByKey.forEach(
+        (digest, counts) ->
+            table.visit(
+                subject,
+                digest.high,
+                digest.low,
+                counts.size(),
+                visits,
+                (key, row, _, _) ->
+                    match(row, key, digest, counts.subMap(row.from(), true, row.to(), true))));
+  }
+
+  private void match(
+      StoredObligation row, byte[] key, Key digest, NavigableMap<Long, Long> counts) {
+    if (!EventFiler.readsEvents((Query.Events) questions.query(row.question()))) {
+      counts.forEach((epoch, count) -> offer(row, key, epoch, count));
+    } else if (!counts.isEmpty() && feeds.containsKey(row.owner())) {
+      AskedRows.Row asked =
+          checked.add(
+              questions.get(row.question()),
+              digest.high,
+              digest.low,
+              table.argumentsOf(row),
+              Math.max(row.from(), delivered + 1),
+              Math.min(row.to(), lookedUp));
+      checks.add(new Check(row, key, asked));
+      counts.values().forEach(count -> mostMatchesOfChecks += count);
+    }
+  }
+
+  private void offer(StoredObligation row, byte[] key, long epoch, long value) {
+    offer(
         row,
-        asked.add(
-            questions.get(row.question()),
-            high,
-            low,
-            table.argumentsOf(row),
-            Math.max(row.from(), lookedUp + 1),
-            Math.min(row.to(), last)));
+        new Feed.Found(row.tag(), member, epoch, value, Values.NONE, questions.ifAny(row, key)));
   }
 
-  /** Gives the feeds the stretch that has been looked up, if the member has answered about it. */
-  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps the whole of its array.
+  private void offer(StoredObligation row, Feed.Found found) {
+    Feed feed = feeds.get(row.owner());
+    if (feed != null) {
+      feed.offer(found);
+    }
+  }
+
+  /** Gives the feeds what the member has answered, and ends the stretch if that was the last. */
   void deliver() {
-    if (stretch == null || !stretch.areAnsweredBy(member, lookedUp)) {
-      return;
-    }
-    checks.forEach(
-        (key, check) -> {
-          StoredObligation row = check.obligation();
-          Feed.Found.forEachIn(
-              check.asked().matches(),
-              row.tag(),
-              questions.ifAny(row, key.array()),
-              found -> matches.add(new Match(row.owner(), found)));
-        });
-    for (Match match : matches) {
-      Feed feed = feeds.get(match.account());
-      if (feed != null) {
-        feed.offer(match.found());
+    if (awaitsChecks && checked.areAnsweredBy(member, lookedUp)) {
+      for (Check check : checks) {
+        StoredObligation row = check.obligation();
+        Feed.Found.forEachIn(
+            check.asked().matches(),
+            row.tag(),
+            questions.ifAny(row, check.key()),
+            found -> offer(row, found));
       }
+      checks.clear();
+      checked = new AskedRows(context, new int[] {member});
+      mostMatchesOfChecks = 0;
+      awaitsChecks = false;
     }
-    List<Gap> found = List.copyOf(gaps);
-    feeds.values().forEach(feed -> feed.advance(member, lookedUp, found));
-    matches.clear();
-    gaps.clear();
-    checks.clear();
-    stretch = null;
+    if (!isBetweenStretches() && visits.areOver() && !awaitsChecks) {
+      List<Gap> found = List.copyOf(gaps);
+      feeds.values().forEach(feed -> feed.advance(member, lookedUp, found));
+      gaps.clear();
+      delivered = lookedUp;
+    }
   }
 
   void cancel() {
     taps.values().forEach(Tap::cancel);
-    if (stretch != null) {
-      stretch.cancel();
-    }
+    checked.cancel();
   }
 }

@@ -20,7 +20,6 @@ import obligo.planner.Values;
 import obligo.protocol.KeyDigest;
 import obligo.protocol.Lasting.Tag;
 import obligo.protocol.Obligations;
-import org.jspecify.annotations.Nullable;
 
 /** The lasting obligations of all owners at one node, and each owner's {@link Account}. */
 final class ObligationTable {
@@ -134,7 +133,7 @@ final class ObligationTable {
   }
 
   /** Begins a visit of the rows that have the key of any of these events. */
-  Join join(List<Event> events) {
+  Visits join(List<Event> events, Visitor visitor) {
     NavigableMap<byte[], IntList> candidates = new TreeMap<>(Keys.ORDER);
     for (int position = 0; position < events.size(); position++) {
       Event event = events.get(position);
@@ -149,78 +148,58 @@ final class ObligationTable {
         }
       }
     }
-    return new Join(candidates);
+    var visits = new Visits();
+    candidates.forEach(
+        (prefix, positions) ->
+            visits.add(
+                rangeOf(Table.OBLIGATIONS, prefix),
+                prefix,
+                positions.size(),
+                row -> {
+                  StoredObligation obligation = StoredObligation.of(row);
+                  if (!isDead(obligation)) {
+                    visitor.accept(row.key(), obligation, positions);
+                  }
+                }));
+    return visits;
   }
 
-  /** A visit of the rows that have some keys. A hot key's take several steps. */
-  final class Join {
-    private final NavigableMap<byte[], IntList> candidates;
-    private byte @Nullable [] restFrom;
-
-    private Join(NavigableMap<byte[], IntList> candidates) {
-      this.candidates = candidates;
-    }
-
-    boolean isOver() {
-      return candidates.isEmpty();
-    }
-
-    /** Reads up to so many more rows, visits those that live, and returns how many it read. */
-    int advance(int budget, Visitor visitor) {
-      int read = 0;
-      while (read < budget && !isOver()) {
-        byte[] prefix = candidates.firstKey();
-        byte[] from = restFrom == null ? prefix : restFrom;
-        List<Row> rows = tables.scan(Table.OBLIGATIONS, from, Keys.endOf(prefix), budget);
-        for (Row row : rows) {
-          StoredObligation obligation = StoredObligation.of(row);
-          if (!isDead(obligation)) {
-            visitor.accept(row.key(), obligation, candidates.firstEntry().getValue());
-          }
-        }
-        restFrom = rows.size() < budget ? null : Keys.after(rows.getLast().key());
-        if (restFrom == null) {
-          candidates.pollFirstEntry();
-        }
-        read += Math.max(1, rows.size());
-      }
-      return read;
-    }
+  private Visits.Range rangeOf(Table table, byte[] prefix) {
+    return (from, limit) -> tables.scan(table, from, Keys.endOf(prefix), limit);
   }
 
-  /** Visits the living rows about one key of a query's subject, and returns how many it read. */
-  int visit(Query query, long keyHigh, int keyLow, KeyVisitor visitor) {
+  /** False only if no row is about this key of a query's subject. */
+  boolean mayHave(Query query, long keyHigh) {
+    return tables.mayHave(tableOf(query), StoredObligation.digest(subjectOf(query), keyHigh));
+  }
+
+  /**
+   * Adds a visit of the living rows about one key of a query's subject, which has so many events.
+   */
+  void visit(Query query, long keyHigh, int keyLow, int events, Visits visits, KeyVisitor visitor) {
     Table table = tableOf(query);
     QueryName subject = subjectOf(query);
-    if (!tables.mayHave(table, StoredObligation.digest(subject, keyHigh))) {
-      return 0;
+    if (mayHave(query, keyHigh)) {
+      byte[] prefix = StoredObligation.prefix(subject, keyHigh, keyLow);
+      visits.add(rangeOf(table, prefix), prefix, events, row -> visit(subject, row, visitor));
     }
-    byte[] prefix = StoredObligation.prefix(subject, keyHigh, keyLow);
-    List<Row> rows = tables.scan(table, prefix, Keys.endOf(prefix), Integer.MAX_VALUE);
-    rows.forEach(row -> visit(subject, row, visitor));
-    return Math.max(1, rows.size());
   }
 
   /** The same for all keys of a state. A feed includes only rows that have been saved. */
-  int visitAll(Query.States state, KeyVisitor visitor) {
-    int read = 0;
-    for (byte[] from = Keys.first(); ; ) {
-      List<Row> rows = tables.scanSaved(Table.STATE_OBLIGATIONS, from, Keys.end(), ROWS_A_SWEEP);
-      for (Row row : rows) {
-        byte[] value =
-            tables.isChanged(Table.STATE_OBLIGATIONS, row.key())
-                ? tables.get(Table.STATE_OBLIGATIONS, row.key())
-                : row.value();
-        if (value != null) {
-          visit(state.name(), new Row(row.key(), value), visitor);
-        }
-      }
-      read += rows.size();
-      if (rows.size() < ROWS_A_SWEEP) {
-        return read;
-      }
-      from = Keys.after(rows.getLast().key());
-    }
+  void visitAll(Query.States state, Visits visits, KeyVisitor visitor) {
+    visits.add(
+        (from, limit) -> tables.scanSaved(Table.STATE_OBLIGATIONS, from, Keys.end(), limit),
+        Keys.first(),
+        1,
+        row -> {
+          byte[] value =
+              tables.isChanged(Table.STATE_OBLIGATIONS, row.key())
+                  ? tables.get(Table.STATE_OBLIGATIONS, row.key())
+                  : row.value();
+          if (value != null) {
+            visit(state.name(), new Row(row.key(), value), visitor);
+          }
+        });
   }
 
   private void visit(QueryName subject, Row row, KeyVisitor visitor) {

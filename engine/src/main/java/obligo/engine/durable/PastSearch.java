@@ -65,7 +65,16 @@ final class PastSearch {
   }
 
   int size() {
-    return stored.keys().size();
+    return stored.end() - stored.first();
+  }
+
+  Feed.Stored stored() {
+    return stored;
+  }
+
+  /** The {@link Weight} of the matches that it holds. */
+  long found() {
+    return held() + legs().mapToLong(leg -> leg.asked.found()).sum();
   }
 
   long mark() {
@@ -74,7 +83,7 @@ final class PastSearch {
 
   /** The instance after the batch's last. */
   InstanceId end() {
-    return stored.batch().tags().getLast().instance().next();
+    return stored.instanceAt(stored.end() - 1).next();
   }
 
   /** The feed must have come so far before it includes the batch. */
@@ -103,7 +112,7 @@ final class PastSearch {
   }
 
   InstanceId first() {
-    return stored.batch().tags().getFirst().instance();
+    return stored.instanceAt(stored.first());
   }
 
   private boolean isAnsweredBy(int node) {
@@ -136,7 +145,7 @@ final class PastSearch {
   /** Gives all the batch's matches, once all have answered. */
   void forEach(Consumer<Feed.Found> taker) {
     // A state is off unless an answer says otherwise, but the owner may know better.
-    for (int row = 0; row < size() && stored.batch().isRepeated(); row++) {
+    for (int row = stored.first(); row < stored.end() && stored.batch().isRepeated(); row++) {
       for (int node : stored.isAboutAState().test(row) ? nodes : new int[0]) {
         if (from(row) <= upTo.at(node)) {
           Tag tag = stored.batch().tags().get(row);
@@ -179,7 +188,7 @@ final class PastSearch {
     Leg(int[] place, long last) {
       asked = new AskedRows(context, place);
       Obligations batch = stored.batch().obligations();
-      for (int row = 0; row < batch.size(); row++) {
+      for (int row = stored.first(); row < stored.end(); row++) {
         if (from(row) <= last) {
           rows.put(
               row,

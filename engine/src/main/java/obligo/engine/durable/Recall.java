@@ -38,8 +38,9 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
     for (long low = 0, high = index; low <= high; ) {
       long middle = (low + high) / 2;
       List<StoredInstance> next =
-          instances.scan(
-              new InstanceId(epoch, (int) middle, 0), StepOrder.afterInstancesOf(epoch), 1);
+          instances
+              .scan(new InstanceId(epoch, (int) middle, 0), StepOrder.afterInstancesOf(epoch), 1)
+              .rows();
       if (next.isEmpty() || next.getFirst().index > index) {
         high = middle - 1;
       } else if (next.getFirst().index < index) {

@@ -46,9 +46,10 @@ final class Review {
   List<StoredInstance> take(int limit) {
     List<StoredInstance> rows = List.of();
     while (passesLeft > 0 && rows.isEmpty()) {
-      rows = instances.scan(next, InstanceId.firstOf(Epochs.FOREVER), limit);
-      passesLeft -= rows.size() < limit ? 1 : 0;
-      next = rows.size() < limit ? FIRST : rows.getLast().id.next();
+      InstanceTable.Page page = instances.scan(next, InstanceId.firstOf(Epochs.FOREVER), limit);
+      rows = page.rows();
+      passesLeft -= page.isLast() ? 1 : 0;
+      next = page.isLast() ? FIRST : rows.getLast().id.next();
     }
     return rows;
   }

@@ -30,6 +30,9 @@ final class StoredFacts {
   final List<Awaited> awaited = new ArrayList<>();
   final List<Answering> steps = new ArrayList<>();
 
+  /** How many matches it has read. */
+  int matches;
+
   /** Whether some step has yet to be included by a cursor, so that the store lacks its facts. */
   boolean hasNewSteps;
 
@@ -67,6 +70,7 @@ final class StoredFacts {
     steps.clear();
     states.clear();
     ofKeepers.clear();
+    matches = 0;
     hasNewSteps = false;
     mayLackCauses = false;
     isNeverAsked = false;
@@ -184,6 +188,7 @@ final class StoredFacts {
   }
 
   private void addMatch(Query query, Matches matches, int at, Values report, int slot) {
+    this.matches++;
     int node = matches.node(at) % Source.FIRST_SHARE;
     long epoch = matches.epoch(at);
     if (epoch > lastChance || !counts(slot, node, node != matches.node(at))) {

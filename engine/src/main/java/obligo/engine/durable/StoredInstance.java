@@ -78,6 +78,9 @@ final class StoredInstance {
   /** Whether its row is out of date. */
   boolean isChanged;
 
+  /** Whether all its news is of new epochs, from cursors that included it already. */
+  boolean hasOnlyNewEpochs;
+
   StoredInstance(
       InstanceId id,
       @Nullable Step step,
@@ -97,6 +100,14 @@ final class StoredInstance {
 
   Event trigger() {
     return trigger.get();
+  }
+
+  /** Whether an older cursor would bring its changes again, and no other row rests on them. */
+  boolean canBeToldAgain() {
+    return hasOnlyNewEpochs
+        && rule.steps().isEmpty()
+        && newReports.isEmpty()
+        && keptReports.isEmpty();
   }
 
   /** Itself, or the instance that it is a step of. */
@@ -179,8 +190,12 @@ final class StoredInstance {
     }
   }
 
-  private static long slotAndNode(Matches matches, int row) {
-    return (long) matches.obligation(row) << Integer.SIZE | matches.node(row);
+  static long slotAndNode(Matches matches, int row) {
+    return slotAndNode(matches.obligation(row), matches.node(row));
+  }
+
+  static long slotAndNode(int slot, int node) {
+    return (long) slot << Integer.SIZE | node;
   }
 
   /** Whether it has the one match that a lookup needs, in or before an epoch. */

@@ -58,6 +58,13 @@ public final class Changes {
         (long) (rows.size() - had) * (BYTES_A_CHANGE + key.length) + length(value) - length(old);
   }
 
+  /** Takes out the change of a row, which it must have, and returns its value. */
+  byte @Nullable [] remove(Table table, byte[] key) {
+    byte[] value = near(table, key).remove(key);
+    bytes -= BYTES_A_CHANGE + key.length + length(value);
+    return value;
+  }
+
   public boolean isEmpty() {
     return bytes == 0;
   }

@@ -1,8 +1,11 @@
 package obligo.engine.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +18,19 @@ public final class Tables {
   /** Work that can wait does so while more than this is not saved. */
   private static final long MOST_UNSAVED_BYTES = 32 << 20;
 
+  private record Place(Table table, ByteBuffer key) {}
+
   private final StateStore store;
   private Changes open = new Changes();
   private Changes cut = new Changes();
   private List<Runnable> waiting = new ArrayList<>();
   private List<Runnable> waitingForCut = List.of();
   private boolean hasCut;
+
+  /** The rows that have only been {@linkplain #putLazily put lazily} since they were last cut. */
+  private final Set<Place> lazy = new HashSet<>();
+
+  private long lazyRewrites;
 
   public Tables(StateStore store) {
     this.store = store;
@@ -41,11 +51,33 @@ public final class Tables {
   }
 
   public void put(Table table, byte[] key, byte[] value) {
+    set(table, key, value);
+  }
+
+  /** Puts a value that {@link #cutAllButTheLazy} may leave for a later cut. */
+  public void putLazily(Table table, byte[] key, byte[] value) {
+    if (open.near(table, key).containsKey(key)) {
+      lazyRewrites++;
+    } else {
+      lazy.add(new Place(table, ByteBuffer.wrap(key)));
+    }
     open.set(table, key, value);
   }
 
+  /** How often since the last cut a row was put lazily that had been changed already. */
+  public long lazyRewrites() {
+    return lazyRewrites;
+  }
+
   public void delete(Table table, byte[] key) {
-    open.set(table, key, null);
+    set(table, key, null);
+  }
+
+  private void set(Table table, byte[] key, byte @Nullable [] value) {
+    if (!lazy.isEmpty()) {
+      lazy.remove(new Place(table, ByteBuffer.wrap(key)));
+    }
+    open.set(table, key, value);
   }
 
   /** See {@link StateStore#mayHave}. */
@@ -126,12 +158,23 @@ public final class Tables {
 
   /** Sets aside all that has been written. It is an error while it {@link #hasCut}. */
   public void cut() {
+    lazy.clear();
+    cutAllButTheLazy();
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps the whole of its array.
+  public void cutAllButTheLazy() {
     if (hasCut) {
       throw new IllegalStateException("The last cut is not saved yet");
     }
     hasCut = true;
     cut = open;
     open = new Changes();
+    for (Place each : lazy) {
+      byte[] key = each.key.array();
+      open.set(each.table, key, cut.remove(each.table, key));
+    }
+    lazyRewrites = 0;
     waitingForCut = waiting;
     waiting = new ArrayList<>();
   }

@@ -42,7 +42,8 @@ final class NewNodeCore implements NodeCore {
             stores.apply(inbox),
             isReplicated,
             Durability.USUAL_AGE_EPOCHS,
-            Durability.USUAL_FEW_NODES);
+            Durability.USUAL_FEW_NODES,
+            Durability.USUAL_WEIGHT_OF_A_PIECE);
     var made =
         new NodeMonitor(
             replica.engineContext(term, replica.cluster.rulebook()), journal, durability, wire);

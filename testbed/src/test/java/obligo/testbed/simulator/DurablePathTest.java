@@ -24,6 +24,7 @@ import obligo.engine.Core;
 import obligo.engine.MonitorStatus;
 import obligo.engine.NodeMonitor;
 import obligo.engine.Tuning;
+import obligo.engine.catchup.CatchUpLimits;
 import obligo.engine.durable.Durability;
 import obligo.engine.durable.StoredSearch;
 import obligo.engine.store.Keys;
@@ -115,6 +116,16 @@ class DurablePathTest {
     then eventually[0,9] (refund(id == c.id + 1) at b or not paid(id == c.id) at a or h.id > 8)
   """;
 
+  private static final String BUSY_KEYS =
+      """
+  rule counted on h: hold at all expect count[-20,70](capture() at all) <= 70 + h.id
+  rule summed on h: hold at all expect sum[0,90](id of capture() at all) <= 40 * h.id + sum[-30,20](id of capture() at all)
+  rule largest on h: hold at a expect max[5,80](id of refund(amount == h.amount, id != h.id) at all) < 24
+  rule varied on h: hold at b expect distinct[0,60](id of refund() at c) <= h.id
+  state paid(amount) from capture to refund
+  rule calm on h: hold at all expect always[0,60] eventually[0,25] nodes(paid(amount == h.amount) at all) <= 1
+  """;
+
   private static final String GLOBAL =
       """
   rule never on epoch expect always not refund(id == 99) at all
@@ -141,6 +152,7 @@ class DurablePathTest {
   private int slownessMs = 20;
   private int ageEpochs = 3;
   private int fewNodes = Durability.USUAL_FEW_NODES;
+  private int weightOfAPiece = Durability.USUAL_WEIGHT_OF_A_PIECE;
   private int epochMs = 100;
   private long storeMs;
   private boolean keepsJournals;
@@ -261,6 +273,16 @@ class DurablePathTest {
     } else {
       closeAndCompare(cluster);
     }
+  }
+
+  /** Nearly every epoch's matches then go ahead of their cursor, and most cuts leave rows out. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void answersInTinyPiecesAreRightThroughCrashesAndLostStores(int seed) {
+    weightOfAPiece = 1 + seed * 7 % 40;
+    fewNodes = seed % 8 < 4 ? 2 : NODES;
+    String rules = List.of(BUSY_KEYS, LONG_RULES, GROUPS, STEPS).get(seed % 4);
+    closeAndCompare(feedUnderFaults(rules, seed, seed % 3 == 0));
   }
 
   @Test
@@ -515,7 +537,7 @@ class DurablePathTest {
     assertThat(rows(cluster, Table.EVENTS)).isZero();
   }
 
-  /** One epoch's matches use up the credit that only the owner's next commit gives back. */
+  /** One epoch's matches use up the settler's credit. */
   @ParameterizedTest(name = "epochs of {0} ms, burst in epoch {1}")
   @CsvSource({"100, 61", "100, 66", "2000, 61", "2000, 66"})
   void aBurstOfMatchesMakesNoLaterVerdictLate(int lengthMs, int burstEpoch) {
@@ -906,6 +928,19 @@ class DurablePathTest {
           @Override
           public int fewNodes() {
             return fewNodes;
+          }
+
+          @Override
+          public int weightOfAPiece() {
+            return weightOfAPiece;
+          }
+
+          @Override
+          public CatchUpLimits catchUpLimits() {
+            CatchUpLimits usual = Conditions.super.catchUpLimits();
+            return weightOfAPiece < Durability.USUAL_WEIGHT_OF_A_PIECE
+                ? usual.withWorkAStep(512)
+                : usual;
           }
         };
     RuleSet ruleSet = Rules.compile(EVENTS + rules, new Topology(List.of("a", "b", "c"), Map.of()));

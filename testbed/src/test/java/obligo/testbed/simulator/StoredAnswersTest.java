@@ -12,19 +12,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
+import obligo.engine.store.Changes;
+import obligo.engine.store.Keys;
+import obligo.engine.store.MemoryStateStore;
+import obligo.engine.store.Row;
+import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.transport.Address;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a state store answers, and what it fails to. */
 class StoredAnswersTest {
@@ -98,7 +106,6 @@ class StoredAnswersTest {
   }
 
   @Test
-  @KnownBug(value = "H108", fails = "to be less than: 20000L")
   void aGapIsToldToTheRowsOfAStateOverManySteps() {
     var run =
         new StoringCluster(
@@ -119,6 +126,130 @@ class StoredAnswersTest {
     run.cluster.runFor(5);
 
     assertThat(workOfTheSettler(run) - before).isLessThan(rows);
+  }
+
+  /** With a group of 2 at most, keepers answer for the three nodes. */
+  @ParameterizedTest(name = "groups of {0} answer for themselves")
+  @ValueSource(ints = {2, 3})
+  void anOwnerThatIsCutOffInTheMiddleOfAGapHoldsUpNoOther(int few) {
+    var run =
+        new StoringCluster(
+            """
+            state frozen(id) from leg to capture
+            rule r on h: auth at all
+              expect (not frozen(id == h.id) at all) until[0,9000] capture(id == h.id) at b
+            """) {
+          boolean isCutOff;
+
+          @Override
+          public int fewNodes() {
+            return few;
+          }
+
+          @Override
+          public int weightOfAPiece() {
+            return 64;
+          }
+
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            if (!isCutOff || to.participant() != A) {
+              super.carry(from, to, packet, arriveAfterMs);
+            }
+          }
+        };
+    int rows = 40_000;
+    run.seal(A, events(AUTH, 0, rows));
+    run.seal(C, events(AUTH, -1, 0));
+    run.idle(100);
+    run.isCutOff = true;
+    run.end(B, new Batch(run.epoch, 0, List.of(), Batch.End.GAP, run.epoch, false, false));
+    run.seal(C, events(LEG, -1, 0));
+    run.seal(B, events(CAPTURE, -1, 3));
+    run.idle(4);
+
+    assertThat(run.verdicts).hasSize(1);
+
+    run.isCutOff = false;
+    run.idle(300);
+    assertThat(run.verdicts).hasSize(1 + rows).containsOnly(Verdict.UNDECIDED);
+  }
+
+  @Test
+  void aStoredSumKeepsATotalOfItsBusyPast() {
+    int epochs = 1_000;
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect sum[-9000,150](ref of capture(id == 1) at b) == "
+                + epochs) {
+
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return Capacity.ONE_CORE;
+          }
+        };
+    IntStream.range(0, epochs).forEach(_ -> run.seal(B, events(CAPTURE, 1, 2)));
+    run.seal(A, events(AUTH, 0, 1_000));
+    run.idle(100);
+    StateStore store = run.cluster.stores().of(A).copy().open(_ -> {});
+
+    assertThat(store.scan(Table.INSTANCES, Keys.first(), Keys.end(), 1_000))
+        .hasSize(1_000)
+        .allMatch(row -> row.value().length < 300);
+    run.idle(200);
+    assertThat(run.verdicts).hasSize(1_000).containsOnly(Verdict.MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count[0,400](", "sum[0,400](ref of "})
+  void aBusyKeyDoesNotPutAllItsRowsIntoEachCommit(String total) {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect " + total + "capture(id == 1) at b) == 300") {
+          long committed;
+
+          @Override
+          public StateStore storeOf(int node, MemoryStateStore disk, Consumer<Runnable> later) {
+            return new CountingStore(disk.open(later), bytes -> committed += bytes);
+          }
+        };
+    int rows = 1_000;
+    run.seal(A, events(AUTH, 0, rows));
+    run.idle(50);
+    run.committed = 0;
+    for (int epoch = 0; epoch < 300; epoch++) {
+      run.seal(B, events(CAPTURE, 1, 2));
+      if (epoch % 140 == 139) {
+        run.restart(A);
+      }
+    }
+
+    assertThat(run.committed).isLessThan(12L * rows * 300);
+    run.idle(60);
+    assertThat(run.verdicts).hasSize(rows).containsOnly(Verdict.MET);
+  }
+
+  private record CountingStore(StateStore store, LongConsumer takerOfBytes) implements StateStore {
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return store.get(table, key);
+    }
+
+    @Override
+    public List<Row> scan(Table table, byte[] from, byte[] end, int limit) {
+      return store.scan(table, from, end, limit);
+    }
+
+    @Override
+    public boolean mayHave(long digest) {
+      return store.mayHave(digest);
+    }
+
+    @Override
+    public void commit(Changes changes, Runnable whenSaved) {
+      takerOfBytes.accept(changes.toBytes().length);
+      store.commit(changes, whenSaved);
+    }
   }
 
   @Test
