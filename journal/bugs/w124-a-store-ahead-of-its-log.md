@@ -1,4 +1,4 @@
-# W124: a torn copy leaves stored instances open for ever
+# W124: a torn copy left stored instances open for ever
 
 Found by a model that tested backups at e2d2d397.
 
@@ -8,12 +8,19 @@ The log's folders were copied half a second before the nodes'. The copy looked h
 
 ## The cause
 
-The store had dropped rows that the older log still had open, and nothing compares the two.
+The store had dropped rows that the older log still had open, and nothing compared the two.
 
 ## The fix
 
-**Open.** Nothing has been built. The plan is to save the shelf's end and count with each commit, and to compare the log's open instances with the rows whenever the log is behind those. To compare at every start would make each failover fetch all of them.
+Each commit saves how many copied instances are open, which can only fall. A monitor whose log has more, or has declared less, compares them with its rows one by one.
+If a row is missing it halts, and `status` names the rules. The operator then puts back a whole copy, or abandons those rules.
+
+To compare at every start would make each failover fetch all open instances. To call them `undecided` at once would take back verdicts that a newer copy has.
+
+## What it costs
+
+Stored instances wait during a comparison. A store that 0.2.0 wrote has no count, so a torn copy of that release is still not noticed.
 
 ## The test
 
-`StoredAnswersTest.instancesThatAStoreHasDroppedAndAnOlderLogHasOpenGetVerdicts`, which is expected to fail.
+`StoredAnswersTest.instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned`.

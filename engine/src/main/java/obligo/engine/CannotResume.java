@@ -1,5 +1,6 @@
 package obligo.engine;
 
+import java.util.Collection;
 import java.util.List;
 import obligo.model.BadInput;
 
@@ -30,6 +31,16 @@ public final class CannotResume extends BadInput {
   /** The log does not say which instances those epochs had, so none can be given up. */
   public static CannotResume withoutUndeclaredEpochs() {
     return lackingEpochs("Abandoning rules does not help this node");
+  }
+
+  /** A store drops a row only once the log has its verdict, so the log must have gone back. */
+  public static CannotResume withoutTheRowsOf(Collection<String> rules) {
+    return new CannotResume(
+        "the verdict log has lost verdicts of instances that this node no longer stores, so the log"
+            + " was restored from an older copy than the node. Put back a newer copy of the log, or"
+            + " restore every process from the same copy. You can instead abandon these rules, which"
+            + " makes their open instances undecided: "
+            + String.join(", ", rules));
   }
 
   private static CannotResume lackingEpochs(String ofAbandoning) {

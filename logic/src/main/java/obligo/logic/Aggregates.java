@@ -1,19 +1,14 @@
 package obligo.logic;
 
-import static java.util.Objects.requireNonNull;
 import static obligo.logic.Certainty.TRUE;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import obligo.language.Formula.StateAtom;
-import obligo.language.Literal;
 import obligo.language.NumberRange;
 import obligo.language.Value;
 import obligo.language.Value.FieldSummary;
 import obligo.logic.Formula.Span;
-import obligo.model.Event;
 import obligo.model.Field;
 
 /** Works out the ranges of aggregates. */
@@ -41,37 +36,9 @@ final class Aggregates {
 
   /** The value over the matches that have been saved. */
   static BigDecimal soFar(Value.Aggregate aggregate, SlotFacts facts, long from, long to) {
-    if (!(aggregate instanceof FieldSummary(var summary, _, Field field, _))) {
-      return BigDecimal.valueOf(facts.rows().total(from, to));
-    }
-    List<Event> events = new ArrayList<>();
-    for (Occurrence match : facts.events(from, to)) {
-      Event event = requireNonNull(match.event());
-      if (!field.isAbsentIn(event)) {
-        events.add(event);
-      }
-    }
-    long least = field.declared().nonNegative() ? 0 : Long.MIN_VALUE;
-    return switch (summary) {
-      case SUM -> sum(events, field);
-      case MIN -> field.number(words(events, field).min().orElse(Long.MAX_VALUE));
-      case MAX -> field.number(words(events, field).max().orElse(least));
-      case DISTINCT ->
-          BigDecimal.valueOf(
-              events.stream().map(event -> Literal.of(event, field)).distinct().count());
-    };
-  }
-
-  private static BigDecimal sum(List<Event> events, Field field) {
-    BigDecimal sum = field.number(0);
-    for (Event event : events) {
-      sum = sum.add(field.number(event.words()[field.slot()]));
-    }
-    return sum;
-  }
-
-  private static LongStream words(List<Event> events, Field field) {
-    return events.stream().mapToLong(event -> event.words()[field.slot()]);
+    return aggregate instanceof FieldSummary summary
+        ? facts.summarize(summary, from, to)
+        : BigDecimal.valueOf(facts.rows().total(from, to));
   }
 
   private static NumberRange whileOpen(Value.Aggregate aggregate, BigDecimal value) {

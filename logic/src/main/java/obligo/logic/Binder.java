@@ -68,6 +68,9 @@ final class Binder {
   }
 
   private long body(Occurrence event, Assumptions supposing) {
+    if (event.event() == null) {
+      valuation.facts().countStandIn();
+    }
     return valuation.with(some.depth(), event).at(some.body(), event.epoch(), supposing);
   }
 

@@ -19,7 +19,11 @@ public final class Facts {
   /** In place of a node, for a sum over the nodes of a place. */
   public static final int ANY_NODE = -1;
 
+  /** To judge a formula for one stand-in costs about as much as so many simple instances. */
+  private static final int WORK_OF_A_STAND_IN = 8;
+
   private final long earliest;
+  private long workOnStandIns;
   private SlotFacts[] slots = new SlotFacts[0];
   private int size;
   private @Nullable Glossary glossary;
@@ -144,6 +148,15 @@ public final class Facts {
   /** How many matches, changes and gaps are held. */
   public int size() {
     return Arrays.stream(slots, 0, size).mapToInt(SlotFacts::size).sum();
+  }
+
+  /** A running count of the work that does not follow from the number of facts. */
+  public long workOnStandIns() {
+    return workOnStandIns;
+  }
+
+  void countStandIn() {
+    workOnStandIns += WORK_OF_A_STAND_IN;
   }
 
   /** The earliest epoch that exists. */

@@ -3,17 +3,23 @@ package obligo.logic;
 import static obligo.logic.Stretch.EVERY_NODE;
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import obligo.language.Truth;
+import obligo.language.Value.FieldSummary;
 import org.jspecify.annotations.Nullable;
 
 /** What has been answered for one slot. */
 final class SlotFacts {
   record Late(int node, long through) {}
+
+  private static final int MANY_EVENTS = 1 << 14;
+  private static final int LEAST_PART_DROPPED = 16;
 
   static final List<Stretch> ALL_EPOCHS = List.of(new Stretch(EVERY_NODE, -FOREVER, FOREVER));
 
@@ -24,6 +30,9 @@ final class SlotFacts {
 
   /** The matches that came one by one. The detail of a row is the place of its event here. */
   private List<Occurrence> events = new ArrayList<>();
+
+  /** Each as it was last read, so that the next epoch's instance need not read all again. */
+  private Map<FieldSummary, SlidingSummary> summaries = new Object2ObjectArrayMap<>();
 
   private @Nullable List<Stretch> relevant;
   private boolean ofState;
@@ -69,6 +78,7 @@ final class SlotFacts {
     } else if (!epochs.isEmpty()) {
       view.rows = rows;
       view.events = events;
+      view.summaries = summaries;
     }
     return view;
   }
@@ -76,6 +86,7 @@ final class SlotFacts {
   void clear() {
     rows.clear();
     events.clear();
+    summaries.clear();
     ofState = false;
     gaps.clear();
     gap(EVERY_NODE, earliest, -1);
@@ -160,6 +171,21 @@ final class SlotFacts {
   }
 
   void event(Occurrence event) {
+    keep(event);
+    note(event, 1);
+  }
+
+  private void note(Occurrence event, int change) {
+    if (!summaries.isEmpty()) {
+      summaries.values().forEach(summary -> summary.note(event, change));
+    }
+  }
+
+  BigDecimal summarize(FieldSummary aggregate, long from, long to) {
+    return summaries.computeIfAbsent(aggregate, SlidingSummary::new).over(from, to, this);
+  }
+
+  private void keep(Occurrence event) {
     rows.add(event.epoch(), event.node(), 1, events.size());
     events.add(event);
   }
@@ -197,14 +223,22 @@ final class SlotFacts {
     gaps.removeIf(gap -> gap.to() < epoch);
     Rows old = rows;
     int dropped = old.firstFrom(epoch);
-    if (dropped == 0) {
+    // To copy very many for the sake of a few would cost a whole window in each epoch.
+    if (dropped == 0
+        || (events.size() > MANY_EVENTS && dropped < events.size() / LEAST_PART_DROPPED)) {
       return;
     }
     rows = new Rows();
     if (!events.isEmpty()) {
       List<Occurrence> all = events;
       events = new ArrayList<>();
-      all.stream().filter(event -> event.epoch() >= epoch).forEach(this::event);
+      for (Occurrence event : all) {
+        if (event.epoch() >= epoch) {
+          keep(event);
+        } else {
+          note(event, -1);
+        }
+      }
       return;
     }
     Map<Integer, long[]> sums = new TreeMap<>();

@@ -27,9 +27,12 @@ final class TurningPoints {
   /** Adds the epochs from which any of the slot's facts lies at one of these ascending offsets. */
   void add(SlotFacts facts, long[] offsets) {
     Rows rows = facts.rows();
-    int end = rows.firstFrom(last + offsets[offsets.length - 1] + 2);
-    for (int row = rows.firstFrom(first + offsets[0] - 1); row < end; row++) {
-      add(rows.epoch(row), offsets);
+    int row = 0;
+    for (int i = 0; i < offsets.length && row < rows.size(); i++) {
+      row = Math.max(row, rows.firstFrom(first + offsets[i] - 1));
+      for (; row < rows.size() && rows.epoch(row) <= last + offsets[i] + 1; row++) {
+        add(rows.epoch(row), offsets);
+      }
     }
     facts.gaps().forEach(gap -> add(gap, offsets));
     facts.relevant().forEach(stretch -> add(stretch, offsets));

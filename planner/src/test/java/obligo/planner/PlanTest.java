@@ -91,6 +91,19 @@ class PlanTest {
     assertThat(Plans.expecting(few + longer.formatted("currency")).indexes()).hasSize(1);
   }
 
+  @Test
+  void butOtherRulesNeverShortenTheKeyOfALongOne() {
+    Plan plan =
+        Plans.of(
+            """
+            rule long on h: hold at a expect eventually[0,7d] hold(id == h.id, currency == h.currency) at b
+            rule one on r: release at a expect hold(currency == "EUR") at b or hold(currency == "USD") at b
+            rule two on r: release at a expect hold(id == r.id) at b or hold(amount == r.id) at b
+            """);
+    var query = (Query.Events) plan.rule(0).lookups().getFirst().query();
+    assertThat(query.index().key()).extracting(Field::name).containsExactly("currency", "id");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

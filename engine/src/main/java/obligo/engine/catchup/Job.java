@@ -226,12 +226,18 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       woken.clear(row);
       int rule = rows.rule[row].number();
       // An instance's first turn asks its questions, and those should share their batches.
-      boolean mayAsk = rows.judged[row] == 0 && !owner.plans().isAbandoned(version, rule);
+      boolean mayAsk =
+          rows.judged[row] == 0
+              && !owner.plans().isAbandoned(version, rule)
+              && !owner.lanes().isCostlyAtOnce(version, rule);
       if (!mayAsk && owner.lanes().defers(version, rule, this, row)) {
         deferred.set(row);
       } else {
         int cost = judgeAndCount(row, routes);
         owner.lanes().charge(version, rule, cost);
+        if (mayAsk) {
+          owner.lanes().noteFirstEvaluation(version, rule, cost);
+        }
         work += cost;
       }
     }
@@ -254,9 +260,11 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
 
   private int judgeAndCount(int row, Routes routes) {
     long read = lookups.factsRead();
+    long before = facts.workOnStandIns();
     workOfAFailure = 0;
     judge(row, routes);
-    return 1 + (int) (workOfAFailure + (lookups.factsRead() - read) / FACTS_A_UNIT);
+    long onStandIns = facts.workOnStandIns() - before;
+    return 1 + (int) (workOfAFailure + onStandIns + (lookups.factsRead() - read) / FACTS_A_UNIT);
   }
 
   private boolean isAsleep(int row) {

@@ -83,7 +83,7 @@ final class Copier {
   }
 
   private int copy(EpochInstances open, int entry) {
-    int copied = 0;
+    int work = 0;
     for (int slot = 0; slot < open.slots(entry); slot++) {
       if (open.isOpen(entry, slot) && intake.takes(next, open.rule(entry, slot))) {
         int index = open.index(entry);
@@ -92,7 +92,7 @@ final class Copier {
         trigger = trigger == null && index < events().size() ? events().get(index) : trigger;
         // Only an earlier monitor can have seen another event there.
         if (trigger != null && (next >= firstOwnEpoch || pending.triggers(next, rule, trigger))) {
-          owner.adopt(new InstanceId(next, entry, rule), trigger, index);
+          work += owner.adopt(new InstanceId(next, entry, rule), trigger, index);
         } else {
           pending.decide(
               open,
@@ -100,11 +100,11 @@ final class Copier {
               slot,
               Verdict.UNDECIDED,
               new Evidence(null, PendingInstances.TRIGGER_LOST));
+          work++;
         }
-        copied++;
       }
     }
-    return copied;
+    return work;
   }
 
   private List<Event> events() {

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import obligo.engine.explain.Recollection;
 import obligo.engine.owner.Waits;
 import obligo.logic.Residual;
@@ -109,8 +112,8 @@ final class DurableOwner {
     return !isConsistent() || sources.all().stream().anyMatch(AskedSource::hasNews);
   }
 
-  /** Takes an open instance, for which it has had no answer. */
-  void adopt(InstanceId id, Event trigger, int index) {
+  /** Takes an open instance, for which it has had no answer. Returns the work done. */
+  int adopt(InstanceId id, Event trigger, int index) {
     StoredInstance instance = instances.create(id, trigger, index);
     context
         .plans()
@@ -119,7 +122,7 @@ final class DurableOwner {
         .ifPresent(rest -> instance.residual = new Residual(rest.formula(), id.epoch()));
     sources.introduce(instance);
     instance.isChanged = true;
-    judge(instance);
+    return judge(instance);
   }
 
   /** Empty too while news is being put into the rows. */
@@ -149,20 +152,28 @@ final class DurableOwner {
     }
     for (AskedSource asked : sources.all()) {
       if (left > 0) {
-        left -= judgeDue(deadlines.take(asked, left), budget);
+        left -= judgeDue(deadlines.take(asked, left), instances::get, budget);
       }
     }
     List<StoredInstance> reviewed = review.take(budget);
-    reviewed.stream().filter(row -> row.step == null).forEach(this::judge);
-    return work + budget - left + reviewed.size();
+    Map<InstanceId, StoredInstance> byId = new LinkedHashMap<>();
+    reviewed.stream().filter(row -> row.step == null).forEach(row -> byId.put(row.id, row));
+    return work
+        + budget
+        - left
+        + Math.max(reviewed.size(), judgeDue(byId.keySet(), byId::get, budget));
   }
 
-  /** Their deadlines are gone, so those that large rows leave no time for come before a cut. */
-  private int judgeDue(List<InstanceId> due, int budget) {
+  /**
+   * Nothing will call for them again, so those that costly rows leave no time for come before a
+   * cut.
+   */
+  private int judgeDue(
+      Collection<InstanceId> due, Function<InstanceId, @Nullable StoredInstance> rows, int budget) {
     int work = 0;
     for (InstanceId id : new LinkedHashSet<>(due)) {
       if (work < due.size() + budget) {
-        work += judge(instances.get(id));
+        work += judge(rows.apply(id));
       } else {
         var _ = arrivingFor(id);
       }
@@ -359,7 +370,7 @@ final class DurableOwner {
   }
 
   /** Another path, or an earlier monitor, may have been first. */
-  private void decide(InstanceId id, Judge.Decision decision) {
+  void decide(InstanceId id, Judge.Decision decision) {
     if (decision.verdict() != Verdict.MET) {
       failures.add();
     }

@@ -35,7 +35,7 @@ import obligo.verdicts.shelf.ShelvedSet;
  */
 public final class DurablePath implements Handover {
   /** To read a row costs about so many units of a step's work. */
-  private static final int WORK_A_ROW = 16;
+  static final int WORK_A_ROW = 16;
 
   private static final int LEAST_ROWS_OF_A_STEP = 32;
 
@@ -81,6 +81,7 @@ public final class DurablePath implements Handover {
   private final AskedSources sources;
   private final Copier copier;
   private final Recopier recopier;
+  private final Audit audit;
   private final DurableOwner owner;
 
   private final EventHistory history;
@@ -127,6 +128,7 @@ public final class DurablePath implements Handover {
     owner = new DurableOwner(context, producer, instances, sources, order, failures);
     copier = new Copier(context, pending, intake, owner);
     recopier = new Recopier(context, producer, owner, copier.next());
+    audit = new Audit(context, producer, intake, owner);
     history = new EventHistory(context, ordinary);
     settler = new DurableSettler(context, ordinary.lastingStates(), nonce);
     saved = copier.next();
@@ -236,7 +238,12 @@ public final class DurablePath implements Handover {
     boolean isLeft = false;
     intake.noteDeclared(pending.firstUndeclared(), nowMs);
     long oldEnough = endOfTheOld();
-    if (tables.hasRoom() && !producer.congested() && !failures.isFull()) {
+    boolean mayDecide = !producer.congested() && !failures.isFull();
+    if (mayDecide && !audit.isOver()) {
+      int work = audit.step(rowsAStep);
+      isLeft = work > 0 || audit.isOver();
+      workDone += work;
+    } else if (mayDecide && tables.hasRoom()) {
       int work = owner.step(rowsAStep);
       work += recopier.step(rowsAStep);
       work += copier.copyUpTo(Math.min(oldEnough, recopier.next()), rowsAStep);
@@ -254,7 +261,8 @@ public final class DurablePath implements Handover {
     long dueMs = Math.min(settleAtMs, Math.min(commit(), handOver()));
     ShelvedSet shelved = producer.shelved();
     shelved.shelveBefore(
-        Math.min(handedOver, intake.nextChangeAfter(shelved.firstUnexamined())),
+        Math.min(
+            audit.isOver() ? handedOver : 0, intake.nextChangeAfter(shelved.firstUnexamined())),
         epoch -> rule -> intake.takes(epoch, rule));
     return isLeft ? nowMs : dueMs;
   }
@@ -328,6 +336,7 @@ public final class DurablePath implements Handover {
     long firstOwed = order.firstAsked();
     intake.write(oldest);
     copier.write();
+    audit.write(copied);
     owner.write();
     sources.write();
     tables.whenSaved(

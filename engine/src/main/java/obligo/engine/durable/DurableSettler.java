@@ -82,6 +82,9 @@ final class DurableSettler {
     keepers = new Keepers(context, table, questions);
     rollCalls = new RollCalls(context);
     marks = new SplittableRandom(nonce);
+    if (questions.retireTheUnknown()) {
+      table.owners().forEach(this::renew); // They will all ask again, by the keys of this release.
+    }
   }
 
   void receive(int owner, int source, Lasting.ToSettler frame) {
@@ -124,9 +127,7 @@ final class DurableSettler {
   /** Does about so much work on storing, and as much on answering. Returns when to call again. */
   long step(int budget, long nowMs) {
     rollCalls.tick(nowMs);
-    if (!questions.areAllKnown()) {
-      return Long.MAX_VALUE;
-    }
+
     long before = workDone;
     isLeft = false;
     store(budget);

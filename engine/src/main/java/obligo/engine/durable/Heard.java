@@ -143,7 +143,12 @@ final class Heard {
 
   /** Returns whether any of it is new. */
   boolean add(Gap gap) {
-    return gaps.computeIfAbsent(gap.node(), _ -> new GapRanges()).add(gap.from(), gap.to());
+    boolean isNew =
+        gaps.computeIfAbsent(gap.node(), _ -> new GapRanges()).add(gap.from(), gap.to());
+    if (isNew) {
+      forgetWhatWasWritten(); // A successor that was told of it again would begin no review.
+    }
+    return isNew;
   }
 
   /** What lies of its gaps in a range of epochs. */

@@ -43,6 +43,7 @@ final class Judge {
   private final Evaluator evaluator = new Evaluator();
   private final StoredFacts known;
   private final Facts facts;
+  private long standInsBefore;
 
   Judge(
       DurableContext context,
@@ -61,6 +62,7 @@ final class Judge {
 
   /** Returns null if the instance stays open. */
   @Nullable Decision judge(StoredInstance instance) {
+    standInsBefore = facts.workOnStandIns();
     Map<StoredSteps.Subject, StoredInstance> ownSteps =
         instance.rule.steps().isEmpty() ? Map.of() : steps.askedOf(instance);
     Decision decision = decide(instance, ownSteps);
@@ -76,7 +78,8 @@ final class Judge {
 
   /** What the last judgement cost, in readings of a small row. */
   int lastWork() {
-    return 1 + known.steps.size() + known.matches / LEAST_MATCHES_TO_FOLD;
+    long small = known.matches + facts.workOnStandIns() - standInsBefore;
+    return 1 + known.steps.size() + (int) (small / DurablePath.WORK_A_ROW);
   }
 
   private @Nullable Decision decide(

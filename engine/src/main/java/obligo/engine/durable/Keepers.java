@@ -39,7 +39,6 @@ final class Keepers {
   private final Names<Client> clients;
   private final Names<Subject> subjects;
   private final Map<Lasting.Share, Keeper> byShare = new LinkedHashMap<>();
-  private int subjectsFollowed;
 
   Keepers(DurableContext context, ObligationTable table, StoredQuestions questions) {
     this.context = context;
@@ -47,6 +46,12 @@ final class Keepers {
     this.questions = questions;
     clients = new Names<>(context.tables(), Progress.CLIENT, Client::write, Client::read);
     subjects = new Names<>(context.tables(), Progress.SUBJECT, Subject::write, Subject::read);
+    for (int at = 0; at < subjects.size(); at++) {
+      Subject subject = subjects.get(at);
+      if (questions.isKnown(subject.question())) {
+        of(subject.share()).follow(questions.query(subject.question()));
+      }
+    }
   }
 
   int accountOf(int owner, Lasting.Share share) {
@@ -69,16 +74,14 @@ final class Keepers {
   /** Notes what a batch of such a feed asks, as it is stored. */
   void note(Feed feed, Obligations batch) {
     for (Question question : batch.questions()) {
-      var _ = subjects.numberOf(new Subject(shareOf(feed), questions.numberOf(question)));
+      int number = questions.numberOf(question);
+      var _ = subjects.numberOf(new Subject(shareOf(feed), number));
+      of(feed).follow(questions.query(number));
     }
   }
 
-  /** Does about so much work for each share, and returns how much. All questions must be known. */
+  /** Does about so much work for each share, and returns how much. */
   int step(int budget, long nowMs) {
-    for (; subjectsFollowed < subjects.size(); subjectsFollowed++) {
-      Subject subject = subjects.get(subjectsFollowed);
-      of(subject.share()).follow(questions.query(subject.question()));
-    }
     int work = 0;
     for (Keeper keeper : byShare.values()) {
       work += keeper.step(budget, nowMs);

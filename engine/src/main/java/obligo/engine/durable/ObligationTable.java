@@ -60,6 +60,10 @@ final class ObligationTable {
     return accounts.getOrDefault(owner, Account.NONE);
   }
 
+  List<Integer> owners() {
+    return accounts.keySet().intStream().sorted().boxed().toList();
+  }
+
   void setAccount(int owner, Account account) {
     accounts.put(owner, account);
     Progress.ACCOUNT.put(tables, owner, account::write);

@@ -23,6 +23,9 @@ enum Progress {
   /** The {@link Names} of questions. */
   QUESTION('q'),
 
+  /** By those numbers, with no value: the questions that no living row asks. */
+  RETIRED('x'),
+
   /** By {@link Source}: what has been {@link Heard}. */
   HEARD('h'),
 
@@ -51,7 +54,10 @@ enum Progress {
   /** The {@link Intake}. */
   INTAKE('b'),
   /** The {@link StepOrder}. */
-  STEPS('n');
+  STEPS('n'),
+
+  /** The count of the {@link Audit}. */
+  OPEN('v');
 
   private final byte letter;
 

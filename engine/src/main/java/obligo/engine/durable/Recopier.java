@@ -50,7 +50,7 @@ final class Recopier {
   /** Returns the work done. */
   int step(int budget) {
     int work = 0;
-    for (; work < budget && next() != Epochs.FOREVER && tables.hasRoom(); work++) {
+    while (work < budget && next() != Epochs.FOREVER && tables.hasRoom()) {
       if (page == null || place == page.size()) {
         page = producer.shelvedFrom(next);
         place = 0;
@@ -60,7 +60,7 @@ final class Recopier {
         events = List.of();
       } else if (page != null && (journal.closed() || page.epoch(place) < journal.next())) {
         ShelfKey key = page.key(place);
-        copy(key, page.index(place++));
+        work += copy(key, page.index(place++));
         next = key.next();
       } else {
         break; // It waits for the log, or for the ledger to send the epoch again.
@@ -69,17 +69,17 @@ final class Recopier {
     return work;
   }
 
-  private void copy(ShelfKey key, int index) {
+  private int copy(ShelfKey key, int index) {
     List<Event> all = eventsOf(key.epoch());
     Event trigger = inherited.trigger(key.epoch(), index);
     trigger = trigger == null && index < all.size() ? all.get(index) : trigger;
     if (trigger != null && producer.pending().triggers(key.epoch(), key.rule(), trigger)) {
-      owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index);
-    } else {
-      producer
-          .shelved()
-          .decide(key, Verdict.UNDECIDED, new Evidence(null, PendingInstances.TRIGGER_LOST));
+      return owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index);
     }
+    producer
+        .shelved()
+        .decide(key, Verdict.UNDECIDED, new Evidence(null, PendingInstances.TRIGGER_LOST));
+    return 1;
   }
 
   /** The journal has dropped an epoch only if an operator has accepted the loss of the store. */

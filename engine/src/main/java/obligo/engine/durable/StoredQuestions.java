@@ -1,12 +1,16 @@
 package obligo.engine.durable;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import obligo.engine.rules.Plans;
 import obligo.engine.store.Tables;
 import obligo.planner.Index;
@@ -18,14 +22,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The questions that a settler's stored obligations ask, by their stored numbers. */
 final class StoredQuestions {
+  private final Tables tables;
   private final Plans plans;
+  private final Set<Integer> retired = new HashSet<>();
   private final Names<Question> names;
-  private final List<Query> queries = new ArrayList<>();
+
+  /** It lacks those that no known plan asks, since an earlier release chose other keys. */
+  private final Int2ObjectMap<Query> queries = new Int2ObjectOpenHashMap<>();
+
   private final Map<QueryName, Query.States> states = new LinkedHashMap<>();
   private final Int2ObjectMap<List<Index>> indexesByType = new Int2ObjectOpenHashMap<>();
 
   StoredQuestions(Tables tables, Plans plans) {
+    this.tables = tables;
     this.plans = plans;
+    Progress.RETIRED.forEach(tables, (_, number) -> retired.add(number));
     names =
         new Names<>(
             tables,
@@ -35,6 +46,9 @@ final class StoredQuestions {
               out.writeText(question.need().name());
             },
             in -> new Question(QueryName.read(in), Need.valueOf(in.readText())));
+    for (int number = 0; number < names.size(); number++) {
+      learn(number);
+    }
   }
 
   /** False until this monitor has heard of a version of the rules that asks it. */
@@ -42,20 +56,33 @@ final class StoredQuestions {
     return find(question) != null;
   }
 
-  /** The same for all that are stored. It is an error to ask for a query or an index before. */
-  boolean areAllKnown() {
-    while (queries.size() < names.size()) {
-      Query query = find(names.get(queries.size()));
-      if (query == null) {
-        return false;
+  boolean isKnown(int number) {
+    return queries.containsKey(number);
+  }
+
+  /**
+   * Marks the unknown ones as having no living row. The caller sees to that, if it returns true.
+   */
+  boolean retireTheUnknown() {
+    boolean isAnyNew = false;
+    for (int number = 0; number < names.size(); number++) {
+      if (!isKnown(number) && retired.add(number)) {
+        Progress.RETIRED.put(tables, number, _ -> {});
+        isAnyNew = true;
       }
-      queries.add(query);
+    }
+    return isAnyNew;
+  }
+
+  private void learn(int number) {
+    Query query = isKnown(number) ? null : find(names.get(number));
+    if (query != null) {
+      queries.put(number, query);
       switch (query) {
         case Query.Events events -> add(events.index());
         case Query.States state -> states.put(state.name(), state);
       }
     }
-    return true;
   }
 
   private void add(Index index) {
@@ -68,14 +95,18 @@ final class StoredQuestions {
   /** For a question that {@link #isKnown}. */
   int numberOf(Question question) {
     int number = names.numberOf(question);
-    if (!areAllKnown()) {
+    learn(number);
+    if (retired.remove(number)) {
+      Progress.RETIRED.delete(tables, number);
+    }
+    if (!isKnown(number)) {
       throw new IllegalStateException("No version of the rules has " + question);
     }
     return number;
   }
 
   Query query(int number) {
-    return queries.get(number);
+    return requireNonNull(queries.get(number));
   }
 
   Question get(int number) {

@@ -160,6 +160,9 @@ final class SlabJudge {
                     slab.shapes.lastRead(slab.lookupOf(link), epoch));
       }
     }
-    return context.evaluator().forecast(rule.formula(), epoch, facts);
+    long before = facts.workOnStandIns();
+    Forecast forecast = context.evaluator().forecast(rule.formula(), epoch, facts);
+    factsRead += FACTS_A_UNIT * (facts.workOnStandIns() - before);
+    return forecast;
   }
 }

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,8 @@ public final class SlowLanes {
   /** What a failure costs on its way to the log. */
   private static final int WORK_OF_A_FAILURE = 8;
 
+  private static final int COSTLY_WITH_NO_ANSWER = 1 << 10;
+
   private final int workAStep;
   private final FailureWindow failures;
   private final Long2IntMap spent = new Long2IntOpenHashMap();
@@ -57,6 +61,7 @@ public final class SlowLanes {
   /** None is empty. The next to have a turn is first. */
   private final Long2ObjectLinkedOpenHashMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final LongSet costlyAtOnce = new LongOpenHashSet();
   private List<Runnable> undecided = new ArrayList<>();
   private boolean isClosing;
   private long workDone;
@@ -121,6 +126,18 @@ public final class SlowLanes {
   /** Notes the work of an evaluation that was not deferred. */
   public void charge(int version, int rule, int work) {
     spent.mergeInt(keyOf(version, rule), work, Integer::sum);
+  }
+
+  /** Notes the work of an instance's first evaluation, for which it had no answer yet. */
+  public void noteFirstEvaluation(int version, int rule, int work) {
+    if (work > COSTLY_WITH_NO_ANSWER) {
+      costlyAtOnce.add(keyOf(version, rule));
+    }
+  }
+
+  /** Whether even the first evaluations of a rule must take turns. */
+  public boolean isCostlyAtOnce(int version, int rule) {
+    return costlyAtOnce.contains(keyOf(version, rule));
   }
 
   /** Counts a verdict other than met, and returns the work that its rule is to be charged with. */

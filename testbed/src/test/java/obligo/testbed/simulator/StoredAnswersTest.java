@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.testbed.simulator.StoringCluster.A;
 import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
@@ -9,6 +10,7 @@ import static obligo.testbed.simulator.StoringCluster.HUB;
 import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
@@ -17,13 +19,13 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
+import obligo.engine.CannotResume;
 import obligo.engine.store.Changes;
 import obligo.engine.store.Keys;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Row;
 import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -229,6 +231,33 @@ class StoredAnswersTest {
     assertThat(run.verdicts).hasSize(rows).containsOnly(Verdict.MET);
   }
 
+  /** An earlier release chose other keys, so its store asks what no plan of this one does. */
+  @Test
+  void obligationsUnderAnUnknownQuestionAreAskedAgain() {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect eventually[0,900] capture(id == h.id) at b");
+    run.seal(A, events(AUTH, 0, 5));
+    run.idle(50);
+    MemoryStateStore earlier = run.cluster.stores().of(B).copy();
+    StateStore store = earlier.open(Runnable::run);
+    byte[] firstQuestion = {'q', 0};
+    byte[] name = requireNonNull(store.get(Table.PROGRESS, firstQuestion)).clone();
+    name[0] ^= 1;
+    var changes = new Changes();
+    changes.set(Table.PROGRESS, firstQuestion, name);
+    store.commit(changes, () -> {});
+    run.stop(B);
+    run.seal(B, events(CAPTURE, 0, 2));
+    run.restartWith(B, earlier);
+    run.idle(50);
+    run.restart(B);
+    run.seal(B, events(CAPTURE, 2, 5));
+    run.idle(50);
+
+    assertThat(run.verdicts).hasSize(5).containsOnly(Verdict.MET);
+  }
+
   private record CountingStore(StateStore store, LongConsumer takerOfBytes) implements StateStore {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
@@ -253,8 +282,7 @@ class StoredAnswersTest {
   }
 
   @Test
-  @KnownBug(value = "W124", fails = "Expecting value to be true but was false")
-  void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenGetVerdicts() {
+  void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned() {
     var run =
         new StoringCluster(
             "rule r on h: auth at a expect eventually[0,100] capture(id == h.id) at b");
@@ -265,14 +293,22 @@ class StoredAnswersTest {
     while (run.cluster.stores().of(A).rows(Table.INSTANCES) > 0) {
       run.cluster.runFor(1);
     }
-    run.cluster.tolerateHalts();
+
     IntStream.rangeClosed(A, HUB).forEach(run::stop);
     run.cluster.partitionOf(HUB).restore(olderLog);
     run.verdicts.clear();
     IntStream.rangeClosed(A, HUB).forEach(run::restart);
-    run.cluster.runFor(60_000);
 
-    assertThat(run.cluster.whyHalted(0).isPresent() || run.verdicts.size() == 5).isTrue();
+    assertThatThrownBy(() -> run.cluster.runFor(60_000))
+        .rootCause()
+        .isInstanceOf(CannotResume.class)
+        .hasMessageEndingWith("undecided: r");
+    run.stop(A);
+    run.change("rule other on l: leg at a expect not auth(id == l.id) at a", "r");
+    run.cluster.runFor(60_000);
+    run.restart(A);
+    run.cluster.runFor(60_000);
+    assertThat(run.verdicts).hasSize(5).containsOnly(Verdict.UNDECIDED);
   }
 
   private static long workOfTheSettler(StoringCluster run) {
