@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.Json;
+import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,10 +81,7 @@ class StoredClustersTest {
     "level-2/replicated, replicated, false",
     "level-3/replicated, replicated, true"
   })
-  @EnabledIfSystemProperty(
-      named = "stored.all",
-      matches = "true",
-      disabledReason = "it takes a minute")
+  @TakesMinutes
   void theNewCoreTakesOverTheOtherSamples(String name, String journal, boolean isKilled)
       throws Exception {
     theNewCoreTakesOverAClusterOfTheOld(name, journal, isKilled);

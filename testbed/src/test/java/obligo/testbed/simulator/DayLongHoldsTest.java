@@ -11,6 +11,7 @@ import obligo.backtest.VirtualTime;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.golden.KnownBug;
+import obligo.golden.TakesMinutes;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -19,7 +20,6 @@ import obligo.model.Topology;
 import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** A tenth of a default partition: five nodes of fifty, and a tenth of a heap of 3 GiB. */
 class DayLongHoldsTest {
@@ -42,7 +42,7 @@ class DayLongHoldsTest {
 
   /** It takes two minutes. This core shelves nothing. */
   @Test
-  @EnabledIfSystemProperty(named = "slow", matches = "true")
+  @TakesMinutes
   void soItDoesUnderTheOldCore() {
     run(Core.OLD, LOG_HEAP_BYTES);
   }

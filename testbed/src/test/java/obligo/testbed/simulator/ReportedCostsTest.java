@@ -14,6 +14,7 @@ import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
+import obligo.golden.TakesMinutes;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -25,7 +26,6 @@ import obligo.model.Topology;
 import obligo.monitor.Budget;
 import obligo.transport.Address;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,7 +37,7 @@ class ReportedCostsTest {
   /** H1. Rates, processors and budgets are a 120th of the usual. */
   @ParameterizedTest
   @EnumSource
-  @EnabledIfSystemProperty(named = "long", matches = "true")
+  @TakesMinutes
   void hubsThatWerePausedForAMinuteCatchUp(Core core) {
     int nodes = 48;
     int sales = 6;
@@ -100,7 +100,7 @@ class ReportedCostsTest {
 
   /** H19. From second 10 the shop asks a busy node about a type that nobody has asked about. */
   @Test
-  @EnabledIfSystemProperty(named = "long", matches = "true")
+  @TakesMinutes
   void oneNewQuestionDoesNotOverloadABusyNode() {
     assertThat(askABusyNode(Core.OLD, 1_500 / 0.24, 700).lateEpochs()).isLessThanOrEqualTo(50);
   }

@@ -5,12 +5,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
+import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Run with {@code -Dposts.seconds=240}, and perhaps {@code -Dposts.seed=N}. */
-@EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
+/** Run with {@code -Dlong=true}, and perhaps {@code -Dposts.seed=N}. */
+@TakesMinutes
 class KafkaUnderFaultsTest {
   private static final List<String> LOG = List.of("log-0", "log-1", "log-2");
 
@@ -23,7 +23,12 @@ class KafkaUnderFaultsTest {
     try (var cluster = OrdersCluster.overKafka(folder, "'lateness': '10s'")) {
       var orders =
           new Orders(
-              seed, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
+              seed,
+              System.currentTimeMillis(),
+              3000,
+              Integer.getInteger("posts.seconds", 300),
+              1,
+              8000);
       List<Future<Long>> sending = cluster.send(orders);
       for (int fault = 0; !sending.stream().allMatch(Future::isDone); fault++) {
         Thread.sleep(random.nextLong(4_000, 14_000));

@@ -9,9 +9,9 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Future;
 import obligo.client.LoggedVerdict;
+import obligo.golden.TakesMinutes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class PostsUnderFaultsTest {
@@ -36,9 +36,9 @@ class PostsUnderFaultsTest {
     }
   }
 
-  /** Run with {@code -Dposts.seconds=300}, and perhaps {@code -Dposts.seed=N}. */
+  /** Run with {@code -Dlong=true}, and perhaps {@code -Dposts.seed=N}. */
   @Test
-  @EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
+  @TakesMinutes
   void killsPausesAndRestartsOfEverythingChangeNoVerdict() throws Exception {
     long seed = Long.getLong("posts.seed", 1);
     System.out.println("seed " + seed);
@@ -46,7 +46,12 @@ class PostsUnderFaultsTest {
     try (var cluster = new OrdersCluster(folder, "'lateness': '10s'")) {
       var orders =
           new Orders(
-              seed, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
+              seed,
+              System.currentTimeMillis(),
+              3000,
+              Integer.getInteger("posts.seconds", 300),
+              1,
+              8000);
       List<Future<Long>> sending = cluster.send(orders);
       for (int fault = 0; !sending.stream().allMatch(Future::isDone); fault++) {
         Thread.sleep(random.nextLong(35_000));
@@ -66,12 +71,17 @@ class PostsUnderFaultsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "posts.seconds", matches = ".+")
+  @TakesMinutes
   void withTooLittleLatenessFalseAlarmsEndWithinAMinuteAndEachIsExplained() throws Exception {
     try (var cluster = OrdersCluster.asAsked(folder, "'lateness': '2s'")) {
       var orders =
           new Orders(
-              1, System.currentTimeMillis(), 3000, Integer.getInteger("posts.seconds"), 1, 8000);
+              1,
+              System.currentTimeMillis(),
+              3000,
+              Integer.getInteger("posts.seconds", 300),
+              1,
+              8000);
       for (Future<Long> each : cluster.send(orders)) {
         each.get();
       }
