@@ -22,6 +22,8 @@ An unrelated rule fell over 300 epochs behind, and `status` named no rule, besid
 2. Stand-ins count as work, so the rule takes turns and `status` names it. If an instance's first judgement is that costly, first judgements take turns too.
 3. **Still open.** One judgement cannot be interrupted, and an instance with steps is not folded in the heap. No fix was built.
 
+On real processes, the unrelated rule was then at most 2 epochs behind in the first case, and 4 in the second. Without the turns of first judgements, it was up to 150 behind.
+
 ## What it costs
 
 A `distinct`, `min` or `max` keeps a count of each value in its window. A slot with over 16,384 events keeps up to a fifteenth more than it reads.
