@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools at e2d2d397.
 
 **Fix.** `VerdictExpiry` takes the earlier of the process's time and the one that most of its peers have reached, and lets nothing expire until it has heard a peer. The agreed time alone would not do: files are dated by the machine's clock, so a slow one would make them all seem old. The default now keeps everything.
 
-**What is left.** A slow clock [did the same](a-slow-clock-deleted-verdicts-and-lost-pages.md). The log does not yet slow ingest when its own disk is short; journals on the same disk refuse events first.
+A slow clock [did the same](a-slow-clock-deleted-verdicts-and-lost-pages.md).
 
 **Tests.** `VerdictExpiryTest`, `DeploymentFileTest.soDoesANewCluster`.
 

@@ -1,0 +1,27 @@
+# Open cases that have no test
+
+Each is the remainder of a fixed bug, or was seen once. Most were found by reading, by the model that made the fix. None has a marked test.
+
+## Sources and Kafka
+
+- A restating record that would leave an earlier key on gives `undecided`, though the records decide ([W112](w112-a-restatement-left-earlier-keys-on.md)).
+- With `"states": "off"`, a first epoch that was watched only in part counts as watched if it changes a state.
+- A line with no type stalls its node for as long as its writer sends it.
+- A record that differs only in an added field, from one saved before that was declared, is a repeat ([W133](w133-a-record-that-differed-in-an-added-field.md)).
+- A backlog of messages of several MiB each can fill the connector's heap ([H106](h106-a-compressed-backlog.md)).
+
+## Lost sites and restores
+
+- A close is lost if its site goes within about a second, or is replaced without `lose-site` ([H103](h103-a-closed-node-of-a-lost-site-opens-again.md)).
+- A local journal that is lost again after `lose-site` cannot be sent again.
+- After `lose-site`, unread Kafka messages whose times lie before the loss are passed over.
+- A second restore of one backup learns of revoked tokens from the first cluster's folder. Give it the newer cluster's file with `--tokens`.
+- `restore` looks for the old cluster only at the backup's addresses.
+
+## Others
+
+- After two faults together, an added field can still be dropped or shown wrongly ([W132](w132-a-second-field-hid-the-first.md), [W134](w134-a-lost-journal-dropped-an-added-field.md)).
+- A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
+- The Python client, and `curl`, accept a revoked certificate.
+- A file of tokens that is cut exactly at the end of a line gives the later tokens status 401.
+- A reader's `find` over all nodes can delay verdicts by seconds.
