@@ -158,6 +158,13 @@ public final class LiveSource {
     if (source.isOfATopic()) {
       frontiers.keepOnly(offsets.writers());
     }
+    // sources.json may have changed, and nothing would bring these up to date.
+    if (!source.isByClock()) {
+      steady.giveUpAll();
+    }
+    if (!source.takesSilenceForIdleness()) {
+      writersClock.startAgain();
+    }
     lastServedMs = hold.lastMs();
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
     hold.begin(nowMs);

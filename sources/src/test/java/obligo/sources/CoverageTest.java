@@ -94,6 +94,19 @@ class CoverageTest {
     assertThat(node.gaps()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {NAMED, ARRIVAL})
+  void aSourceThatIsNoLongerOfAnyForgetsItsWritersAndTheirClock(String members) {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    node.restartAs(members, 20_000);
+    node.runUntil(300_000);
+    node.post("a", "");
+    node.runUntil(300_100);
+    assertThat(node.sealedUntilMs()).isGreaterThanOrEqualTo(298_000);
+    assertThat(node.gaps()).allMatch(startMs -> members.equals(ARRIVAL) && startMs < 100_000);
+    assertThat(node.status().stalled()).isFalse();
+  }
+
   @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))

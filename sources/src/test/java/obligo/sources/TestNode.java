@@ -30,7 +30,7 @@ final class TestNode {
   int timesReadBack;
   Optional<byte[]> position = Optional.empty();
 
-  private final SourceContext context;
+  private SourceContext context;
   private final List<Entry> entries = new ArrayList<>();
   private LiveSource live;
   private Optional<TopicSource> topic = Optional.empty();
@@ -40,13 +40,23 @@ final class TestNode {
   }
 
   TestNode(String members, long roomBytes, EpochLimits limits) {
+    context = contextOf(members, roomBytes, limits);
+    live = successor();
+  }
+
+  /** It is stopped, and started with another sources.json. */
+  void restartAs(String members, long outageMs) {
+    context = contextOf(members, 1 << 24, EpochLimits.NONE);
+    restartAll(outageMs, 0);
+  }
+
+  private SourceContext contextOf(String members, long roomBytes, EpochLimits limits) {
     Source source =
         Shop.source(
             members.contains("'time'")
                 ? members
                 : "'time': '/ts', 'unit': 'ms', 'id': '/n', " + members);
-    context =
-        new SourceContext(
+    return new SourceContext(
             source,
             FIRST_EPOCH,
             Shop.RULES.schema(),
@@ -54,7 +64,6 @@ final class TestNode {
             limits,
             this::readBack,
             () -> roomBytes);
-    live = successor();
   }
 
   static String record(String type, long n, long timeMs) {
