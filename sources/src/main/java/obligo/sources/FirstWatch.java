@@ -10,6 +10,8 @@ import obligo.model.EpochTimes;
  * the time in between is as unknown as the time before.
  */
 public final class FirstWatch {
+  static final int TAG = 0;
+
   private final SourceContext context;
   private final EpochTimes times;
 
@@ -50,7 +52,7 @@ public final class FirstWatch {
 
   void write(ByteWriter out) {
     if (fromMs > 0) {
-      out.writeVarint(0);
+      out.writeVarint(TAG);
       out.writeVarint(fromMs);
     }
   }
@@ -59,7 +61,7 @@ public final class FirstWatch {
   void read(ByteReader in, LostTimes lost) {
     while (in.hasMore()) {
       long startMs = in.readVarint();
-      if (startMs == 0) {
+      if (startMs == TAG) {
         beginsBy(in.readVarint());
       } else {
         lost.add(startMs, in.readVarint());

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
  * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
  * {@code more}. Only a topic's source has {@link Offsets}. Journals before version 5 lack the
- * {@link WritersClock}, and an empty {@code more}. Those before version 6 lack {@code unwatched}.
+ * {@link WritersClock}, and an empty {@code more}. Those before version 6 lack {@code unwatched} and {@code change}.
  *
  * <pre>
- * entry    = (see {@link Batcher}) position writersClock unwatched?
+ * entry    = (see {@link Batcher}) position writersClock unwatched? change*   see {@link SteadyWriters}
  * seal     = count (epoch index time)* position more writersClock unwatched? lost*   see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
@@ -130,9 +130,17 @@ public final class LiveSource {
   public void restore(byte[] entry) {
     var in = new ByteReader(entry);
     batcher.add(in);
-    if (readPosition(in) && in.hasMore()) {
+    long number = readPosition(in);
+    if (number == positions && in.hasMore()) {
       writersClock.read(in);
-      firstWatch.read(in, lost);
+      while (in.hasMore()) {
+        long tag = in.readVarint();
+        if (tag == FirstWatch.TAG) {
+          firstWatch.beginsBy(in.readVarint());
+        } else {
+          steady.readChange(tag, in, number);
+        }
+      }
     }
   }
 
@@ -145,13 +153,13 @@ public final class LiveSource {
     if (position.isPresent()) {
       var in = new ByteReader(position.get());
       var _ = LateEvent.readAll(in);
-      boolean isNewest = readPosition(in);
+      long number = readPosition(in);
       if (in.hasMore()) {
-        steady.read(in);
+        steady.read(in, number);
         knownTypes.read(in);
       }
       if (in.hasMore()) {
-        (isNewest ? writersClock : new WritersClock(source)).read(in);
+        (number == positions ? writersClock : new WritersClock(source)).read(in);
         firstWatch.read(in, lost);
       }
     }
@@ -301,6 +309,7 @@ public final class LiveSource {
     writePosition(moved, entry);
     writersClock.write(entry);
     firstWatch.write(entry);
+    steady.writeChanges(entry);
     return new Batcher.Placed(
         entry.toByteArray(), placed.fromEpoch(), placed.throughEpoch(), placed.counts());
   }
@@ -608,12 +617,11 @@ public final class LiveSource {
     }
   }
 
-  /** Returns whether it is the newest that has been read. */
-  private boolean readPosition(ByteReader in) {
+  /** Returns its number. Only the newest that has been read counts in full. */
+  private long readPosition(ByteReader in) {
     frontiers.read(in);
     long number = in.readVarint();
-    boolean isNewest = number > positions;
-    if (isNewest) {
+    if (number > positions) {
       positions = number;
       hold.read(in);
       lateness.read(in);
@@ -628,7 +636,7 @@ public final class LiveSource {
     if (source.isOfATopic()) {
       offsets.read(in, number);
     }
-    return isNewest;
+    return number;
   }
 
   /** Finds how far a post's events are behind what their writer had claimed before each. */

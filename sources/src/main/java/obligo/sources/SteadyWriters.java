@@ -1,9 +1,12 @@
 package obligo.sources;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -14,6 +17,12 @@ import obligo.formats.ByteWriter;
  * it is <b>lost</b>: time goes on that far behind, and ends as gaps until the writer is back or is
  * given up. After a loss of data, such as a restore, the writers may not know where the source is,
  * so their silence counts only from the first post of any.
+ *
+ * <p>A seal has them all. A source may seal nothing for long, so each entry has what has changed.
+ *
+ * <pre>
+ * change = 1 writer first last | 2 writer     the second is no longer known
+ * </pre>
  */
 final class SteadyWriters {
   private static final long LONGEST_PAUSE_MS = 2000;
@@ -23,6 +32,8 @@ final class SteadyWriters {
   private static final long CREDIT_OF_A_SELDOM_POST_MS = 1000;
 
   private static final int MOST_WRITERS = 1000;
+  private static final int MOVED = 1;
+  private static final int FORGOTTEN = 2;
 
   /**
    * A writer's posts, which have brought it to {@code reachedMs}.
@@ -33,10 +44,27 @@ final class SteadyWriters {
     boolean isSteady() {
       return lastMs - firstMs >= STEADY_AFTER_MS;
     }
+
+    /** A successor takes a writer's last post to have come at the time that it reached. */
+    void write(ByteWriter out) {
+      out.writeVarint(firstMs - (lastMs - reachedMs));
+      out.writeVarint(reachedMs);
+    }
+
+    static Run read(ByteReader in) {
+      long firstMs = in.readVarint();
+      long lastMs = in.readVarint();
+      return new Run(firstMs, lastMs, lastMs);
+    }
   }
 
   private final long patienceMs;
   private final Map<String, Run> runs = new TreeMap<>();
+  private final Set<String> changed = new TreeSet<>();
+
+  /** The number of the last position that an earlier leader saved with a change of each. */
+  private final Map<String, Long> lastChanges = new HashMap<>();
+
   private OptionalLong firstPostMs = OptionalLong.empty();
 
   SteadyWriters(Source.Timing timing) {
@@ -46,6 +74,7 @@ final class SteadyWriters {
   /** A post that was held up on its way has reached less than its arrival. */
   void posted(String writer, long arrivedMs, long postReachedMs) {
     firstPostMs = OptionalLong.of(firstPostMs.orElse(arrivedMs));
+    changed.add(writer);
     Run run = runs.get(writer);
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
     if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
@@ -61,6 +90,7 @@ final class SteadyWriters {
   /** The writer has said that it will post no more. */
   void left(String writer) {
     runs.remove(writer);
+    changed.add(writer);
   }
 
   /** Forgets those that fell silent before they were steady. */
@@ -110,24 +140,48 @@ final class SteadyWriters {
         .toList();
   }
 
-  /** A successor takes a writer's last post to have come at the time that it reached. */
   void write(ByteWriter out) {
     out.writeVarint(runs.size());
     runs.forEach(
         (writer, run) -> {
           out.writeText(writer);
-          out.writeVarint(run.firstMs - (run.lastMs - run.reachedMs));
-          out.writeVarint(run.reachedMs);
+          run.write(out);
         });
   }
 
-  void read(ByteReader in) {
-    runs.clear();
+  /** Reads a seal's, after all entries. Changes that came after the seal are kept. */
+  void read(ByteReader in, long position) {
+    lastChanges.values().removeIf(number -> number < position);
+    runs.keySet().retainAll(lastChanges.keySet());
     for (int count = in.readCount(); count > 0; count--) {
       String writer = in.readText();
-      long firstMs = in.readVarint();
-      long lastMs = in.readVarint();
-      runs.put(writer, new Run(firstMs, lastMs, lastMs));
+      Run run = Run.read(in);
+      if (!lastChanges.containsKey(writer)) {
+        runs.put(writer, run);
+      }
+    }
+    lastChanges.clear();
+  }
+
+  void writeChanges(ByteWriter out) {
+    for (String writer : changed) {
+      Run run = runs.get(writer);
+      out.writeVarint(run == null ? FORGOTTEN : MOVED);
+      out.writeText(writer);
+      if (run != null) {
+        run.write(out);
+      }
+    }
+    changed.clear();
+  }
+
+  void readChange(long tag, ByteReader in, long position) {
+    String writer = in.readText();
+    lastChanges.put(writer, position);
+    if (tag == MOVED) {
+      runs.put(writer, Run.read(in));
+    } else {
+      runs.remove(writer);
     }
   }
 }

@@ -107,6 +107,24 @@ class CoverageTest {
     assertThat(node.status().stalled()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorKnowsWhoCameAndLeftSinceTheLastSeal(boolean leaves) {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    for (int timeMs = 61_000; timeMs <= 70_000; timeMs += 1_000) {
+      node.runUntil(timeMs);
+      node.post("job", "");
+    }
+    if (leaves) {
+      node.leave("job");
+    }
+    node.failOverFor(1_000);
+    node.runUntil(100_000);
+    node.post("w", "");
+    node.runUntil(101_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(leaves ? 98_000 : 68_000);
+  }
+
   @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
