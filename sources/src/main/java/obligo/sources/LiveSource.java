@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every entry and every seal carries the source's <b>position</b>, from which a successor goes
  * on. A seal's has every writer, and an entry's only those that the post moved. A seal's ends with
  * {@code more}. Only a topic's source has {@link Offsets}. Journals before version 5 lack the
- * {@link WritersClock}, and an empty {@code more}. Those before version 6 lack {@code unwatched} and {@code change}.
+ * {@link WritersClock}, and an empty {@code more}. Those before version 6 lack {@code unwatched}
+ * and {@code change}.
  *
  * <pre>
  * entry    = (see {@link Batcher}) position writersClock unwatched? change*   see {@link SteadyWriters}
@@ -270,7 +271,7 @@ public final class LiveSource {
           Math.max(endsTheWait ? source.timing().lostUntilMs() : lostUntilMs, post.arrivedMs);
       dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
       moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
-      steady.giveUpAll();
+      steady.skipTo(post.arrivedMs, writersClock.lagMs());
       writersClock.startAgain();
     }
     noteProgress(post, statedMs, nowMs);

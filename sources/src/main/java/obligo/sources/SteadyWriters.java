@@ -35,19 +35,26 @@ final class SteadyWriters {
   private static final int MOVED = 1;
   private static final int FORGOTTEN = 2;
 
+  /** Marks a steady writer that is to be forgotten when it would be lost, unless it posts first. */
+  private static final long GIVEN_UP = 0;
+
   /**
    * A writer's posts, which have brought it to {@code reachedMs}.
    *
-   * @param firstMs when they began, had their long pauses been short
+   * @param firstMs when they began, had their long pauses been short. Or {@link #GIVEN_UP}
    */
   private record Run(long firstMs, long lastMs, long reachedMs) {
     boolean isSteady() {
       return lastMs - firstMs >= STEADY_AFTER_MS;
     }
 
+    boolean isGivenUp() {
+      return firstMs == GIVEN_UP;
+    }
+
     /** A successor takes a writer's last post to have come at the time that it reached. */
     void write(ByteWriter out) {
-      out.writeVarint(firstMs - (lastMs - reachedMs));
+      out.writeVarint(isGivenUp() ? GIVEN_UP : firstMs - (lastMs - reachedMs));
       out.writeVarint(reachedMs);
     }
 
@@ -77,7 +84,9 @@ final class SteadyWriters {
     changed.add(writer);
     Run run = runs.get(writer);
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
-    if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
+    if (run != null && run.isGivenUp()) {
+      runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS, arrivedMs, reachedMs));
+    } else if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs), reachedMs));
     } else if (run != null && (run.isSteady() || arrivedMs - run.lastMs <= patienceMs)) {
       long lengthMs = run.lastMs - run.firstMs + CREDIT_OF_A_SELDOM_POST_MS;
@@ -93,9 +102,10 @@ final class SteadyWriters {
     changed.add(writer);
   }
 
-  /** Forgets those that fell silent before they were steady. */
+  /** Forgets those that fell silent before they were steady, or were given up. */
   void advanceTo(long nowMs) {
-    runs.values().removeIf(run -> !run.isSteady() && nowMs - run.lastMs > patienceMs);
+    runs.values()
+        .removeIf(run -> (!run.isSteady() || run.isGivenUp()) && nowMs - run.lastMs > patienceMs);
   }
 
   boolean isAnyLost(long nowMs, long lostUntilMs) {
@@ -111,6 +121,23 @@ final class SteadyWriters {
   /** Whether it will give nobody up until somebody posts. */
   boolean awaitsAPost(long lostUntilMs) {
     return firstPostMs.isEmpty() && steadyRuns().anyMatch(run -> run.lastMs < lostUntilMs);
+  }
+
+  /**
+   * All until now ends as a gap, and the silent are given up. One that is not lost yet may only be
+   * between two posts, so it gets the rest of its time.
+   *
+   * @param lagMs how far the times that were given so far are behind {@code nowMs} and later ones
+   */
+  void skipTo(long nowMs, long lagMs) {
+    changed.addAll(runs.keySet());
+    List<String> silent = silent(nowMs - lagMs);
+    runs.replaceAll(
+        (writer, run) ->
+            silent.contains(writer)
+                ? new Run(GIVEN_UP, run.lastMs + lagMs, nowMs)
+                : new Run(nowMs - (run.lastMs - run.firstMs), nowMs, nowMs));
+    advanceTo(nowMs);
   }
 
   void giveUpAll() {

@@ -125,6 +125,37 @@ class CoverageTest {
     assertThat(node.sealedUntilMs()).isEqualTo(leaves ? 98_000 : 68_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7_000})
+  void aSkipGivesUpALostWriterAndKeepsAHealthyOne(int afterItsPostMs) {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    for (int timeMs = 60_000; timeMs <= 140_000; timeMs += 8_000) {
+      node.runUntil(timeMs);
+      node.post("batch", "");
+    }
+    node.runUntil(140_000 + afterItsPostMs);
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    for (int timeMs = 148_000; timeMs <= 300_000; timeMs += 8_000) {
+      node.runUntil(timeMs);
+      String lines = sale(-timeMs, timeMs - 1_000) + sale(timeMs, timeMs);
+      assertThat(node.sealedUntilMs()).isLessThan(timeMs - 2_000);
+      assertThat(node.post("batch", lines).late()).isZero();
+    }
+    assertThat(node.sealedUntilMs()).isEqualTo(290_000);
+    assertThat(node.gaps()).endsWith(139_900L + afterItsPostMs);
+  }
+
+  @Test
+  void aWriterThatIsSkippedBeforeItIsLostLeavesNoLaterGap() {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    node.runUntil(70_000);
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.failOverFor(1_000);
+    node.runUntil(200_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(198_000);
+    assertThat(node.gaps()).endsWith(69_900L);
+  }
+
   @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))

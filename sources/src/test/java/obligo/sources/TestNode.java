@@ -57,13 +57,13 @@ final class TestNode {
                 ? members
                 : "'time': '/ts', 'unit': 'ms', 'id': '/n', " + members);
     return new SourceContext(
-            source,
-            FIRST_EPOCH,
-            Shop.RULES.schema(),
-            () -> newest,
-            limits,
-            this::readBack,
-            () -> roomBytes);
+        source,
+        FIRST_EPOCH,
+        Shop.RULES.schema(),
+        () -> newest,
+        limits,
+        this::readBack,
+        () -> roomBytes);
   }
 
   static String record(String type, long n, long timeMs) {
