@@ -114,6 +114,9 @@ class CoverageTest {
     for (int timeMs = 61_000; timeMs <= 70_000; timeMs += 1_000) {
       node.runUntil(timeMs);
       node.post("job", "");
+      if (leaves && timeMs == 68_000) {
+        node.post("w", ""); // So a seal has the job as steady.
+      }
     }
     if (leaves) {
       node.leave("job");
