@@ -64,6 +64,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [A hub's tables, time and bytes](tables-and-time-at-hubs.md)
 - [Hostile inputs on the new core](hostile-inputs-on-the-new-core.md)
 - [The attack `dense-windows` on the new core](dense-windows-on-the-new-core.md)
+- [Two checks that the new core is too slow for](two-checks-that-the-new-core-is-too-slow-for.md)
 - [An owner's backlog in the new core](an-owners-backlog.md)
 
 ## The new core's traffic

@@ -26,4 +26,4 @@ dropped = [instance for instance, o, received in heard
            if received and received.verdict != o.allowed[0] and o.due_at < removal["at"]]
 ```
 
-A rule that lost a verdict by being late must then still have been named. Only instances that no monitor could have decided yet are left out.
+A rule that lost a verdict by being late must then still have been named. Only instances that no monitor could have decided yet are left out. With that change, the same record keeps every promise.

@@ -16,7 +16,10 @@ We first suspected the durable path, which had more of the samples in thread dum
 
 ## The fix
 
-When a second scan soon begins that far back, the index keeps 16 times its epochs for a while, within its usual bytes. Verdicts were then on time 70 s after the kill, of which the processes took 40 s to start.
+When a second scan soon begins that far back, the index keeps 16 times its epochs for a while, within its usual bytes.
+
+**The reproduction still fails on most runs.** It allows 3 s. Of four runs, one was on time 70 s after the kill, and the others were 4, 5 and 5 s late after 90 s. The processes take about 40 s of that to start.
+The next thing to try is to let the durable path's copying and asking give way while a node catches up.
 
 ## The test
 
