@@ -4,6 +4,6 @@
 
 **How it shows.** `./obligo simulate --seed 782291690220 --mode loaded --core new` has four nodes, 20,000 events a second for eight seconds, and 30 faults. A fifth of its packets are lost throughout. It ends with 240,546 verdicts logged, and 496,398 missing. The test passes on the old core.
 
-**Cause.** Not known.
+**Cause.** The seed draws tiny limits, under which the run outlasts the simulator's patience. [Given longer, every verdict comes](../two-checks-that-the-new-core-is-too-slow-for.md).
 
 **Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` is expected to fail on the new core.
