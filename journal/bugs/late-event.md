@@ -4,7 +4,7 @@
 
 **Cause.** A late event is saved in the first open epoch, and monitors took it to have happened there.
 
-**Fix.** A stored batch says how many of its first events are late. `LateTriggers` ends their instances as `undecided` as they are declared, on both cores.
+**Fix.** A stored batch says how many of its first events are late. `LateTriggers` ends their instances as `undecided` as they are declared, on both cores, [unless the trigger alone decides](late-trigger-undecided.md).
 
 **Cost.** Version 6 of the journal. Such an instance is `undecided` even where its true windows would decide: an owner cannot declare an instance in an epoch that it has reported.
 

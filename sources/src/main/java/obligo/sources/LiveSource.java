@@ -105,6 +105,10 @@ public final class LiveSource {
   private long positions;
   private long lastLateMs;
   private long lostUntilMs;
+
+  /** By arrival, events until then may have been put off. A successor assumes that of any loss. */
+  private long delayedUntilMs;
+
   private long lastServedMs;
   private String fastClock = "";
   private long fastClockMs;
@@ -176,6 +180,7 @@ public final class LiveSource {
     }
     lastServedMs = hold.lastMs();
     lostUntilMs = Math.max(lostUntilMs, source.timing().lostUntilMs());
+    delayedUntilMs = lostUntilMs;
     hold.begin(nowMs);
     writersClock.begin(nowMs - lastServedMs - steadyForMs, nowMs);
     outages.begin(lastServedMs, !counts.equals(RecordCounts.NONE), nowMs);
@@ -255,6 +260,9 @@ public final class LiveSource {
       // The clock has been set back, so this epoch gets the events of a longer time.
       noteLoss(times.startMs(placed.throughEpoch() + 1));
     }
+    if (placed.counts().saved() > 0 && outages.mayBeSendingAgain(post.writer, nowMs)) {
+      noteLoss(nowMs + 1);
+    }
     onPlaced.run();
     counts = counts.plus(placed.counts());
     if (placed.counts().late() > 0) {
@@ -269,6 +277,7 @@ public final class LiveSource {
       boolean endsTheWait = awaitsTheOperator() && post.writer.equals(NO_WRITER);
       lostUntilMs =
           Math.max(endsTheWait ? source.timing().lostUntilMs() : lostUntilMs, post.arrivedMs);
+      delayedUntilMs = lostUntilMs;
       dueBefore = Math.max(dueBefore, times.epochAt(post.arrivedMs - lateness.ms()));
       moved.forEach(writer -> frontiers.isAlive(writer, post.arrivedMs));
       steady.skipTo(post.arrivedMs, writersClock.lagMs());
@@ -389,6 +398,7 @@ public final class LiveSource {
   /** Events up to now may be lost, so their epochs end as gaps. Writers do not send them again. */
   public void noteLoss(long nowMs) {
     lostUntilMs = Math.max(lostUntilMs, nowMs);
+    delayedUntilMs = Math.max(delayedUntilMs, nowMs);
   }
 
   /**
@@ -404,11 +414,21 @@ public final class LiveSource {
     return lostUntilMs == UNTIL_TOLD_MS;
   }
 
-  /** A post did not get as far as {@link #take}, and its writer may send it again. */
-  public void refused(String why, long nowMs) {
+  /**
+   * A post did not get as far as {@link #take}, and its writer may send it again.
+   *
+   * @param writer {@link #NO_WRITER} if it is not known, or any would have been refused
+   */
+  public void refused(String writer, String why, long nowMs) {
     advanceTo(nowMs);
     hold.refused(why);
-    outages.refused(nowMs + source.timing().retryMs());
+    long retriedMs = nowMs + source.timing().retryMs();
+    if (source.isByArrival() && !writer.equals(NO_WRITER)) {
+      lostUntilMs = Math.max(lostUntilMs, retriedMs);
+      outages.refused(writer, retriedMs, nowMs);
+    } else {
+      outages.refused(retriedMs);
+    }
   }
 
   /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
@@ -457,7 +477,7 @@ public final class LiveSource {
         firstWatch.firstWholeEpoch(),
         lostBefore,
         vouchedMs.isEmpty() ? Long.MAX_VALUE : times.epochAt(vouchedMs.getAsLong() - lateness.ms()),
-        source.isByArrival() ? lostBefore : 0);
+        source.isByArrival() ? times.epochAt(delayedUntilMs - 1) + 1 : 0);
   }
 
   /**

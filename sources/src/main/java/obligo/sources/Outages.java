@@ -1,5 +1,8 @@
 package obligo.sources;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Finds the times at which a source by arrival could take no post. Its events have no time but
  * their arrival, so to wait for them would mend nothing. Those times end as gaps, and so does the
@@ -9,7 +12,10 @@ final class Outages {
   /** A shorter delay is taken as part of a post's way, as the network's is. */
   private static final long SLIGHT_MS = 1000;
 
+  private static final int MOST_REFUSED_WRITERS = 1000;
+
   private final Hold hold;
+  private final Map<String, Long> retriesUntilMs = new HashMap<>();
   private long servedMs;
   private long untilMs;
 
@@ -55,6 +61,20 @@ final class Outages {
   /** A post was refused, and its writer may take until then to send it again. */
   void refused(long retriedMs) {
     untilMs = Math.max(untilMs, retriedMs);
+  }
+
+  /** Only this writer's post was refused. With too many such, it counts as everybody's. */
+  void refused(String writer, long retriedMs, long nowMs) {
+    retriesUntilMs.values().removeIf(timeMs -> timeMs <= nowMs);
+    if (retriesUntilMs.size() < MOST_REFUSED_WRITERS) {
+      retriesUntilMs.put(writer, retriedMs);
+    } else {
+      refused(retriedMs);
+    }
+  }
+
+  boolean mayBeSendingAgain(String writer, long nowMs) {
+    return nowMs < retriesUntilMs.getOrDefault(writer, 0L);
   }
 
   private void lasted(long ms, long nowMs) {

@@ -139,7 +139,7 @@ public final class TopicSource {
   public void refuse(String why, long nowMs) {
     heardMs = nowMs;
     refusedMs = nowMs;
-    live.refused(why, nowMs);
+    live.refused(LiveSource.NO_WRITER, why, nowMs);
   }
 
   public TopicPosition position(long nowMs) {

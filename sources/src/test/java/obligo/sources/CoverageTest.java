@@ -160,6 +160,24 @@ class CoverageTest {
   }
 
   @Test
+  void byArrivalARefusalPutsOffOnlyItsOwnWritersEvents() {
+    var node = new TestNode(ARRIVAL);
+    node.runUntil(20_000);
+    node.refuse("bad");
+    node.runUntil(22_000);
+    node.post("good", sale(1, 0));
+    node.runUntil(24_000);
+    node.post("bad", sale(2, 0));
+    node.runUntil(26_000);
+    node.post("good", sale(3, 0));
+    node.runUntil(30_000);
+    node.post("bad", sale(4, 0));
+    node.runUntil(40_000);
+    assertThat(node.gaps()).hasSize(100);
+    assertThat(node.startsOf(batch -> batch.lateEvents() > 0)).containsExactly(24_000L);
+  }
+
+  @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
         .map(Source::writerCalled)

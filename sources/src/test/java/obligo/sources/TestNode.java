@@ -148,7 +148,11 @@ final class TestNode {
   }
 
   void refuse() {
-    live.refused("no", clock());
+    refuse(LiveSource.NO_WRITER);
+  }
+
+  void refuse(String writer) {
+    live.refused(writer, "no", clock());
   }
 
   void answerAfter(long ms) {

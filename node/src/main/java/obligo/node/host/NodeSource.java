@@ -87,7 +87,12 @@ public final class NodeSource implements AutoCloseable {
 
   /** A post has got an answer other than 200, or none, and its writer may send it again. */
   public void refused(String why) {
-    inTerm(leading -> leading.refused(why), () -> {});
+    refused(LiveSource.NO_WRITER, why);
+  }
+
+  /** The same, where it is known whose post it was. */
+  public void refused(String writer, String why) {
+    inTerm(leading -> leading.refused(writer, why), () -> {});
   }
 
   /** Takes no more events, ends the epochs of those that it has as gaps, and closes the node. */

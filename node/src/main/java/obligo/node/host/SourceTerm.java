@@ -123,8 +123,8 @@ final class SourceTerm {
     return Optional.ofNullable(status);
   }
 
-  void refused(String why) {
-    source.refused(why, readClock());
+  void refused(String writer, String why) {
+    source.refused(writer, why, readClock());
   }
 
   void answered(long arrivedMs) {
@@ -153,10 +153,10 @@ final class SourceTerm {
     Optional<String> full = journal.whyFull();
     Optional<String> busy = whyTooBusy(nowMs);
     if (hasEvents && full.isPresent()) {
-      refused(full.get());
+      refused(LiveSource.NO_WRITER, full.get());
       answer.complete(NodeSource.unavailable(full.get()));
     } else if (hasEvents && busy.isPresent()) {
-      refused(busy.get());
+      refused(LiveSource.NO_WRITER, busy.get());
       answer.complete(new NotSaved(new Outcome.Busy(busy.get())));
     } else {
       take(post, nowMs, answer);

@@ -119,8 +119,10 @@ final class EventPosts {
     NodeSource source = ingest.requireLead(request, node).source().orElseThrow();
     NodeSource.Answer answer;
     try (NodeSource.Arrival arrival = source.arrive()) {
+      String sender = LiveSource.NO_WRITER;
       try {
         Map<String, String> query = query(request);
+        sender = sender(query, request);
         boolean declaresGap = query.containsKey("gap");
         List<SourceRecord> records = read(request, node);
         boolean needsWriter = !declaresGap || !records.isEmpty();
@@ -139,7 +141,7 @@ final class EventPosts {
                     query.containsKey("last"),
                     needsKey ? key(request).orElse(null) : null));
       } catch (IOException | RuntimeException refusal) {
-        source.refused(reasonOf(refusal));
+        source.refused(sender, reasonOf(refusal));
         throw refusal;
       }
     }
@@ -181,6 +183,11 @@ final class EventPosts {
       throw Problem.badRequest(
           "?writer= must name one of this source's writers: " + String.join(", ", writers));
     }
+    return sender(query, request);
+  }
+
+  private static String sender(Map<String, String> query, Request request) {
+    String given = query.getOrDefault("writer", LiveSource.NO_WRITER);
     return given.isEmpty() ? request.origin() : Source.writerCalled(given);
   }
 

@@ -9,8 +9,10 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import obligo.backtest.Backtest;
 import obligo.engine.Core;
+import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
+import obligo.language.Truth;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Event;
@@ -18,10 +20,16 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.RandomCase;
+import obligo.verdicts.pending.LateTriggers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The instances of late events are undecided, and all others are as they would be. */
+/**
+ * A late event's instances are undecided if they need its epoch, and all others are as they would
+ * be.
+ */
 class LateTriggersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
 
@@ -61,23 +69,64 @@ class LateTriggersTest {
     assertThat(compare("one epoch", core, rules, batches)).isEqualTo(20_000);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "s.n <= 100; BROKEN",
+        "not (s.n <= 100); MET",
+        "s.n > 100 or once[1s,5s] sale() at till; MET",
+        "s.n <= 100 and eventually sale() at till; BROKEN",
+        "s.n <= 100 or once[1s,5s] sale() at till; UNDECIDED"
+      })
+  void whatItsFieldsAloneDecideIsDecided(String formula, Verdict wanted) {
+    assertThat(ofALateSale(formula)).containsExactly(wanted);
+  }
+
+  @Test
+  @KnownBug(value = "late-trigger-undecided", fails = "UNDECIDED")
+  void aLongDeadlineIsMetByASavedPayment() {
+    String formula = "once[0,1h] paid(n == s.n) at till or eventually[0,1d] paid(n == s.n) at till";
+    assertThat(ofALateSale(formula)).containsExactly(Verdict.MET);
+  }
+
+  /** Only the new core takes conditions. */
+  private static List<Verdict> ofALateSale(String formula) {
+    RuleSet rules =
+        Rules.compile(
+            "event sale(n: int)\nevent paid(n: int)\nrule r on s: sale at till expect " + formula,
+            new Topology(List.of("till"), Map.of()));
+    long[] fields = {999};
+    var events =
+        List.of(new Event(0, fields, Event.NO_TEXTS), new Event(1, fields, Event.NO_TEXTS));
+    var batches = List.of(List.of(withLate(Batch.sealed(0, events), 1)));
+    return List.copyOf(verdicts(Core.NEW, rules, batches).values());
+  }
+
   /** Returns how many verdicts the marks have changed. */
   private static long compare(String name, Core core, RuleSet rules, List<List<Batch>> marked) {
     List<List<Batch>> plain =
         marked.stream().map(all -> all.stream().map(it -> withLate(it, 0)).toList()).toList();
     Map<Instance, Verdict> onTime = verdicts(core, rules, plain);
     Map<Instance, Verdict> wanted = new HashMap<>(onTime);
-    wanted.replaceAll((instance, usual) -> isLate(instance, marked) ? Verdict.UNDECIDED : usual);
+    wanted.replaceAll(
+        (instance, usual) -> needsALateEpoch(instance, rules, marked) ? Verdict.UNDECIDED : usual);
     assertThat(verdicts(core, rules, marked)).as(name).isEqualTo(wanted);
     return wanted.keySet().stream().filter(it -> wanted.get(it) != onTime.get(it)).count();
   }
 
-  private static boolean isLate(Instance instance, List<List<Batch>> batches) {
+  private static boolean needsALateEpoch(
+      Instance instance, RuleSet rules, List<List<Batch>> batches) {
     return instance.node() >= 0
         && batches.get(instance.node()).stream()
             .filter(it -> it.epoch() == instance.epoch() && !it.events().isEmpty())
             .limit(1)
-            .anyMatch(it -> instance.index() < it.lateEvents());
+            .filter(it -> instance.index() < it.lateEvents())
+            .map(it -> it.events().get(instance.index()))
+            .map(
+                it ->
+                    LateTriggers.truthInAnyEpoch(rules.rules().get(instance.rule()).formula(), it))
+            .anyMatch(Truth.UNKNOWN::equals);
   }
 
   private static Map<Instance, Verdict> verdicts(
