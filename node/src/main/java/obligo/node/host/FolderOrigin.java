@@ -14,6 +14,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.formats.DurableFiles;
 import obligo.storage.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds out that a data folder is a copy. What was acknowledged after the copy was made is then
@@ -27,6 +29,7 @@ import obligo.storage.Store;
  * </pre>
  */
 public final class FolderOrigin {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderOrigin.class);
   private static final String ORIGIN = "origin";
 
   /** Up to level 4, the inode and the birth were those of this empty file. */
@@ -48,20 +51,18 @@ public final class FolderOrigin {
   private final Path folder;
   private final long openedNanos = System.nanoTime();
   private volatile Beginning began;
+  private boolean isWritten;
+  private boolean hasWarned;
 
   /** For the process that has claimed the folder. */
   FolderOrigin(Path folder) {
     this.folder = folder;
     try {
       began = read();
-      if (began.timeMs != UNDATED) {
-        write(began);
-      } else if (began.kind == Kind.COPY) {
-        markAsCopy(folder);
-      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    tryToWrite();
   }
 
   /** For a folder that is made from a backup. */
@@ -86,17 +87,34 @@ public final class FolderOrigin {
     return began.timeMs;
   }
 
-  /** The clock must have been checked, since the first date is kept for good. */
-  synchronized void date(long nowMs) {
+  /**
+   * The clock must have been checked, since the first date is kept for good. Returns whether the
+   * file has been made anew. On a full disk it has not, and this must be called again.
+   */
+  synchronized boolean date(long nowMs) {
     if (began.timeMs == UNDATED) {
       long openedMs = nowMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
-      var dated = new Beginning(began.kind, openedMs);
-      try {
-        write(dated);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      began = new Beginning(began.kind, openedMs);
+    }
+    if (!isWritten) {
+      tryToWrite();
+    }
+    return isWritten;
+  }
+
+  private synchronized void tryToWrite() {
+    try {
+      if (began.timeMs != UNDATED) {
+        write(began);
+        isWritten = true;
+      } else if (began.kind == Kind.COPY) {
+        markAsCopy(folder);
       }
-      began = dated;
+    } catch (IOException e) {
+      if (!hasWarned) {
+        LOG.warn("Sources wait until {} can be written: {}", folder.resolve(ORIGIN), e.toString());
+      }
+      hasWarned = true;
     }
   }
 
@@ -118,13 +136,17 @@ public final class FolderOrigin {
 
   private void write(Beginning dated) throws IOException {
     Path draft = Files.createTempFile(folder, ".", ".next");
-    FileTime made = Files.getLastModifiedTime(draft);
-    Files.writeString(
-        draft, identity(draft) + (dated.kind == Kind.NEW ? " +" : " ") + dated.timeMs);
-    // Where a file system keeps no time of birth, this one stands in for it.
-    Files.setLastModifiedTime(draft, made);
-    DurableFiles.sync(draft);
-    Files.move(draft, folder.resolve(ORIGIN), StandardCopyOption.ATOMIC_MOVE);
+    try {
+      FileTime made = Files.getLastModifiedTime(draft);
+      Files.writeString(
+          draft, identity(draft) + (dated.kind == Kind.NEW ? " +" : " ") + dated.timeMs);
+      // Where a file system keeps no time of birth, this one stands in for it.
+      Files.setLastModifiedTime(draft, made);
+      DurableFiles.sync(draft);
+      Files.move(draft, folder.resolve(ORIGIN), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
     DurableFiles.sync(folder);
     Files.deleteIfExists(folder.resolve(ANCHOR));
   }

@@ -13,13 +13,9 @@ import obligo.storage.Transport;
 record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls) {
   private static final long MOST_SKEW_MS = 1000;
 
-  /** Whether its clock has been checked against another, which also dates its folder. */
+  /** Whether its clock has been checked against another, and has dated its folder. */
   boolean isKnown() {
-    boolean isChecked = clock.isChecked();
-    if (isChecked) {
-      origin.ifPresent(it -> it.date(clock.laterMs()));
-    }
-    return isChecked;
+    return clock.isChecked() && origin.map(it -> it.date(clock.laterMs())).orElse(true);
   }
 
   /** See {@link FolderOrigin#beganMs}. */

@@ -44,9 +44,20 @@ class FolderOriginTest {
     }
   }
 
+  @Test
+  void aWriteThatFailsStopsNoStartAndIsTriedAgain(@TempDir Path folder) throws IOException {
+    long beganMs = opened(folder, NOW_MS).beganMs();
+    Path obstacle = Files.createDirectories(folder.resolve("origin-anchor/obstacle"));
+    var origin = new FolderOrigin(folder);
+    assertThat(origin.date(NOW_MS)).isFalse();
+    Files.delete(obstacle);
+    assertThat(origin.date(NOW_MS)).isTrue();
+    assertThat(opened(folder, 2 * NOW_MS).beganMs()).isEqualTo(beganMs);
+  }
+
   private static FolderOrigin opened(Path folder, long nowMs) {
     var origin = new FolderOrigin(folder);
-    origin.date(nowMs);
+    assertThat(origin.date(nowMs)).isTrue();
     return origin;
   }
 }
