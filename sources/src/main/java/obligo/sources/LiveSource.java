@@ -431,9 +431,15 @@ public final class LiveSource {
     }
   }
 
+  public void noteThatAllReplicasAnswer(long nowMs) {
+    outages.heardAllReplicas(nowMs);
+  }
+
   /** Posts may hang at that replica, so writers get their time to send them again elsewhere. */
   public void noteSilentReplica(long nowMs) {
-    if (!source.isByArrival()) {
+    if (source.isByArrival()) {
+      outages.missedAReplica(source.timing().retryMs(), nowMs);
+    } else {
       frontiers.hasBacklog(writersTimeMs(nowMs) - SILENCE_IS_NOTICED_WITHIN_MS, nowMs);
     }
   }

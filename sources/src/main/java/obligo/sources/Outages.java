@@ -19,6 +19,9 @@ final class Outages {
   private long servedMs;
   private long untilMs;
 
+  /** When this leader last heard all its replicas, or 0. */
+  private long allHeardMs;
+
   Outages(Hold hold) {
     this.hold = hold;
   }
@@ -44,6 +47,7 @@ final class Outages {
 
   void clockLeapt(long ms) {
     servedMs += ms;
+    allHeardMs += allHeardMs == 0 ? 0 : ms;
   }
 
   void advanceTo(long nowMs) {
@@ -55,6 +59,20 @@ final class Outages {
   void waited(long ms, long nowMs) {
     if (ms > SLIGHT_MS) {
       lasted(ms, nowMs);
+    }
+  }
+
+  void heardAllReplicas(long nowMs) {
+    allHeardMs = nowMs;
+  }
+
+  /**
+   * Posts may hang at a replica that has fallen silent, until their writers give up on it. One that
+   * this leader has never heard fell silent before the failover, which had its own gap.
+   */
+  void missedAReplica(long retryMs, long nowMs) {
+    if (allHeardMs > 0 && nowMs - allHeardMs <= retryMs) {
+      waited(nowMs - allHeardMs, nowMs);
     }
   }
 

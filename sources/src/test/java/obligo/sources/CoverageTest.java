@@ -178,6 +178,28 @@ class CoverageTest {
   }
 
   @Test
+  void byArrivalAReplicaThatFallsSilentLeavesAGapThatEnds() {
+    assertThat(gapsWithAReplicaSilentFrom20Seconds()).startsWith(21_100L).endsWith(39_900L);
+  }
+
+  @Test
+  @KnownBug(value = "arrival-paused-relay", fails = "could not find")
+  void byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere() {
+    assertThat(gapsWithAReplicaSilentFrom20Seconds()).contains(60_000L);
+  }
+
+  private static List<Long> gapsWithAReplicaSilentFrom20Seconds() {
+    var node = new TestNode(ARRIVAL);
+    node.runUntil(20_000);
+    node.noteThatAllReplicasAnswer();
+    while (node.nowMs < 90_000) {
+      node.noteSilentReplica();
+      node.runUntil(node.nowMs + 100);
+    }
+    return node.gaps();
+  }
+
+  @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
         .map(Source::writerCalled)

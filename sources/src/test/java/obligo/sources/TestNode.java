@@ -143,6 +143,10 @@ final class TestNode {
     return entries.getLast().placed.entry();
   }
 
+  void noteThatAllReplicasAnswer() {
+    live.noteThatAllReplicasAnswer(clock());
+  }
+
   void noteSilentReplica() {
     live.noteSilentReplica(clock());
   }

@@ -233,6 +233,8 @@ final class SourceTerm {
     Optional<String> notReady = monitor.whyNotReady();
     if (journal.hasASilentReplica()) {
       source.noteSilentReplica(nowMs);
+    } else {
+      source.noteThatAllReplicasAnswer(nowMs);
     }
     if (monitor.hasLostEpochs()) {
       source.noteLoss(nowMs);
