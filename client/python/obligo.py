@@ -57,15 +57,17 @@ class Client:
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
         )
 
-    def post(self, node, records=(), writer=None):
+    def post(self, node, records=(), writer=None, last: bool = False):
         """Returns, once the records are saved, how many were saved, late, repeated and passed over.
 
         With no records, it says that the writer has sent all that it has until now. It sends again when
-        it is in doubt, with a key by which the source knows the repeat.
+        it is in doubt, with a key by which the source knows the repeat. With `last`, the writer will post
+        no more, so a source of "any" stops waiting for it.
         """
         path = f"/v1/nodes/{urllib.parse.quote(node, safe='')}/events"
         body = "".join(json.dumps(record, default=_text) + "\n" for record in records).encode()
         query = {"writer": writer, "until": None if body else datetime.datetime.now(datetime.timezone.utc)}
+        query["last"] = "true" if last else None
         key = {"Idempotency-Key": str(uuid.uuid4())}
         deadline = time.monotonic() + self._patience
         with self._in_order((node, writer), deadline):

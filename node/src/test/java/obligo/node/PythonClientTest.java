@@ -119,6 +119,25 @@ class PythonClientTest {
   }
 
   @Test
+  void aWriterCanSayThatAPostIsItsLast() throws Exception {
+    String program =
+        """
+        import http.server, json, threading, obligo
+        class Process(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(json.dumps(self.path.partition("?")[2]).encode())
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Process)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = obligo.Client(f"http://127.0.0.1:{server.server_port}", "token")
+        print(client.post("a", [{}], "w"), client.post("a", [{}], "w", last=True))
+        """;
+    assertThat(outputOf(program)).containsExactly("writer=w writer=w&last=true");
+  }
+
+  @Test
   void aQuietReadIsToldItsCursorIfItAsks(@TempDir Path folder) throws Exception {
     try (LocalServers cluster = new LocalServers(folder, Settings.DEFAULT).startAll();
         var http = HttpClient.newHttpClient()) {
