@@ -302,8 +302,7 @@ public final class LiveSource {
   private void noteProgress(Post post, long reachedMs, long nowMs) {
     if (source.isByClock() && reachedMs > 0 && !post.writer.equals(NO_WRITER)) {
       long arrivedMs = writersTimeMs(Math.min(post.arrivedMs, nowMs));
-      boolean isOld = reachedMs < arrivedMs - lateness.ms();
-      steady.posted(post.writer, arrivedMs, isOld ? reachedMs : arrivedMs);
+      steady.posted(post.writer, arrivedMs, Math.min(reachedMs, arrivedMs));
     }
   }
 

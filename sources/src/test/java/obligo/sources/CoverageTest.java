@@ -200,6 +200,15 @@ class CoverageTest {
   }
 
   @Test
+  void aKnownWriterHasComeOnlyAsFarAsItHasStated() {
+    TestNode node = withAWriterUntilAMinute(1_000);
+    node.runUntil(62_000);
+    node.post("w", sale(-1, 60_100));
+    node.runUntil(62_100);
+    assertThat(node.post("w", sale(-2, 59_000)).late()).isZero();
+  }
+
+  @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
         .map(Source::writerCalled)
