@@ -27,16 +27,26 @@ public final class FirstWatch {
     fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
   }
 
+  /** Only named writers send history in order, so another's late record vouches for no time. */
   void saw(SourceRecord record, long nextEpoch) {
-    stated(shownBy(record, context.source()), nextEpoch);
+    Source source = context.source();
+    boolean isStray = source.isByClock() && record.timeMs() < times.startMs(nextEpoch);
+    if (!isStray || needsItsEpoch(record, source)) {
+      stated(shownBy(record, source), nextEpoch);
+    }
   }
 
   /** The time from which a source has watched, if this is its earliest record. */
   public static long shownBy(SourceRecord record, Source source) {
-    // States begin off only with an epoch, which must not undo a change that came before it.
-    boolean needsItsEpoch = record.changesState() && source.statesBeginOff();
     long timeMs = record.timeMs();
-    return needsItsEpoch ? source.times().startMs(source.times().epochAt(timeMs)) : timeMs;
+    return needsItsEpoch(record, source)
+        ? source.times().startMs(source.times().epochAt(timeMs))
+        : timeMs;
+  }
+
+  /** States begin off only with an epoch, which must not undo a change that came before it. */
+  private static boolean needsItsEpoch(SourceRecord record, Source source) {
+    return record.changesState() && source.statesBeginOff();
   }
 
   /** A writer has all its events from this time on. */

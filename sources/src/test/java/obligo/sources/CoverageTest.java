@@ -209,6 +209,25 @@ class CoverageTest {
   }
 
   @Test
+  void aRecordFromBeforeTheFirstEpochVouchesForNoTime() {
+    assertThat(gapsAfterAStaleRecord(-5_000)).hasSize(600);
+  }
+
+  @Test
+  @KnownBug(value = "stale-first-record", fails = "Expected size: 600 but was: 10")
+  void oneOldRecordIsNoHistory() {
+    assertThat(gapsAfterAStaleRecord(1_000)).hasSize(600);
+  }
+
+  private static List<Long> gapsAfterAStaleRecord(long timeMs) {
+    var node = new TestNode(ANY);
+    node.beginAt(60_000);
+    node.post("w", sale(1, 60_000) + sale(2, timeMs));
+    node.runUntil(200_000);
+    return node.gaps();
+  }
+
+  @Test
   void writersAreToldApartByAnyNames() {
     assertThat(List.of("bank:1", "bank/1", "bank_1", "x".repeat(300), "x".repeat(301)))
         .map(Source::writerCalled)
