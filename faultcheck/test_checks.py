@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from faultcheck.checks import check, declarations, declared_fields
+from faultcheck.kafka import PROPERTIES
 from faultcheck.oracle import Oracle
 from faultcheck.record import Record
 from faultcheck.rules import Business
@@ -58,15 +59,18 @@ class Spoiling(unittest.TestCase):
                                      partition_of=dict.fromkeys(SHAPE["nodes"], 0))
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
 
-    def test_the_secret_of_the_digests_in_a_log(self) -> None:
-        (self.folder / "logs").mkdir(exist_ok=True)
-        (self.folder / "logs/a.log").write_text("the settings are 00c0ffee00c0ffee")
-        self.assert_caught("secrets-stay-out-of-logs")
-
 
 class ChecksTest(Spoiling):
     def test_a_right_record_passes(self):
         self.assert_caught()
+
+    def test_a_secret_in_a_log(self) -> None:
+        (self.folder / "logs").mkdir()
+        for name, text in [("a.log", "the settings are 00c0ffee00c0ffee"), ("a.kafka", PROPERTIES)]:
+            log = self.folder / "logs" / name
+            log.write_text(text)
+            self.assert_caught("secrets-stay-out-of-logs")
+            log.unlink()
 
     def test_a_missing_verdict(self):
         self.lines.remove(self.met)
@@ -176,10 +180,15 @@ class ChecksTest(Spoiling):
         broken = next(line for line in self.lines if line["verdict"] == "broken" and line["node"] and line["trigger"]["type"] == "hold")
         for event in (event for entry in self.streams[f"batches-{broken['node']}"] for event in entry["batch"]["events"]):
             event["n"] = 0
-        for trigger in (broken["trigger"], {name: value for name, value in broken["trigger"].items() if name != "amount"}):
+        for trigger in (broken["trigger"], {name: value for name, value in broken["trigger"].items() if name != "amount"},
+                        {**broken["trigger"], "undeclared": None}):
             self.streams["subscriber-filtered"] = [{"query": {}, "partial": True},
                                                    {"at": 100, "process": "p", "lines": [json.dumps({**broken, "trigger": trigger})]}]
             self.assert_caught(*([] if trigger is broken["trigger"] else ["evidence-is-true"]))
+
+    def test_evidence_must_show_an_absent_field_as_null(self) -> None:
+        declared = declarations("event charged(fee: int?, key: int)")
+        self.assertEqual(declared_fields({"type": "charged", "key": 1}, declared), {"type": "charged", "fee": None, "key": 1})
 
     def test_a_race_for_a_version_has_one_winner_who_is_told_so_again(self):
         won, lost = [200, '{"version": 2}'], [409, "{}"]

@@ -70,7 +70,7 @@ class Archivist(Restorer):
                 self._recorder.write("losses", node=ledger.node)
             self._deployment.file.parent.rename(self._folder / "lost")
             moves = [f"--move={machine}={machine}-new,{host}" for machine, host in cluster.new_hosts().items()]
-            self._command("restore", self._backups, "--data", self._deployment.file.parent, "--none-revoked", *moves)
+            self._command("restore", self._backups, "--data", self._deployment.file.parent, "--tokens", self._folder / "lost/secrets/tokens", *moves)
             self._deployment.trust_again()
             cluster.start(*self._everyone)
             try_cursors(driver, self._random, cursors[:4])

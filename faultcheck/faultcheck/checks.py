@@ -8,6 +8,7 @@ from math import inf
 from .attack_checks import check_attacks
 from .branches import ADDED_BY
 from .delay_checks import check_delays
+from .kafka import PASSWORD
 from .ledger import TRY_AGAIN
 from .oracle import abandonments, version_starts
 from .record import received_by
@@ -171,8 +172,8 @@ def declarations(rules_text):
 
 
 def declared_fields(event, declared):
-    """Any other field is payload, which evidence leaves out."""
-    return {name: value.lower() if name == "id" else value for name, value in event.items() if name in declared[event["type"]]}
+    """Any other field is payload, which evidence leaves out. An absent one is null."""
+    return {name: event[name].lower() if name == "id" else event.get(name) for name in declared[event["type"]]}
 
 
 def check_evidence(business, record, trace, violations):
@@ -185,9 +186,8 @@ def check_evidence(business, record, trace, violations):
             sent = events.get((line.get("node"), line.get("epoch"), line.get("index")))
             if not sent or line["verdict"] == "met" or any(isinstance(value, str) and len(value) > LONGEST_WHOLE_TEXT for value in sent.values()):
                 continue
-            shown = {name: value for name, value in line.get("trigger", {}).items() if value is not None}  # null is an absent field
             is_excused = may_lack_trigger or (business.grows and ADDED_BY.get(sent.get("to"), 0) > line["version"])
-            if shown != declared_fields(sent, declared) and ("trigger" in line or not is_excused):
+            if line.get("trigger") != declared_fields(sent, declared) and ("trigger" in line or not is_excused):
                 violations.add("evidence-is-true", f"{line}, but the event was {sent}")
 
 
@@ -212,7 +212,7 @@ def check_logs(deployment, record, violations):
 
 
 def check_secrets(deployment, violations):
-    secrets = ["PRIVATE KEY", *deployment.tokens.values(), deployment.digest_secret]
+    secrets = ["PRIVATE KEY", PASSWORD, *deployment.tokens.values(), deployment.digest_secret]
     for log in deployment.folder.glob("**/logs/*"):
         text = log.read_text(errors="replace")
         if any(secret in text for secret in secrets):

@@ -154,34 +154,70 @@ def certificates(folder):
     expect(status and "insecure" in shop.log("a").read_text().splitlines()[-1], "plain HTTP beyond loopback was not refused as such")
 
 
-# These name a source, a sink or a site that the shop lacks, or have no body. So only their refusals are checked.
+# These name a source, a sink or a site that the plain shop lacks, or have no body.
 REFUSED_EXAMPLES = {"/v1/nodes/a/events": 404, "/v1/nodes/b/skip": 404, "/v1/nodes/b/topic": 404, "/v1/sinks/verdicts": 404,
                     "/v1/sites/west/lost": 400, "/v1/deployment": 400}
+SOURCES = {"sources": [{"from": "http", "at": "a", "time": "arrival"},
+                       {"from": "kafka", "at": "b", "topic": "b", "properties": "kafka.properties", "time": "record", "lateness": "1s"}],
+           "sinks": [{"to": "kafka", "topic": "verdicts", "properties": "kafka.properties"}]}
+SITES = {"a": "east", "log-0": "east", "b": "north", "log-1": "north", "c": "west", "log-2": "west"}
+
+
+def call_as_described(shop: Shop, name: str, api: dict, path: str, body: object, operation: dict) -> int:
+    """Gives the status of an answer that fits the description."""
+    import jsonschema
+    answer = shop.call(name, path, body)
+    described = operation["responses"].get(str(answer.status)) or operation["responses"].get(f"{answer.status // 100}XX")
+    expect(described, f"{path} at {name}: {answer}")
+    described = api["components"]["responses"][described["$ref"].rpartition("/")[2]] if "$ref" in described else described
+    expect(answer.content_type in described["content"], f"{path} at {name}: {answer}")
+    if schema := described["content"][answer.content_type].get("schema"):
+        validator = jsonschema.Draft202012Validator({**schema, "components": api["components"]})
+        for text in answer.text.splitlines() if "ndjson" in answer.content_type else [answer.text]:
+            misfits = [misfit.message for misfit in validator.iter_errors(json.loads(text))]
+            expect(not misfits, f"{path} at {name}: {misfits}")
+    return answer.status
+
+
+def expect_success(shop: Shop, name: str, api: dict, route: str, body: object = None) -> None:
+    path, example, operation = next(each for each in examples(api) if each[0].partition("?")[0] == route)
+    eventually(lambda: shop.call(name, "/healthz").status, f"{name} listens")
+    eventually(lambda: call_as_described(shop, name, api, path, body or example, operation) == 200, f"{path} succeeds at {name}")
+
+
+def describe_what_was_refused(folder: Path, api: dict) -> None:
+    """In a shop that has what they name. A topic's route is left out, since its body is binary."""
+    shop = Shop(folder)
+    with socket.create_server(("127.0.0.1", 0)) as silent_broker:
+        (shop.workload / "sources.json").write_text(json.dumps(SOURCES))
+        (shop.workload / "kafka.properties").write_text(f"bootstrap.servers=127.0.0.1:{silent_broker.getsockname()[1]}")
+        with shop:
+            for name, route in [("a", "/v1/nodes/a/events"), ("b", "/v1/nodes/b/skip"), ("log-0", "/v1/sinks/verdicts")]:
+                expect_success(shop, name, api, route)
+            plan = shop.plan()
+            expect_success(shop, "a", api, "/v1/deployment", plan)
+            shop.kill(*SITES)
+            shop.replan({**plan, "processes": [{**process, "site": SITES[process["name"]]} for process in plan["processes"]]})
+            for name in SITES:
+                shop.start(name)
+            shop.all_serve()
+            shop.kill("c", "log-2")
+            expect_success(shop, "log-0", api, "/v1/sites/west/lost")
 
 
 def describe(folder):
     """O13: every route's example gets an answer that fits the description, and promtool accepts the metrics."""
-    import jsonschema
     import yaml
     with Shop(folder) as shop:
         shop.trade()
         api = yaml.safe_load(shop.call("a", "/openapi.yaml").text)
         for name in shop.processes:
             for path, body, operation in examples(api):
-                answer = shop.call(name, path, body)
-                refusal = REFUSED_EXAMPLES.get(path.partition("?")[0])
-                expect(refusal in (None, answer.status), f"{path} at {name}: {answer}")
-                described = operation["responses"].get("4XX" if refusal else str(answer.status))
-                expect(described, f"{path} at {name}: {answer}")
-                described = api["components"]["responses"][described["$ref"].rpartition("/")[2]] if "$ref" in described else described
-                expect(answer.content_type in described["content"], f"{path} at {name}: {answer}")
-                if schema := described["content"][answer.content_type].get("schema"):
-                    validator = jsonschema.Draft202012Validator({**schema, "components": api["components"]})
-                    for text in answer.text.splitlines() if "ndjson" in answer.content_type else [answer.text]:
-                        misfits = [misfit.message for misfit in validator.iter_errors(json.loads(text))]
-                        expect(not misfits, f"{path} at {name}: {misfits}")
+                status, refusal = call_as_described(shop, name, api, path, body, operation), REFUSED_EXAMPLES.get(path.partition("?")[0])
+                expect(status == refusal if refusal else str(status) in operation["responses"], f"{path} at {name}: status {status}")
             lint = subprocess.run(["promtool", "check", "metrics"], input=shop.call(name, "/metrics").text, capture_output=True, text=True)
             expect(not lint.returncode, f"the metrics of {name}: {lint.stderr}")
+    describe_what_was_refused(folder / "with-sources", api)
 
 
 def examples(api):

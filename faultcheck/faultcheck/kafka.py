@@ -16,12 +16,23 @@ from .subscriber import CommandSubscriber
 HOME = Path(__file__).resolve().parents[1] / "broker"
 JARS = HOME / "target" / "dependency"
 ADDRESS, CLIENTS_PORT, SINK = f"{SUBNET}.1:9092", 9094, "verdicts"
+# Only Obligo uses the listener that asks for a password.
+GUARDED_ADDRESS, PASSWORD = f"{SUBNET}.1:9095", "not-for-any-log"
+PROPERTIES = f"""\
+bootstrap.servers={GUARDED_ADDRESS}
+security.protocol=SASL_PLAINTEXT
+sasl.mechanism=PLAIN
+sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="obligo" password="{PASSWORD}";
+"""
 SETTINGS = f"""\
 process.roles=broker,controller
 node.id=1
 controller.quorum.voters=1@127.0.0.1:9093
 controller.listener.names=CONTROLLER
-listeners=PLAINTEXT://{ADDRESS},CONTROLLER://127.0.0.1:9093
+listeners=PLAINTEXT://{ADDRESS},SASL_PLAINTEXT://{GUARDED_ADDRESS},CONTROLLER://127.0.0.1:9093
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+sasl.enabled.mechanisms=PLAIN
+listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_obligo="{PASSWORD}";
 log.dirs=data
 log.index.size.max.bytes=1048576
 log.cleaner.dedupe.buffer.size=4194304

@@ -140,7 +140,7 @@ def source_files(business):
     if not business.topics:
         return {"sources.json": json.dumps(settings)} if business.sources else {}
     sink = {"to": "kafka", "topic": kafka.SINK, "properties": "kafka.properties"}
-    return {"sources.json": json.dumps({**settings, "sinks": [sink]}), "kafka.properties": f"bootstrap.servers={kafka.ADDRESS}\n"}
+    return {"sources.json": json.dumps({**settings, "sinks": [sink]}), "kafka.properties": kafka.PROPERTIES}
 
 
 def report(folder):

@@ -87,15 +87,27 @@ class TopicSourceTest {
   }
 
   @Test
+  void aRecordThatMayBeARepeatDoesNotBoundALossByItsOwnTime() {
+    TestNode node = afterALossAndAFailover(sale(1, 3_000), sale(2, 9_000));
+    assertThat(node.gaps()).hasSize(70).endsWith(6_900L);
+    assertThat(node.sealedEvents()).containsExactly("1@3000");
+  }
+
+  @Test
   void aLossIsRememberedAcrossAFailoverUntilARecordBoundsIt() {
+    TestNode node =
+        afterALossAndAFailover(record("tick", 0, 3_000), sale(1, 3_000), sale(2, 9_000));
+    assertThat(node.gaps()).hasSize(51).endsWith(5_000L);
+    assertThat(node.sealedEvents()).containsExactly("1@3000");
+  }
+
+  private static TestNode afterALossAndAFailover(String... values) {
     TestNode node = begun(1);
     node.feed(1, List.of(TopicPost.Part.leap(0, 0, 7, true)));
     node.failOverFor(0);
-    node.feed(
-        1, List.of(part(0, 7, List.of(record("tick", 0, 3_000), sale(1, 3_000), sale(2, 9_000)))));
+    node.feed(1, List.of(part(0, 7, List.of(values))));
     node.runUntil(61_000);
-    assertThat(node.gaps()).hasSize(51).endsWith(5_000L);
-    assertThat(node.sealedEvents()).containsExactly("1@3000");
+    return node;
   }
 
   @Test

@@ -35,6 +35,7 @@ class TraceTest {
   @TempDir Path folder;
   private String report = "";
   private Core core = Core.OLD;
+  private boolean hasPast = true;
 
   @BeforeEach
   void writeRules() throws IOException {
@@ -270,9 +271,15 @@ class TraceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tick, 50, undecided", "tick, 0, broken", "paid, 50, met"})
-  void anEpochInWhichTheFilesBeginIsAGap(String first, long startMs, String verdict)
-      throws IOException {
+  @CsvSource({
+    "tick, 50, true, undecided",
+    "tick, 0, true, broken",
+    "paid, 50, true, met",
+    "tick, 50, false, broken"
+  })
+  void anEpochInWhichTheFilesBeginIsAGap(
+      String first, long startMs, boolean hasPast, String verdict) throws IOException {
+    this.hasPast = hasPast;
     write("rules.obl", Files.readString(folder.resolve("rules.obl")).replace("eventually", "once"));
     write("trace/till.jsonl", line("sale", 1, 1000) + line("tick", 0, 5000));
     write("trace/bank.jsonl", line(first, 1, startMs));
@@ -306,7 +313,7 @@ class TraceTest {
     var out = new ByteArrayOutputStream();
     report =
         BacktestCommand.print(
-            core, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, true), false, out);
+            core, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, hasPast), false, out);
     return out.toString(UTF_8)
         .lines()
         .map(Json::parse)

@@ -72,6 +72,10 @@ class LogSearchTest implements Archive.Repairs {
       archive.append(block.build(), 1);
     }
     log = partitionOf(archive);
+    awaitTheIndex();
+  }
+
+  private void awaitTheIndex() {
     Await.until(
         "the index is made",
         () -> {
@@ -86,6 +90,35 @@ class LogSearchTest implements Archive.Repairs {
     assertThat(verdictOfLate(1, 0, () -> true)).isEqualTo("undecided");
     assertThat(verdictOfLate(1, 1, () -> true)).isEqualTo("met");
     assertThat(reads).isLessThan(8);
+  }
+
+  @Test
+  void aLongLogTakesFewReadsHoweverFarANodeIsBehind() throws IOException {
+    for (long epoch = EPOCHS; epoch < 100_000; epoch++) {
+      var block = new VerdictBlock.Builder();
+      for (int node : List.of(0, 1)) {
+        for (int index = 0; index < 10; index++) {
+          block.accept(0, node, node == 0 ? epoch + 20_000 : epoch, index, Verdict.MET, null);
+        }
+      }
+      if (epoch % 50 == 0) {
+        archive.seal(Long.MAX_VALUE);
+      }
+      archive.append(block.build(), 1);
+    }
+    awaitTheIndex();
+
+    for (int node : List.of(0, 1)) {
+      reads = 0;
+      assertThat(new LogSearch(log, node, 54_321, 7, () -> true).find(Set.of(LATE))).isEmpty();
+      assertThat(reads).isLessThan(1500);
+    }
+    for (int node : List.of(0, 1)) {
+      reads = 0;
+      assertThat(new LogSearch(log, node, 54_321, 7, () -> true).find(Set.of(0)))
+          .containsOnlyKeys(0);
+      assertThat(reads).as("node " + node).isLessThan(100);
+    }
   }
 
   @Test

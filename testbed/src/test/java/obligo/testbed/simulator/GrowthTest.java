@@ -79,7 +79,7 @@ class GrowthTest implements Conditions {
   private long term;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("growth.seeds", 4));
+    return LongStream.range(0, Long.getLong("growth.seeds", 10));
   }
 
   @ParameterizedTest

@@ -1,10 +1,12 @@
 package obligo.testbed.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
@@ -26,8 +28,13 @@ import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** On the new core, instances that do not fit wait in the journal, and other rules stay on time. */
+@ParameterizedClass(name = "with the store: {0}, with the usual index: {1}")
+@CsvSource({"false, false", "false, true", "true, false", "true, true"})
 class InstanceRoomTest {
 
   private static final long ROOM = 1 << 20;
@@ -48,6 +55,12 @@ class InstanceRoomTest {
   private final List<Long> lateness = new ArrayList<>();
   private long now;
   private long mostHeap;
+
+  @Parameter(0)
+  boolean hasStore;
+
+  @Parameter(1)
+  boolean hasUsualIndex;
 
   @Test
   void aHugeEpochWaitsForASilentPeerInTheJournal() {
@@ -92,7 +105,7 @@ class InstanceRoomTest {
 
   @Test
   void instancesThatNeverEndTakeTurnsWithThoseBehindThem() {
-
+    assumeFalse(hasUsualIndex, "in so many epochs that index outgrows the bound, within its own");
     VirtualCluster cluster =
         start("every[0,0] x: req(k == r.k) at a then always not ack(k == x.k + 1) at b");
     run(
@@ -107,7 +120,7 @@ class InstanceRoomTest {
     }
     assertThat(mostHeap).isLessThan(MOST_HEAP);
     assertThat(verdicts[Verdict.BROKEN.ordinal()]).isEqualTo(10);
-    assertThat(statusOf(cluster).costly()).containsOnlyKeys("big");
+    assertThat(statusOf(cluster).costly().keySet()).isEqualTo(hasStore ? Set.of() : Set.of("big"));
     assertThat(lateness).allMatch(epochs -> epochs <= 5);
   }
 
@@ -172,16 +185,17 @@ class InstanceRoomTest {
   private VirtualCluster start(String formula) {
     var smallRoom =
         new Conditions() {
-          // Or the store would take the instances before they had had their turns.
           @Override
           public long durableAgeEpochs() {
-            return 100_000;
+            return hasStore ? Conditions.super.durableAgeEpochs() : 100_000;
           }
 
           @Override
           public CatchUpLimits catchUpLimits() {
             return CatchUpLimits.USUAL.withRooms(
-                () -> ROOM, () -> SettlerLimits.USUAL.withIndexBytes(ROOM));
+                () -> ROOM,
+                () ->
+                    hasUsualIndex ? SettlerLimits.USUAL : SettlerLimits.USUAL.withIndexBytes(ROOM));
           }
         };
     var rules =
