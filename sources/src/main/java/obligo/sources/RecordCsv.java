@@ -14,6 +14,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -108,9 +109,9 @@ public final class RecordCsv implements RecordReader {
         requireWholeLastRow();
         break;
       }
-      row = next.getFields();
+      row = withoutByteOrderMark(next.getFields());
       line = next.getStartingLineNumber();
-      if (row.stream().anyMatch(this::holdsLaterRows)) {
+      if (row.stream().anyMatch(this::holdsLaterRows) || readsAsSeveralRows()) {
         throw new BadInput(
             "a cell begins with a quote that its row does not close; put quotes round the cell, and double those in it");
       }
@@ -119,6 +120,16 @@ public final class RecordCsv implements RecordReader {
       }
     }
     return false;
+  }
+
+  /** Each of several joined exports may begin with one, which hides a quote from the parser. */
+  private static List<String> withoutByteOrderMark(List<String> cells) {
+    if (!cells.getFirst().startsWith("\ufeff")) {
+      return cells;
+    }
+    List<String> plain = new ArrayList<>(cells);
+    plain.set(0, cells.getFirst().substring(1).replaceFirst("^\"(.*)\"$", "$1"));
+    return plain;
   }
 
   private boolean isRowBlank() {
@@ -137,6 +148,24 @@ public final class RecordCsv implements RecordReader {
   /** Databases write tab-separated cells unquoted, so a later stray quote may close the first. */
   private boolean holdsLaterRows(String cell) {
     return cell.endsWith(END) || (separator == '\t' && cell.contains("\n") && cell.contains("\t"));
+  }
+
+  /** Two stray quotes make a legal cell of the rows between them. */
+  private boolean readsAsSeveralRows() {
+    JsonPointer time = maker.shape().time();
+    if (time == null
+        || header.isEmpty()
+        || row.stream().noneMatch(it -> it.contains("\n") || it.contains("\r"))) {
+      return false;
+    }
+    String between = String.valueOf(separator);
+    return String.join(between, row)
+            .lines()
+            .map(text -> text.split(Pattern.quote(between), -1))
+            .filter(cells -> cells.length == header.size())
+            .filter(cells -> maker.isTime(cells[columnOf(nameOf(time))].strip()))
+            .count()
+        > 1;
   }
 
   private void readHeader() {

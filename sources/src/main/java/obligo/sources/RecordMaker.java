@@ -193,6 +193,14 @@ public final class RecordMaker {
     return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, List.of(), false, node);
   }
 
+  boolean isTime(String text) {
+    try {
+      return timestamps.parseNs(text) != SourceRecord.NO_TIME;
+    } catch (BadInput _) {
+      return false;
+    }
+  }
+
   private long timeNs(Parts parts, long nowMs) {
     JsonPointer pointer = shape().time();
     if (pointer == null) {

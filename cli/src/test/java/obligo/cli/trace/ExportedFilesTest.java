@@ -1,0 +1,89 @@
+package obligo.cli.trace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.cli.author.BacktestCommand;
+import obligo.engine.Core;
+import obligo.formats.Json;
+import obligo.language.WorkloadFolder;
+import obligo.model.EpochOffset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What exported tables decide. In them, {@code @} stands for a time up to its seconds. */
+class ExportedFilesTest {
+  private static final String PAID = "eventually[0,10] paid(n == s.n) at bank";
+
+  @TempDir Path folder;
+  private String rules = "rule r on s: sale at till expect " + PAID;
+  private String settings = "'writers': 'any'";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n,type,ts", "'n','type','ts'"})
+  void joinedExportsMayEachBeginWithAByteOrderMark(String header) throws IOException {
+    table("till", "type,n,ts", "sale,1,@00Z", "sale,2,@00Z");
+    table("bank", "\ufeff" + header, "1,paid,@00Z", "\ufeff" + header, "2,paid,@00Z");
+    assertThat(verdicts()).containsExactly("met", "met");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ts", "'ts'"})
+  void aByteOrderMarkHidesNoOtherColumns(String first) throws IOException {
+    table("bank", "\ufeff" + first + ",type,n,m", "\ufeff" + first + ",type,m,n");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 2: it names other columns");
+  }
+
+  @Test
+  void rowsBetweenAStrayQuoteAndAnInchMarkAreNotDropped() throws IOException {
+    table("bank", "type,n,ts,note", "paid,1,@00Z,'big", "paid,2,@01Z,tv 32'");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 2: a cell begins with a quote");
+    table("bank", "note,type,n,ts", "'big,paid,1,@00Z", "tv 32',paid,2,@01Z");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 2: a cell begins with a quote");
+  }
+
+  @Test
+  void aQuotedCellMayHoldLinesAndSeparators() throws IOException {
+    table("till", "type,n,ts", "sale,1,@00Z");
+    table("bank", "type,n,ts,note", "paid,1,@00Z,'for", "tea,2,milk,eggs'");
+    assertThat(verdicts()).containsExactly("met");
+  }
+
+  /** Those of the rule {@code r}. */
+  private List<String> verdicts() throws IOException {
+    write("topology.json", "{'nodes': ['till', 'bank']}");
+    write("rules.obl", "event sale(n: int) event paid(n: int) " + rules);
+    write(
+        "sources.json",
+        "{'sources': [{'from': 'http', 'at': 'all', 'time': '/ts', 'lateness': '2s', %s}]}"
+            .formatted(settings));
+    var out = new ByteArrayOutputStream();
+    BacktestCommand.print(
+        Core.OLD, WorkloadFolder.loadAnyForms(folder), new EpochOffset(0, true), false, out);
+    return out.toString(UTF_8)
+        .lines()
+        .map(Json::parse)
+        .filter(it -> it.get("rule").text().equals("r"))
+        .map(it -> it.get("verdict").text())
+        .toList();
+  }
+
+  private void table(String name, String... rows) throws IOException {
+    write(
+        "trace/" + name + ".csv", String.join("\n", rows).replace("@", "2030-01-31T12:00:") + "\n");
+  }
+
+  private void write(String name, String text) throws IOException {
+    Path file = folder.resolve(name);
+    Files.createDirectories(file.resolveSibling(""));
+    Files.writeString(file, text.replace('\'', '"'));
+  }
+}
