@@ -189,7 +189,10 @@ public final class RecordMaker {
       // No rule reads it, so it is no reason to refuse the records beside it.
       timeNs = SourceRecord.NO_TIME;
     }
-    int node = parts.node == null ? SourceRecord.NO_NODE : memberCalled(parts.node);
+    int node =
+        parts.node == null || parts.node.isEmpty()
+            ? SourceRecord.NO_NODE
+            : memberCalled(parts.node);
     return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, List.of(), false, node);
   }
 
@@ -264,7 +267,7 @@ public final class RecordMaker {
     }
     String name = require("node", pointer, parts.node);
     int node = memberCalled(name);
-    if (node == SourceRecord.NO_NODE) {
+    if (node == SourceRecord.NO_MEMBER) {
       throw new BadInput(
           "the node at %s is %s, which is not of %s"
               .formatted(pointer, Json.quote(name), source.at()));
@@ -274,7 +277,7 @@ public final class RecordMaker {
 
   private int memberCalled(String name) {
     int node = topology.number(name).orElse(SourceRecord.NO_NODE);
-    return Collections.binarySearch(source.nodes(), node) < 0 ? SourceRecord.NO_NODE : node;
+    return Collections.binarySearch(source.nodes(), node) < 0 ? SourceRecord.NO_MEMBER : node;
   }
 
   private static String require(String part, JsonPointer pointer, @Nullable String found) {

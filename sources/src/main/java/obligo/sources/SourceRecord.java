@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param event as a journal holds it. Null if its type is not declared, so that it is passed over
  * @param changes the keys of states that it turns on or off
  * @param restates whether it first turns every key off
- * @param node the node that it names, or {@link #NO_NODE}
+ * @param node the node that it names, {@link #NO_NODE} or {@link #NO_MEMBER}
  */
 public record SourceRecord(
     long timeNs,
@@ -27,6 +27,9 @@ public record SourceRecord(
     int node) {
   public static final long NO_TIME = 0;
   public static final int NO_NODE = -1;
+
+  /** Of a record that is passed over, and names a node that is not its source's. */
+  static final int NO_MEMBER = -2;
 
   /** A digest of a record's id and its event, of 96 bits. Equal digests are taken for a repeat. */
   public record Id(long high, int low) {

@@ -9,8 +9,23 @@ import obligo.model.EpochTimes;
  * The epochs that a trace's files cover from start to end. Only these are sealed, and the records
  * of any other are in a gap.
  */
-record CoveredEpochs(List<RecordFile> all, EpochTimes times, EpochOffset offset) {
-  long first() {
+record CoveredEpochs(
+    List<RecordFile> all, EpochTimes times, EpochOffset offset, FirstEpochReaders readers) {
+  /**
+   * A gap would undo a restatement, though what it lacks came before that. So such an epoch is
+   * sealed, unless a rule might take the seal for the absence of events.
+   */
+  long firstOf(int node, List<RecordFile> own) {
+    long whole = firstWhole();
+    long wholeMs = times.startMs(whole);
+    boolean hasRestated =
+        own.stream().anyMatch(it -> it.restatedMsByNode().getOrDefault(node, wholeMs) < wholeMs);
+    return hasRestated && !readers.mayLookForEvents(node, wholeMs)
+        ? Math.max(offset.firstEpoch(), whole - 1)
+        : whole;
+  }
+
+  private long firstWhole() {
     long fromMs = all.stream().mapToLong(RecordFile::watchedFromMs).min().orElse(0);
     return Math.max(offset.firstEpoch(), offset.hasPast() ? times.epochAt(fromMs - 1) + 1 : 0);
   }
@@ -37,6 +52,6 @@ record CoveredEpochs(List<RecordFile> all, EpochTimes times, EpochOffset offset)
   }
 
   private static long latestMs(int node, Stream<RecordFile> files) {
-    return files.mapToLong(it -> it.latestMsByNode().getOrDefault(node, 0L)).max().orElse(0);
+    return files.mapToLong(it -> it.latestMsOf(node)).max().orElse(0);
   }
 }

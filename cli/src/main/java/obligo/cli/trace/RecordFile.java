@@ -26,17 +26,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * One writer's records, of which a first reading has found the times.
  *
+ * @param writer its name without the endings if it is in its source's folder, or else empty
  * @param watchedFromMs from when it shows its source to have watched
  * @param latestMsByNode lacks the nodes of which it says nothing
+ * @param restatedMsByNode when each node first restates its states
  * @param disorderMs how far any record is behind the latest one before it
  */
 record RecordFile(
     Path path,
+    String writer,
     RecordMaker maker,
     long earliestMs,
     long latestMs,
     long watchedFromMs,
     Map<Integer, Long> latestMsByNode,
+    Map<Integer, Long> restatedMsByNode,
+    Map<String, Long> earliestMsByType,
     long disorderMs) {
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
@@ -44,7 +49,8 @@ record RecordFile(
   private static final int HEADER_CHARS = 1 << 16;
 
   /** Empty if no record of it has a time. */
-  static Optional<RecordFile> survey(Path path, Source source, RecordMaker maker) {
+  static Optional<RecordFile> survey(
+      Path path, boolean isInFolder, Source source, RecordMaker maker) {
     if (Files.exists(path.resolveSibling(path.getFileName() + ".gz"))) {
       throw new BadInput(
           path
@@ -54,6 +60,8 @@ record RecordFile(
     long latestMs = 0;
     long watchedFromMs = Long.MAX_VALUE;
     Map<Integer, Long> latestMsByNode = new HashMap<>();
+    Map<Integer, Long> restatedMsByNode = new HashMap<>();
+    Map<String, Long> earliestMsByType = new HashMap<>();
     long disorderMs = 0;
     try (RecordReader records = open(path, maker)) {
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
@@ -63,6 +71,12 @@ record RecordFile(
           watchedFromMs = Math.min(watchedFromMs, FirstWatch.shownBy(each, source));
           int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
           latestMsByNode.merge(node, each.timeMs(), Math::max);
+          if (each.restates()) {
+            restatedMsByNode.merge(node, each.timeMs(), Math::min);
+          }
+          if (each.event() != null) {
+            earliestMsByType.merge(each.type(), each.timeMs(), Math::min);
+          }
           disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
         }
       }
@@ -71,11 +85,26 @@ record RecordFile(
         ? Optional.empty()
         : Optional.of(
             new RecordFile(
-                path, maker, earliestMs, latestMs, watchedFromMs, latestMsByNode, disorderMs));
+                path,
+                isInFolder ? withoutEndings(path) : "",
+                maker,
+                earliestMs,
+                latestMs,
+                watchedFromMs,
+                latestMsByNode,
+                restatedMsByNode,
+                earliestMsByType,
+                disorderMs));
   }
 
-  /** The file's name without its endings. */
-  String writer() {
+  /** A record that names no node shows how far the writer has come with them all. */
+  long latestMsOf(int node) {
+    return Math.max(
+        latestMsByNode.getOrDefault(node, 0L),
+        latestMsByNode.getOrDefault(SourceRecord.NO_NODE, 0L));
+  }
+
+  private static String withoutEndings(Path path) {
     return NAME.matcher(String.valueOf(path.getFileName())).replaceFirst("$1");
   }
 

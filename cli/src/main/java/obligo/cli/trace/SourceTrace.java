@@ -55,16 +55,18 @@ final class SourceTrace implements AutoCloseable {
         files.stream()
             .mapToLong(file -> source.times().epochAt(file.latestMs()) + 1)
             .reduce(Collections.max(gapsFromByNode.values()), Math::max);
-    var context =
-        new SourceContext(
-            source,
-            covered.first(),
-            schema,
-            () -> schema,
-            EpochLimits.NONE,
-            SavedPosts.NONE,
-            () -> Long.MAX_VALUE);
-    source.nodes().forEach(node -> batchers.put(node, new Batcher(context, firstEpoch)));
+    for (int node : source.nodes()) {
+      var context =
+          new SourceContext(
+              source,
+              covered.firstOf(node, files),
+              schema,
+              () -> schema,
+              EpochLimits.NONE,
+              SavedPosts.NONE,
+              () -> Long.MAX_VALUE);
+      batchers.put(node, new Batcher(context, firstEpoch));
+    }
     // As in a cluster, the list of writers orders records of the same time.
     List<String> writers = source.timing().writers();
     for (RecordFile file : files) {
@@ -166,7 +168,7 @@ final class SourceTrace implements AutoCloseable {
           }
           greatestMs = Math.max(greatestMs, record.timeMs());
           int node =
-              record.node() == SourceRecord.NO_NODE ? source.nodes().getFirst() : record.node();
+              batchers.containsKey(record.node()) ? record.node() : source.nodes().getFirst();
           byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(record);
         }
       } while (record != null && ++count < RECORDS_AT_A_TIME && readAhead == null);

@@ -48,7 +48,9 @@ public final class Trace implements AutoCloseable {
     EpochTimes times = Sources.timesOf(folder.ruleSet());
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
-    var covered = new CoveredEpochs(all, times, offset);
+    var covered =
+        new CoveredEpochs(
+            all, times, offset, new FirstEpochReaders(folder.ruleSet().rules(), sources, all));
     files.forEach(
         (source, own) -> {
           var trace = new SourceTrace(source, vocabulary.schema(), own, covered);
@@ -113,7 +115,7 @@ public final class Trace implements AutoCloseable {
           new RecordMaker(source, vocabulary, folder.ruleSet().states(), vocabulary.schema(), 0);
       List<RecordFile> own = files.computeIfAbsent(source, _ -> new ArrayList<>());
       for (Path file : Files.isDirectory(entry) ? FolderListing.entries(entry) : List.of(entry)) {
-        RecordFile.survey(file, source, maker).ifPresent(own::add);
+        RecordFile.survey(file, !file.equals(entry), source, maker).ifPresent(own::add);
       }
     }
     return files;

@@ -12,16 +12,19 @@ import java.util.List;
 import obligo.cli.author.BacktestCommand;
 import obligo.engine.Core;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What exported tables decide. In them, {@code @} stands for a time up to its seconds. */
 class ExportedFilesTest {
   private static final String PAID = "eventually[0,10] paid(n == s.n) at bank";
+  private static final String PREPAID = "once[0,10] paid(n == s.n) at bank";
 
   @TempDir Path folder;
   private String rules = "rule r on s: sale at till expect " + PAID;
@@ -55,6 +58,59 @@ class ExportedFilesTest {
     table("till", "type,n,ts", "sale,1,@00Z");
     table("bank", "type,n,ts,note", "paid,1,@00Z,'for", "tea,2,milk,eggs'");
     assertThat(verdicts()).containsExactly("met");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bank, broken", "bank/bank, undecided"})
+  void onlyAFileInANodesFolderIsOneWriters(String file, String verdict) throws IOException {
+    settings = "'writers': ['bank', 'standby']";
+    table("till", "type,n,ts", "sale,1,@00Z", "tick,,@05Z");
+    table(file, "type,n,ts", "tick,,@05Z");
+    assertThat(verdicts()).containsExactly(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', broken", "printer, undecided"})
+  void aTickThatNamesNoNodeCoversItsGroup(String at, String verdict) throws IOException {
+    settings = "'writers': ['a'], 'node': '/at'";
+    table("all", "type,n,ts,at", "sale,1,@00Z,till", "tick,,@05Z," + at);
+    assertThat(verdicts()).containsExactly(verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PAID, "once[0,10] paid(n == s.n) at till"})
+  void aTraceMayBeginWithItsRestatement(String other) throws IOException {
+    beginWithARestatement("not locked(n == s.n) at bank", other, "01");
+    assertThat(verdicts()).containsExactlyInAnyOrder("broken", "met");
+  }
+
+  @Test
+  void aRestatementProvesNoEventAbsentBeforeIt() throws IOException {
+    beginWithARestatement(PREPAID, "locked(n == s.n) at bank", "01");
+    assertThat(verdicts()).containsExactly("undecided", "undecided");
+    beginWithARestatement(PAID, "locked(n == s.n) at bank", "00.060");
+    assertThat(verdicts()).containsExactly("undecided", "undecided");
+  }
+
+  @Test
+  @KnownBug(value = "first-restatement", fails = "\"undecided\", \"undecided\"")
+  void aFirstRestatementCountsBesideARuleThatLooksBackAtItsNode() throws IOException {
+    beginWithARestatement("not locked(n == s.n) at bank", PREPAID, "01");
+    assertThat(verdicts()).containsExactlyInAnyOrder("broken", "met");
+  }
+
+  private void beginWithARestatement(String judged, String other, String soldAt)
+      throws IOException {
+    settings = "'writers': 'any', 'states': 'snapshot'";
+    rules =
+        """
+        event lock(n: int) event unlock(n: int) state locked(n) from lock to unlock
+        rule r on s: sale at till expect %s
+        rule other on s: sale at till expect %s
+        """
+            .formatted(judged, other);
+    table("bank", "type,n,ts", "snapshot,,@00.050Z", "lock,1,@00.050Z", "tick,,@05Z");
+    table("till", "type,n,ts", "sale,1,@" + soldAt + "Z", "sale,2,@" + soldAt + "Z");
   }
 
   /** Those of the rule {@code r}. */
