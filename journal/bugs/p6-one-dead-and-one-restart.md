@@ -1,6 +1,6 @@
 # P6: one dead replica and the restart of a second halt their group
 
-**Fixed once the first has been away for some 15 seconds. Open before that, and if both others restart at once.** `status` and the 503 then say who is missing. A way round: [start, replace or give up on](../mechanisms/storage.md#the-gate) the dead one.
+**Fixed once the first has been away for some 30 seconds. Open before that, and if both others restart at once.** `status` and the 503 then say who is missing. A way round: [start, replace or give up on](../mechanisms/storage.md#the-gate) the dead one.
 
 Found by the review of `79f4c43`.
 
@@ -15,6 +15,8 @@ A second design was not built: the leader logs at the control log that A is out.
 
 **Fix.** The witness is the third replica. After ten seconds without A, B stops exchanging entries and votes with it, and **pledges** that to C, with its term and last entry. All that B has ever done with A lies under that floor, and all that it has done since, C knows. So after a restart the pledge stands for A's answer, whatever B's disk. C pledges to B alike.
 When A answers again, B takes up with it only after C has dropped the pledge. The ban is in the transport, so Ratis counts as ever, and nothing is stored. `pledge.pml` checks this with delayed messages and restarts, and fails without any one of its four precautions.
+
+A model that tested the fix found that pledges took 21 s, and not the 15 that we first promised, if the absent machine drops its packets: each look waits out a call. The absence now counts from the first call, a stale ticket costs no round, and the manual says 30 s.
 
 **Cost.** If A is cut off or paused for over ten seconds, and C dies before A is back, A and B used to go on. They now wait for C or an operator, since C may be alive and hold the pledge. That too is two faults at once, and we expect it far less often than a restart. Version 5 of the replication protocol.
 

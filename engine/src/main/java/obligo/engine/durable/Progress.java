@@ -26,6 +26,9 @@ enum Progress {
   /** By those numbers, with no value: the questions that no living row asks. */
   RETIRED('x'),
 
+  /** With no value, from version 3: no living row of a long rule has a key that was shortened. */
+  WHOLE_KEYS('w'),
+
   /** By {@link Source}: what has been {@link Heard}. */
   HEARD('h'),
 

@@ -26,6 +26,7 @@ final class StoredQuestions {
   private final Plans plans;
   private final Set<Integer> retired = new HashSet<>();
   private final Names<Question> names;
+  private boolean hasWholeKeys;
 
   /** It lacks those that no known plan asks, since an earlier release chose other keys. */
   private final Int2ObjectMap<Query> queries = new Int2ObjectOpenHashMap<>();
@@ -37,6 +38,7 @@ final class StoredQuestions {
     this.tables = tables;
     this.plans = plans;
     Progress.RETIRED.forEach(tables, (_, number) -> retired.add(number));
+    Progress.WHOLE_KEYS.forEach(tables, (_, _) -> hasWholeKeys = true);
     names =
         new Names<>(
             tables,
@@ -64,7 +66,8 @@ final class StoredQuestions {
    * Marks the unknown ones as having no living row. The caller sees to that, if it returns true.
    */
   boolean retireTheUnknown() {
-    boolean isAnyNew = false;
+    // A short rule may still ask the very question by which a long one had its rows.
+    boolean isAnyNew = names.size() > 0 && noteWholeKeys();
     for (int number = 0; number < names.size(); number++) {
       if (!isKnown(number) && retired.add(number)) {
         Progress.RETIRED.put(tables, number, _ -> {});
@@ -72,6 +75,16 @@ final class StoredQuestions {
       }
     }
     return isAnyNew;
+  }
+
+  /** Returns whether the store had yet to say so. */
+  private boolean noteWholeKeys() {
+    if (hasWholeKeys) {
+      return false;
+    }
+    Progress.WHOLE_KEYS.put(tables, 0, _ -> {});
+    hasWholeKeys = true;
+    return true;
   }
 
   private void learn(int number) {
@@ -94,6 +107,7 @@ final class StoredQuestions {
 
   /** For a question that {@link #isKnown}. */
   int numberOf(Question question) {
+    var _ = noteWholeKeys();
     int number = names.numberOf(question);
     learn(number);
     if (retired.remove(number)) {

@@ -62,12 +62,13 @@ final class Pledger {
     if (beingAsked.add(seat)) {
       Thread.startVirtualThread(
           () -> {
+            long askedNanos = System.nanoTime();
             try {
               if (answers(seat)) {
                 absentSinceNanos.remove(seat);
                 withdraw(seat);
               } else if (System.nanoTime()
-                          - absentSinceNanos.computeIfAbsent(seat, _ -> System.nanoTime())
+                          - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
                       > LONG_ABSENCE.toNanos()
                   || peers.shuns(seat)
                   || held.has(peers.thirdSeat(seat))) {
@@ -126,6 +127,7 @@ final class Pledger {
       var _ = Standing.ask(peers, seat);
       return true;
     } catch (IOException _) {
+      // Its silence is the answer.
       return false;
     }
   }
@@ -145,14 +147,15 @@ final class Pledger {
       if (made != null && made.absent == absent) {
         awaitsRelease = false;
         isWitnessGivenUp = false;
-        var _ =
-            ask(
-                witness,
-                out -> {
-                  out.writeVarint(HeldPledges.MAKE);
-                  out.writeVarint(ticket);
-                  made.standing.write(out);
-                });
+        Consumer<ByteWriter> request = out -> {
+          out.writeVarint(HeldPledges.MAKE);
+          out.writeVarint(ticket);
+          made.standing.write(out);
+        };
+        if (ask(witness, request).isEmpty()) {
+          // That answer has brought the present ticket.
+          var _ = ask(witness, request);
+        }
       }
     }
   }
