@@ -3,5 +3,3 @@
 **Still open.** Under the new core, a backlog of instances that read a state over a long window costs their settler a scan of its journal for each batch. After a long absence such a rule may not catch up. A way round: read events, not a state.
 
 [A backlog of lasting instances](../a-backlog-of-lasting-instances.md#what-remains) has the background.
-
-A backlog that fits in the settler's index is [now scanned only twice](a-long-backlog-was-scanned-again-and-again.md). `DurablePathTest.norDoesOneOfAStateThatIsTooOldForTheIndex` shows what is left.

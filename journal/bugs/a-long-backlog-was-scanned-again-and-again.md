@@ -1,6 +1,6 @@
 # A long backlog was scanned again and again
 
-Found by a model that ran the reproduction of H1 on the new core at e2d2d397.
+**Still open.** Found by a model that ran the reproduction of H1 on the new core at e2d2d397.
 
 ## How it showed
 
@@ -14,17 +14,14 @@ An owner gets an eighth of its budget while its settler scans, which made the pi
 
 We first suspected the durable path, which had more of the samples in thread dumps. It was left as it is.
 
-## The fix
+## A fix that was undone
 
-When a second scan soon begins that far back, the index keeps 16 times its epochs for a while, within its usual bytes.
+When a second scan soon begins that far back, the index kept 16 times its epochs for a while, within its usual bytes.
 
-**The reproduction still fails on most runs.** It allows 3 s. Of four runs, one was on time 70 s after the kill, and the others were 4, 5 and 5 s late after 90 s. The processes take about 40 s of that to start.
-The next thing to try is to let the durable path's copying and asking give way while a node catches up.
+The reproduction still failed on most runs. It allows 3 s. Of four runs, one was on time 70 s after the kill, and the others were 4, 5 and 5 s late after 90 s. The processes take about 40 s of that to start.
+It also made settlers grow while another node is absent, by 1.4 MB where `AbsenceTest.settlersAndHubsDoNotGrow` allows 0.4. Keeping only the epochs that the scan reached mended one of that test's two cases. So we took it out.
+A cure must tell a backlog from the steady asking of stored instances. Another thing to try is to let the durable path's copying and asking give way while a node catches up.
 
 ## The test
 
-`SettlingCostTest.aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt`. Its 1,000 epochs took 9,750 reads before.
-
-## The cost
-
-The index can fill its tenth of the heap during a backlog. What is older or larger than that is still scanned for each piece.
+`SettlingCostTest.aLongBacklogIsReadTwiceAtMostHoweverManyBatchesAskAboutIt` is expected to fail. Its 1,000 epochs take 9,750 reads, since the journal is scanned for each piece.

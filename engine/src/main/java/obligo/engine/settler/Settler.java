@@ -53,9 +53,6 @@ public final class Settler implements Answerer {
   /** A batch is far behind if it has so many epochs to look up. */
   private static final int FAR_EPOCHS = 64;
 
-  /** While a backlog is being asked, the index keeps so many times its epochs, if they fit. */
-  private static final int BACKLOG_TIMES = 16;
-
   /** A burst of events is remembered for about so many epochs. */
   private static final int CROWD_EPOCHS = 16;
 
@@ -98,11 +95,6 @@ public final class Settler implements Answerer {
   private boolean isIdle;
   private boolean hasGivenWay;
   private long keptEpochs = 1;
-
-  /** The present epoch when a scan last began further back than the index usually reaches. */
-  private long farScanAt = Long.MIN_VALUE;
-
-  private long backlogUntil = Long.MIN_VALUE;
   private long workDone;
   private int busiest;
   private int addedFields;
@@ -152,30 +144,7 @@ public final class Settler implements Answerer {
     brief.resize(3 * limits.roomBytes());
     past.resize(limits.roomBytes());
     others.resize(limits.roomBytes());
-    resizeIndex();
-  }
-
-  private void resizeIndex() {
-    index.resize(limits.indexBytes(), live.through() < backlogUntil ? backlogEpochs() : keptEpochs);
-  }
-
-  private long backlogEpochs() {
-    return Math.max(keptEpochs, BACKLOG_TIMES * Math.min(keptEpochs, Integer.MAX_VALUE));
-  }
-
-  /**
-   * Owners ask about a backlog a few epochs at a time. Each time would take another pass over all
-   * their windows, so the index makes room for the second pass.
-   */
-  private void noteScanAfter(long epoch) {
-    long age = live.through() - epoch;
-    if (keptEpochs < age && age <= backlogEpochs()) {
-      if (farScanAt > live.through() - keptEpochs) {
-        backlogUntil = live.through() + age;
-        resizeIndex();
-      }
-      farScanAt = live.through();
-    }
+    index.resize(limits.indexBytes(), keptEpochs);
   }
 
   /** Learns a version of the rules. The queries of earlier ones can still be asked. */
@@ -200,7 +169,7 @@ public final class Settler implements Answerer {
     }
     keptEpochs =
         plan.rules().stream().mapToLong(RecentPast::epochsFor).reduce(keptEpochs, Math::max);
-    resizeIndex();
+    index.resize(limits.indexBytes(), keptEpochs);
     if (outdatesIndex) {
       index = new KeyIndex(live.through() + 1, limits.indexBytes(), keptEpochs);
       index.hideBefore(states.shedUntil());
@@ -529,7 +498,6 @@ public final class Settler implements Answerer {
       }
       NodeStates replay = states.shedUntil() == 0 ? null : states.asOf(lastCheckpoint);
       states.setReplay(replay);
-      noteScanAfter(unscanned.stream().mapToLong(OpenBatch::through).min().orElseThrow());
       scan = new Scan(journal, filer, index, unscanned, replay, limits);
       unscanned.clear();
     }

@@ -1,41 +1,31 @@
 package obligo.engine.durable;
 
-import obligo.engine.store.Tables;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
+
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
-import obligo.formats.ByteWriter;
-import obligo.formats.Format;
-import obligo.golden.Golden;
+import obligo.engine.store.MemoryStateStore;
+import obligo.engine.store.Tables;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
-import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.protocol.Answers;
-import obligo.protocol.Coverage;
-import obligo.protocol.Matches;
-import obligo.protocol.Obligations;
-import obligo.protocol.Peers;
-import obligo.verdicts.pending.PendingInstances;
-import org.junit.jupiter.api.Test;
-import obligo.engine.store.MemoryStateStore;
 import obligo.planner.Need;
 import obligo.planner.QueryName;
+import org.junit.jupiter.api.Test;
 
 class StoredQuestionsTest {
   @Test
   void theAccountsOfAnEarlierReleasesStoreAreRenewedOnceThoughNoQuestionIsNewlyUnknown() {
     var tables = new Tables(new MemoryStateStore().open(Runnable::run));
-    Progress.QUESTION.put(tables, 0, out -> {
-      new QueryName(1, 2).write(out);
-      out.writeText(Need.ANY.name());
-    });
+    Progress.QUESTION.put(
+        tables,
+        0,
+        out -> {
+          new QueryName(1, 2).write(out);
+          out.writeText(Need.ANY.name());
+        });
     Progress.RETIRED.put(tables, 0, _ -> {});
     var book = Rulebook.of(Rules.compile("event tick()", new Topology(List.of("a"), Map.of())));
     var plans = new Plans(book, new PlanCache(0, 0), (_, _) -> {});

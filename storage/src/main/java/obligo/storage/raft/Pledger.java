@@ -67,8 +67,7 @@ final class Pledger {
               if (answers(seat)) {
                 absentSinceNanos.remove(seat);
                 withdraw(seat);
-              } else if (System.nanoTime()
-                          - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
+              } else if (System.nanoTime() - absentSinceNanos.computeIfAbsent(seat, _ -> askedNanos)
                       > LONG_ABSENCE.toNanos()
                   || peers.shuns(seat)
                   || held.has(peers.thirdSeat(seat))) {
@@ -147,11 +146,12 @@ final class Pledger {
       if (made != null && made.absent == absent) {
         awaitsRelease = false;
         isWitnessGivenUp = false;
-        Consumer<ByteWriter> request = out -> {
-          out.writeVarint(HeldPledges.MAKE);
-          out.writeVarint(ticket);
-          made.standing.write(out);
-        };
+        Consumer<ByteWriter> request =
+            out -> {
+              out.writeVarint(HeldPledges.MAKE);
+              out.writeVarint(ticket);
+              made.standing.write(out);
+            };
         if (ask(witness, request).isEmpty()) {
           // That answer has brought the present ticket.
           var _ = ask(witness, request);

@@ -483,32 +483,21 @@ class DurablePathTest {
 
   @Test
   void aBacklogCostsItsSettlerNoScanForEachBatchAndLeavesNoEventFiled() {
-    checkABacklog(
-        "rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b", 1_000);
-  }
-
-  @Test
-  void norDoesOneThatAsksAboutAState() {
-    checkABacklogOfAState(1_000);
+    checkABacklog("rule r on h: hold at a expect eventually[0,25920000] capture(id == h.id) at b");
   }
 
   @Test
   @KnownBug(value = "backlog of states", fails = "checkABacklog:.*to be less than: 4000000L")
-  void norDoesOneOfAStateThatIsTooOldForTheIndex() {
-    checkABacklogOfAState(8_000);
-  }
-
-  private void checkABacklogOfAState(int emptyEpochs) {
+  void norDoesOneThatAsksAboutAState() {
     checkABacklog(
         """
         state paid(id) from capture to refund
         rule r on h: hold at a expect eventually[0,25920000] paid(id == h.id) at b
-        """,
-        emptyEpochs);
+        """);
   }
 
   /** Every other hold has been captured while its ledger was away, long after its own epoch. */
-  private void checkABacklog(String rules, int emptyEpochs) {
+  private void checkABacklog(String rules) {
     VirtualCluster cluster = start(rules, 0);
     int epochs = 200;
     int captures = 1_000;
@@ -518,7 +507,7 @@ class DurablePathTest {
       save(cluster, 1, Batch.sealed(epoch, events(CAPTURE, ids)));
     }
     // These push them out of the settler's index.
-    int end = epochs + emptyEpochs;
+    int end = epochs + 1_000;
     IntStream.range(epochs, end).forEach(epoch -> save(cluster, 1, Batch.sealed(epoch, List.of())));
     IntStream.range(0, end).forEach(epoch -> save(cluster, 2, Batch.sealed(epoch, List.of())));
     cluster.runFor(1_000);
