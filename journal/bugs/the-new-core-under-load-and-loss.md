@@ -6,4 +6,4 @@
 
 **Cause.** The seed draws tiny limits, under which the run outlasts the simulator's patience. [Given longer, every verdict comes](../two-checks-that-the-new-core-is-too-slow-for.md).
 
-**Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` is expected to fail on the new core.
+**Test.** `SimulatorTest.faultsUnderLoadCostNoVerdictEither` draws fresh seeds, and may fail on the new core by missing verdicts or by a run of over five minutes, as with seed 957863912149. A wrong verdict still fails the build.

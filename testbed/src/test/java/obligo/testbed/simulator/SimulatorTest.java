@@ -117,7 +117,9 @@ class SimulatorTest {
   @KnownBug(
       value = "lossy load",
       core = "new",
-      fails = "but was: .seed 782291690220 broke NOTHING_SAVED_IS_DROPPED(?!.*seed \\d+ broke)")
+      race = true,
+      fails =
+          "but was: (?!.*seed \\d+ broke (?!NOTHING_SAVED_IS_DROPPED|NO_MONITOR_FAILS: the run does not end))")
   void faultsUnderLoadCostNoVerdictEither() {
     assertEveryInvariantHolds(Mode.LOADED, 2);
   }
