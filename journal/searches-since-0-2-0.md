@@ -1,0 +1,34 @@
+# Searches since 0.2.0, and what the fixes cost
+
+Each search was by a model that had written none of the code, on real processes on one machine, for half an hour to an hour. The kinds are model-labelled. Each find has a file in [bugs/](bugs), or a line among [the cases with no test](bugs/cases-with-no-test.md).
+
+| part | covered | found |
+| --- | --- | --- |
+| the core, at e2d2d397 | random rules under faults | nothing |
+| clients, at e2d2d397 | sources, declarations, added nodes, the subscriber | 4 bugs, and 1 that was seen once |
+| the operator's tools, at e2d2d397 | restores, with `pack` and with a lost site | 1 loss, 1 hang |
+| the fixes of secrets | tokens, certificates, restores | 2 bugs of tokens |
+| the new core | steps, states, changes of rules, added nodes and a switch of cores, with kills, pauses, silent ledgers and emptied disks; 109,000 instances | 1 wrong answer, 1 hang |
+| clients | ledgers, three readers, sinks, the alerter, retention, two restores, wrong clocks | 4 losses, 1 wrong answer, 1 other |
+| the operator's tools | upgrades, switches of cores, `move`, `replace`, added and retired nodes, backups; 369,000 verdicts | 1 wrong answer |
+| the fixes of sources | the manual's examples, known writers, late triggers, failovers, bad input, a full disk | 5 wrong answers, 1 other |
+| the fixes of replication and sites | restarts beside a dead machine, old disks, three sites lost in turn, copied disks | 1 hang |
+| the fixes of Kafka and `backtest` | three brokers under faults, restores, 21 traces against 0.2.0 | 1 loss, 4 wrong answers, 1 hang |
+| the fixes of the new core | upgrades with stored instances, busy keys, added fields, short retention, restores | 2 wrong answers |
+
+No search had a cluster that was days old, or idle cores for the promises of time. None moved a process that had a Kafka source, and none attacked the console's fixes in a browser.
+
+## What the fixes cost
+
+`./obligo bench --nodes 40 --rate 200000 --rules 5000 --seconds 40` ran on 32 cores, at e2d2d397 and 54b22610 in turn. We allowed each run 150 s, which was too little, and the machine's host was busy.
+
+| run | commit | wait for the host's processors | wrong | late | median, 99.9th percentile | cores | bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | e2d2d397 | 297 s | 0 | 55,030 | 154, 587 ms | 10.3 | 5.8% |
+| 2 | 54b22610 | 1,247 s | out of time | | | | |
+| 3 | e2d2d397 | 408 s | out of time | | | | |
+| 4 | 54b22610 | 125 s | out of time | | | | |
+| 5 | e2d2d397 | 57 s | 0 | 22,916 | 122, 519 ms | 8.6 | 5.9% |
+| 6 | 54b22610 | 0 s | 0 | 0 | 108, 321 ms | 6.8 | 5.5% |
+
+So in its one finished run the fixed build gave all 23 million verdicts rightly and on time. These runs cannot say which build is faster.
