@@ -19,7 +19,12 @@ final class BrokerOutages {
   private static final long LONGEST_WAIT_MS = 60_000;
 
   /** It is waited for until {@link #servedMs} reaches {@code endsAtServedMs}. */
-  private record Outage(long beganMs, long endsAtServedMs) {}
+  private record Outage(long beganMs, long endsAtServedMs, long latestEndAtServedMs) {
+    Outage renewedUntil(long endsMs) {
+      return new Outage(
+          beganMs, Math.clamp(endsMs, endsAtServedMs, latestEndAtServedMs), latestEndAtServedMs);
+    }
+  }
 
   private final List<Outage> awaited = new ArrayList<>();
   private final long retryMs;
@@ -36,7 +41,8 @@ final class BrokerOutages {
 
   /** Nobody has watched the brokers since that time, nor before it. */
   void noteUnwatchedSince(long timeMs) {
-    awaited.add(new Outage(timeMs, servedMs + retryMs));
+    awaited.add(
+        new Outage(timeMs, servedMs + retryMs, servedMs + Math.max(retryMs, LONGEST_WAIT_MS)));
   }
 
   /** The brokers have answered at some moment between the two times. */
@@ -49,11 +55,9 @@ final class BrokerOutages {
       servedMs += SHORTEST_MS;
       long endsMs = servedMs + Math.min(unseenMs + Math.min(unseenMs, retryMs), LONGEST_WAIT_MS);
       if (unseenMs >= RENEWS_EARLIER_ONES_MS) {
-        awaited.replaceAll(it -> new Outage(it.beganMs, Math.max(it.endsAtServedMs, endsMs)));
+        awaited.replaceAll(it -> it.renewedUntil(endsMs));
       }
-      if (awaited.isEmpty() || awaited.getLast().endsAtServedMs < endsMs) {
-        awaited.add(new Outage(lastSeenMs, endsMs));
-      }
+      awaited.add(new Outage(lastSeenMs, endsMs, servedMs + LONGEST_WAIT_MS));
     }
     awaited.removeIf(it -> it.endsAtServedMs <= servedMs);
     lastSeenMs = afterMs;

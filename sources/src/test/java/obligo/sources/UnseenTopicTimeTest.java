@@ -66,6 +66,17 @@ class UnseenTopicTimeTest {
   }
 
   @Test
+  void pausesThatRecurHoldAnEpochOnlyUntilTheBrokersHaveAnsweredForAMinute() {
+    TestNode node = begun(CUT, 1);
+    while (node.nowMs < 400_000) {
+      node.runUntil(node.nowMs + 5_000);
+      idleUntil(node, 0, node.nowMs + 7_000);
+    }
+    assertThat(node.nowMs - node.sealedUntilMs()).isBetween(85_000L, 110_000L);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
   void messagesThatExpireWhileTheClusterIsDownAreAGapThoughNoneFollows() {
     TestNode node = begun(CUT, 1);
     node.feed(1, List.of(part(0, 0, List.of(sale(1, 60_000)))));
