@@ -99,7 +99,8 @@ public final class Connector {
                 .flatMap(it -> it.nodes().stream())
                 .map(workload.topology().nodes()::get)
                 .toList()),
-        sources.sinks().stream().map(Sink::topic).toList());
+        sources.sinks().stream().map(Sink::topic).toList(),
+        workload.ruleSet().schema());
   }
 
   private long beginningMs(Source source) {

@@ -2,14 +2,19 @@ package obligo.kafka;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import obligo.formats.Sha256;
+import obligo.model.EventType;
+import obligo.model.Schema;
 import obligo.storage.state.ScratchMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The instances whose verdicts a topic got before a restore. A restore can give an event's index to
@@ -18,6 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class Instances {
   private static final String NOT_MET = "not met";
+  private static final String HAD_MORE_FIELDS = " and added fields";
   private static final long NO_TRIGGER = 0;
   private static final ObjectReader READER =
       JsonMapper.shared().reader().with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -46,10 +52,16 @@ final class Instances {
           verdict.has("node") ? verdict.get("node").asString() : null,
           epoch,
           verdict.path("index").asInt(0),
-          verdict.has("trigger")
-              ? ByteBuffer.wrap(Sha256.of(epoch + " " + verdict.get("trigger"))).getLong() | 1
-              : NO_TRIGGER,
+          verdict.has("trigger") ? digestOf(epoch, verdict.get("trigger").toString()) : NO_TRIGGER,
           verdict.path("version").asInt(0));
+    }
+
+    private static long digestOf(long epoch, String trigger) {
+      return ByteBuffer.wrap(Sha256.of(epoch + " " + trigger)).getLong() | 1;
+    }
+
+    private boolean isOfOtherRulesThan(int savedVersion) {
+      return savedVersion != 0 && savedVersion != versionOrZero();
     }
 
     private int versionOrZero() {
@@ -69,10 +81,48 @@ final class Instances {
   private final ScratchMap versions;
 
   private final ResealedEpochs resealed;
+  private final Schema first;
 
-  Instances(ScratchMap empty, ResealedEpochs resealed) {
+  /** {@code first} has the events that the cluster began with. */
+  Instances(ScratchMap empty, ResealedEpochs resealed, Schema first) {
     this.versions = empty;
     this.resealed = resealed;
+    this.first = first;
+  }
+
+  /** A trigger with added fields gets a second name without them, since a restore may undo them. */
+  List<Instance> namesOf(byte[] line) {
+    JsonNode verdict = READER.readTree(line);
+    Instance it = Instance.of(verdict);
+    JsonNode bare = withoutAddedFields(verdict.path("trigger"));
+    if (bare.equals(verdict.path("trigger"))) {
+      return List.of(it);
+    }
+    long digest = Instance.digestOf(it.epoch, bare + HAD_MORE_FIELDS);
+    return List.of(it, new Instance(it.rule, it.node, it.epoch, it.index, digest, it.version));
+  }
+
+  private JsonNode withoutAddedFields(JsonNode trigger) {
+    return first
+        .type(trigger.path("type").asString(""))
+        .<JsonNode>map(type -> onlyFieldsOf(type, "", trigger))
+        .orElse(trigger);
+  }
+
+  private static ObjectNode onlyFieldsOf(EventType type, String prefix, JsonNode members) {
+    ObjectNode kept = JsonMapper.shared().createObjectNode();
+    for (var member : members.properties()) {
+      String name = prefix + member.getKey();
+      if (name.equals("type") || type.field(name).isPresent()) {
+        kept.set(member.getKey(), member.getValue());
+      } else {
+        ObjectNode nested = onlyFieldsOf(type, name + ".", member.getValue());
+        if (!nested.isEmpty()) {
+          kept.set(member.getKey(), nested);
+        }
+      }
+    }
+    return kept;
   }
 
   /** Returns whether it is new. */
@@ -97,6 +147,9 @@ final class Instances {
       return true;
     }
     boolean isMet = instance.digest == NO_TRIGGER;
+    if (!isMet && differsOnlyInAddedFields(instance, verdict.get("trigger"))) {
+      return !mayHaveMoved(verdict);
+    }
     OptionalInt otherVerdict =
         versions.get(isMet ? instance.key(NOT_MET) : instance.keyWithTrigger(NO_TRIGGER));
     if (otherVerdict.isEmpty() || mayHaveMoved(verdict)) {
@@ -105,9 +158,17 @@ final class Instances {
     // Indexes can also move unnoticed, as when a topic's late events are on time in its second
     // reading. So unless other rules explain that a met instance is broken, it may be another
     // event.
-    int metByVersion = otherVerdict.getAsInt();
     return !verdict.required("verdict").asString().equals("broken")
-        || (metByVersion != 0 && metByVersion != instance.versionOrZero());
+        || instance.isOfOtherRulesThan(otherVerdict.getAsInt());
+  }
+
+  private boolean differsOnlyInAddedFields(Instance instance, JsonNode trigger) {
+    String bare = withoutAddedFields(trigger).toString();
+    return LongStream.of(
+            Instance.digestOf(instance.epoch, bare),
+            Instance.digestOf(instance.epoch, bare + HAD_MORE_FIELDS))
+        .mapToInt(digest -> versions.get(instance.keyWithTrigger(digest)).orElse(0))
+        .anyMatch(instance::isOfOtherRulesThan);
   }
 
   private boolean mayHaveMoved(JsonNode verdict) {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import obligo.formats.Cursor;
 import obligo.kafka.Instances.Instance;
 import obligo.model.BadInput;
+import obligo.model.Schema;
 import obligo.sources.Topic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -42,13 +43,15 @@ final class SinkHistory {
    * @param lineage is the same for a cluster and for all that are restored from it
    * @param sourceNodes those that have a source
    * @param sinks the topics of all its sinks
+   * @param first the events that it began with
    */
   record Origin(
       String lineage,
       String incarnation,
       int partitions,
       Set<String> sourceNodes,
-      List<Topic> sinks) {}
+      List<Topic> sinks,
+      Schema first) {}
 
   record Mark(long number, String incarnation, String cursor, List<Long> ends) {
     /** Each level is written half as often as the last, so compaction thins marks out with age. */
@@ -146,11 +149,12 @@ final class SinkHistory {
   }
 
   private void note(byte[] verdict, List<Instance> unsaved) {
-    Instance instance = Instance.of(verdict);
-    if (written.add(instance)) {
-      unsaved.add(instance);
+    for (Instance instance : written.namesOf(verdict)) {
+      if (written.add(instance)) {
+        unsaved.add(instance);
+      }
     }
-    if (unsaved.size() == INSTANCES_IN_A_MESSAGE) {
+    if (unsaved.size() >= INSTANCES_IN_A_MESSAGE) {
       saveWritten(unsaved);
     }
   }

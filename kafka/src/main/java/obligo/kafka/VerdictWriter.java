@@ -116,7 +116,7 @@ final class VerdictWriter implements Runnable {
         new SinkHistory(
             new WrittenTopic(clients, admin, sink.topic().name()),
             origin,
-            new Instances(scratch, resealed),
+            new Instances(scratch, resealed, origin.first()),
             producer);
     isSuperseded = history.isSuperseded();
     if (isSuperseded) {

@@ -8,9 +8,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import obligo.golden.KnownBug;
+import obligo.language.Rules;
+import obligo.model.Topology;
 import obligo.storage.state.ScratchMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +41,8 @@ class InstancesTest {
 
   InstancesTest(@TempDir Path folder) {
     scratch = new ScratchMap(folder.resolve("scratch"));
-    written = new Instances(scratch, new ResealedEpochs(Set.of("a", "t"), () -> STATUS));
+    var first = Rules.compile("event ask(id: text)", new Topology(List.of("a"), Map.of())).schema();
+    written = new Instances(scratch, new ResealedEpochs(Set.of("a", "t"), () -> STATUS), first);
   }
 
   @AfterEach
@@ -72,6 +76,40 @@ class InstancesTest {
       long epoch, int version, boolean leftOut) {
     written.add(Instances.Instance.of(line("t", 2, epoch, "0 met")));
     assertThat(written.hasThatOf(line("t", version, epoch, "0 broken x"))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest(name = "in epoch {0}, after {1} by version 2, {3} by version {2}: {4}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "4 | 'id':'x','shop':7 | 1 | 'id':'x' | true",
+        "4 | 'id':'x','shop':{'id':7} | 1 | 'id':'x' | true",
+        "4 | 'id':'x','shop':7 | 3 | 'id':'x','fee':1 | true",
+        "4 | 'id':'x' | 3 | 'id':'x','shop':7 | true",
+        "4 | 'id':'x','shop':7 | 1 | 'id':'y' | false",
+        "4 | 'id':'x','shop':7 | 2 | 'id':'x' | false",
+        "4 | 'id':'x','shop':7 | 2 | 'id':'x','shop':8 | false",
+        "5 | 'id':'x','shop':7 | 1 | 'id':'x' | false"
+      })
+  void aFieldThatARestoreHasUndoneGivesNoSecondVerdict(
+      long epoch, String old, int version, String now, boolean leftOut) {
+    written.namesOf(broken(2, epoch, old)).forEach(written::add);
+    assertThat(written.hasThatOf(broken(2, epoch, old))).isTrue();
+    assertThat(written.hasThatOf(broken(version, epoch, now))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0 met", "0 broken x"})
+  void aVerdictWithoutAddedFieldsHasOneName(String verdict) {
+    assertThat(written.namesOf(line(4, verdict)))
+        .containsExactly(Instances.Instance.of(line(4, verdict)));
+  }
+
+  private static byte[] broken(int version, long epoch, String fields) {
+    return new String(line("t", version, epoch, "0 broken x"), UTF_8)
+        .replace("\"id\":\"x\"", fields.replace('\'', '"'))
+        .getBytes(UTF_8);
   }
 
   @Test

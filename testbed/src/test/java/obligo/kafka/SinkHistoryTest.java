@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import obligo.formats.Cursor;
 import obligo.golden.KnownBug;
+import obligo.model.Schema;
 import obligo.sources.Topic;
 import obligo.storage.state.ScratchMap;
 import obligo.testbed.sources.Broker;
@@ -36,11 +37,12 @@ class SinkHistoryTest {
       try (var sink = clients.producer(List.of());
           var plain = broker.producer(Map.of())) {
         sink.initTransactions();
+        var events = new Schema(List.of());
         var history =
             new SinkHistory(
                 new WrittenTopic(clients, broker.admin(), "out"),
-                new SinkHistory.Origin("lineage", "first", 1, Set.of(), List.of()),
-                new Instances(scratch, new ResealedEpochs(Set.of(), () -> "")),
+                new SinkHistory.Origin("lineage", "first", 1, Set.of(), List.of(), events),
+                new Instances(scratch, new ResealedEpochs(Set.of(), () -> ""), events),
                 sink);
         history.mark(Cursor.notBegun(1));
         plain.send(new ProducerRecord<>("out", "a verdict")).get();
