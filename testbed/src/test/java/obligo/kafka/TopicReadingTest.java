@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import obligo.formats.Folders;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Topology;
 import obligo.sources.Sources;
@@ -78,6 +80,21 @@ class TopicReadingTest {
   }
 
   @Test
+  @KnownBug(value = "emptied-topic", fails = "begins with a loss")
+  void messagesThatWereDeletedBeforeTheClusterBeganAreNoLoss() throws Exception {
+    broker.create("emptied", 1);
+    write("emptied", bornMs - HOUR_MS, 1, at(bornMs - HOUR_MS));
+    var drop = Map.of(new TopicPartition("emptied", 0), RecordsToDelete.beforeOffset(1));
+    broker.admin().deleteRecords(drop).all().get();
+    try (TopicReading reading = reading("emptied", System.currentTimeMillis())) {
+      TopicPost post =
+          awaitPost(
+              reading, TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH, it -> !it.parts().isEmpty());
+      assertThat(post.parts().getFirst().followsLoss()).as("begins with a loss").isFalse();
+    }
+  }
+
+  @Test
   void aTopicThatIsCompactedWhileItIsReadIsReported() throws Exception {
     broker.create("later", 1);
     write("later", bornMs, 1, at(bornMs));
@@ -114,6 +131,29 @@ class TopicReadingTest {
   }
 
   @Test
+  @Timeout(300)
+  @KnownBug(value = "restored-broker", fails = "reports a loss", race = true)
+  void aNewReaderNoticesThatTheBrokerWasPutBackFromACopy() throws Exception {
+    broker.create("copied", 1);
+    write("copied", bornMs, 10, at(bornMs));
+    Path data = folder.resolve("broker/data");
+    broker.kill();
+    Folders.copy(data, folder.resolve("copy"));
+    broker.start();
+    write("copied", bornMs, 1, at(bornMs));
+    Part read = firstPart("copied", 10, TopicPost.NO_LEADER_EPOCH);
+
+    broker.kill();
+    Files.move(data, folder.resolve("discarded"));
+    Files.move(folder.resolve("copy"), data);
+    broker.start();
+    write("copied", bornMs + 1000, 20, at(bornMs + 1000));
+    assertThat(firstPart("copied", read.next(), read.leaderEpoch()).followsLoss())
+        .as("reports a loss")
+        .isTrue();
+  }
+
+  @Test
   void aMessageThatTheNodeWouldRefuseIsPostedWithoutItsValue() throws Exception {
     broker.create("large", 1);
     write("large", bornMs, 1, "x".repeat(17 << 20));
@@ -147,6 +187,10 @@ class TopicReadingTest {
   }
 
   private TopicReading reading(String topic) {
+    return reading(topic, bornMs);
+  }
+
+  private TopicReading reading(String topic, long beginningMs) {
     String sources =
         "{'sources': [{'from': 'kafka', 'at': 'a', 'topic': '%s', 'properties': 'k.properties', 'time': '/meta/ts', 'unit': 'ms', 'lateness': '1s'}]}"
             .formatted(topic)
@@ -155,7 +199,7 @@ class TopicReadingTest {
     return new TopicReading(
         new Clients(new Topic(topic, "k.properties"), folder),
         Sources.fromText(sources, rules).all().getFirst(),
-        bornMs);
+        beginningMs);
   }
 
   private Part firstPart(String topic, long offset, int leaderEpoch) throws InterruptedException {
