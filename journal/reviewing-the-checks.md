@@ -75,8 +75,13 @@ The check always passes `--journal`, so the new default of `place` changes no sc
 | `backup` | default | 878894 | 201,345 | held |
 | `pause --sources http` | new | 25434 | 64,792 | held |
 | `storm-money` | new | 984923 | 49,674 | held |
+| `absence` | new | 790510 | 181,101 | held |
+| `site-lost` | default | 979331 | 68,461 | **failed** `undecided-in-time`, `on-time-again` and `others-on-time`: 225, 5 and 14 times |
 | `kafka` | default | 579586 | 110,307 | **failed** `back-in-time`, 223 times |
 
 In `kafka`, verdicts were up to 10.9 s late after the leader of a topic's node was killed, where 5 s are promised. None was wrong, missing or repeated.
 The scenario had held in the last check. A source now takes a failover for an outage of the brokers, and [waits for producers](../docs/kafka.md) for twice as long again.
 That is the likely cause, but no run on idle cores has ruled out the load. It is open.
+
+`site-lost` failed only by lateness, with 18 processes and a build on its four cores. The cases that were read of the first two checks came before any fault, when the longest wait was 8.9 s.
+Those of the third were up to 40 ms over five epochs. It has yet to run on idle cores.
