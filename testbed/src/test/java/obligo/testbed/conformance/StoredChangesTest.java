@@ -71,7 +71,12 @@ class StoredChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"level-4/grown, false", "level-4/grown, true"})
+  @CsvSource({
+    "level-4/grown, false",
+    "level-4/grown, true",
+    "level-5/grown, false",
+    "level-5/grown, true"
+  })
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       if (fromBackup) {
@@ -134,7 +139,13 @@ class StoredChangesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"level-4/lost-site-old", "level-4/lost-site-new"})
+  @ValueSource(
+      strings = {
+        "level-4/lost-site-old",
+        "level-4/lost-site-new",
+        "level-5/lost-site-old",
+        "level-5/lost-site-new"
+      })
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       cluster.reopen();
@@ -152,7 +163,13 @@ class StoredChangesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"level-4/lost-site-old", "level-4/lost-site-new"})
+  @ValueSource(
+      strings = {
+        "level-4/lost-site-old",
+        "level-4/lost-site-new",
+        "level-5/lost-site-old",
+        "level-5/lost-site-new"
+      })
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
       cluster.restore();

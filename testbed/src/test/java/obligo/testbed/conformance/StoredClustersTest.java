@@ -46,7 +46,9 @@ class StoredClustersTest {
     "level-3/replicated, replicated, old",
     "level-3/stored, replicated, new",
     "level-4/replicated, replicated, old",
-    "level-4/stored, replicated, new"
+    "level-4/stored, replicated, new",
+    "level-5/replicated, replicated, old",
+    "level-5/stored, replicated, new"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {

@@ -76,7 +76,13 @@ class StoredSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"level-4/sources-old", "level-4/sources-new"})
+  @ValueSource(
+      strings = {
+        "level-4/sources-old",
+        "level-4/sources-new",
+        "level-5/sources-old",
+        "level-5/sources-new"
+      })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
     try (var broker = new Broker(kafka);
