@@ -200,6 +200,7 @@ public final class RecordMaker {
     try {
       return timestamps.parseNs(text) != SourceRecord.NO_TIME;
     } catch (BadInput _) {
+      // That it is no time is the answer.
       return false;
     }
   }
