@@ -12,6 +12,7 @@ import java.util.Optional;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Json;
+import obligo.golden.OldCoreOnly;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,7 @@ class RealProcessesTest {
   }
 
   @Test
+  @OldCoreOnly("the default core refuses these forms. The test then names the new one itself")
   void aClusterOfTheNewCoreMonitorsItsFormsAndRefusesWhatItCannotDo() throws Exception {
     Path folder = Path.of("src/test/resources/more-language/absent-key");
     Path data = scratch.resolve("cluster");
