@@ -48,6 +48,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 ## The new core
 
 - [How the new core is laid out, and what it lacks](new-core-layout.md)
+- [The choice of core](the-choice-of-core.md)
 - [Where the new core stands at the gate](the-gate.md)
 - [Making the new core the default, and deleting the old one](the-switch.md)
 - [Taking over a cluster of the old core](taking-over-a-cluster-of-the-old-core.md)
