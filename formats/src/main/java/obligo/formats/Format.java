@@ -31,8 +31,9 @@ public enum Format {
    * posts and seals of sources, and version 4 what it remembers of a loss, and the commits of the
    * state store. Version 5 adds the writers' clock to a source's position, and version 6 when a
    * source began to watch, a batch's late events, and the order of a post's changes of states.
+   * Version 7 adds to a topic's offsets a digest of the last message that was read.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 6),
+  JOURNAL(Scope.STORED, 'J', 2, 7),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -109,7 +110,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 5;
+  public static final int LEVEL = 6;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");
