@@ -1,13 +1,17 @@
-# emptied-topic: a new cluster on a topic whose old messages have expired loses `"states": "off"`
+# emptied-topic: a new cluster on a topic whose old messages had expired lost `"states": "off"`
 
-**Still open.** `TopicReadingTest.messagesThatWereDeletedBeforeTheClusterBeganAreNoLoss` shows its cause. The fix of W107 brought it in.
-
-**Found by.** A model that tested that fix.
+**Found by.** A model that tested the fix of W107, which brought it in.
 
 **How it showed.** A topic's only message was deleted 65 s before the cluster was made. Twice, 20 of 20 sales were `undecided`, which e2d2d397 judges `met`.
 
-**Cause.** `FirstOffsets` reports a loss wherever messages were deleted and no old one is left. The gap covers the only epoch that turns the states off.
+**Cause.** `FirstOffsets` reported a loss wherever messages were deleted and no old one was left. The gap covered the only epoch that turns the states off. At the reader's first look, such a partition is the same as one whose first event of the cluster's time was deleted.
 
-**Why it is open.** At the reader's first look, this partition is the same as one whose first event of the cluster's time was deleted. To leave out the gap, or to turn the states off after it, would bring back W107's wrong verdicts, which are worse.
+**Fix.** `up` and `place` ask the brokers where each partition's old messages end, and only then fix the first epoch. The answer is the file `workload/offsets-at-birth`, which `pack` and `backup` copy. Messages that are gone from before those offsets are no loss. The reproduction now gives 20 `met`.
 
-**A fix that is left to try.** Save the partitions' first offsets before the cluster's first epoch begins. That needs a new stored format, and the brokers when the cluster is made.
+**Test.** `TopicReadingTest.messagesThatWereDeletedBeforeTheClusterBeganAreNoLoss`.
+
+**Cost.** Making such a cluster starts one more JVM, and waits up to 10 s for brokers that do not answer.
+
+**Where the gap stays.** If the brokers did not answer, or the first epoch began before they did: because it was set in the past, or lasts over a second. A deleted message may then have been the cluster's, and nothing shows otherwise.
+
+**Also considered.** To leave out the gap, or to turn the states off after it, would bring back W107's wrong verdicts.

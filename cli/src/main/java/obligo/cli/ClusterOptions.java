@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
 import obligo.engine.Core;
-import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Topology;
@@ -97,7 +96,7 @@ public final class ClusterOptions {
       throws IOException, InterruptedException {
     var folder = new DataFolder(data);
     Settings base = folder.settingsOrDefault();
-    Settings settings = settings(base, workload.ruleSet());
+    Settings settings = settings(base, workload);
     if (folder.holdsCluster()) {
       Timetable born = base.timetable();
       settings =
@@ -106,7 +105,7 @@ public final class ClusterOptions {
     return LocalCluster.start(workload, data, settings, busyNodes(workload.topology()));
   }
 
-  public Settings settings(Settings base, RuleSet rules) {
+  public Settings settings(Settings base, WorkloadFolder workload) {
     IngestLimits changed = base.limits();
     for (var limit : limits.entrySet()) {
       changed = changed.with(IngestLimits.Limit.named(limit.getKey()), limit.getValue());
@@ -114,7 +113,7 @@ public final class ClusterOptions {
 
     return base.withLimits(changed.check())
         .withCore(coreOr(base))
-        .withTimetable(base.timetable().with(firstEpoch.offset(rules)))
+        .withTimetable(base.timetable().with(firstEpoch.ofANewCluster(workload)))
         .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
         .withDatagrams(!noDatagrams && base.datagrams());

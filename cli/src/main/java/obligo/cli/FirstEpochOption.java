@@ -2,6 +2,7 @@ package obligo.cli;
 
 import java.time.Instant;
 import obligo.language.RuleSet;
+import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.sources.Sources;
@@ -29,7 +30,14 @@ public final class FirstEpochOption {
           "Nothing happened before the first epoch, and all states start off. By default that time is unknown.")
   boolean noPast;
 
-  /** For a new cluster, or for a run through a trace. */
+  /** With sources, {@code now} is the default, which is fixed only once the cluster is made. */
+  EpochOffset ofANewCluster(WorkloadFolder workload) {
+    return "now".equals(given) && !Sources.of(workload).isEmpty()
+        ? new EpochOffset(0, !noPast)
+        : offset(workload.ruleSet());
+  }
+
+  /** For a run through a trace. */
   public EpochOffset offset(RuleSet rules) {
     return new EpochOffset(epoch(rules), !noPast);
   }

@@ -92,6 +92,9 @@ public enum Format {
   /** The manifest of a backup. The files that it lists are in the stored formats. */
   BACKUP(Scope.EXTERNAL, 'b', 1),
 
+  /** Where the topics' old messages ended when a cluster was made. */
+  OFFSETS_AT_BIRTH(Scope.EXTERNAL, 'o', 1),
+
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3),
 
   TOKEN_FILE(Scope.EXTERNAL, 'T', 1);

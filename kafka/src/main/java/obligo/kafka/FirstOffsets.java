@@ -1,12 +1,16 @@
 package obligo.kafka;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import obligo.model.BadInput;
 import obligo.sources.MessageTimes;
+import obligo.sources.OffsetsAtBirth;
+import obligo.sources.ReadMessages;
 import obligo.sources.Source;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
@@ -29,6 +33,7 @@ final class FirstOffsets {
   private final Clients clients;
   private final TopicFacts facts;
   private final Source source;
+  private final long beginningMs;
 
   /** No event of the cluster's lies before a message that is older than this. */
   private final long oldBeforeMs;
@@ -37,26 +42,24 @@ final class FirstOffsets {
     this.clients = clients;
     this.facts = facts;
     this.source = source;
-    Source.Timing timing = source.timing();
-    oldBeforeMs = Math.max(0, beginningMs - Math.max(timing.maxAheadMs(), timing.latenessMs()));
+    this.beginningMs = beginningMs;
+    oldBeforeMs = ReadMessages.olderThanTheCluster(source, beginningMs).newestMs() + 1;
   }
 
   /** For one or more of the partitions, a part without messages that says where it begins. */
-  List<Part> of(List<Integer> partitions) throws InterruptedException {
-    // In this order, no message is missed that comes between the questions.
-    Map<Integer, Long> ends = facts.offsets(partitions, OffsetSpec.latest());
-    Map<Integer, Long> firsts = facts.offsets(partitions, OffsetSpec.forTimestamp(oldBeforeMs));
+  List<Part> of(String topicId, List<Integer> partitions) throws InterruptedException {
+    OffsetsAtBirth birth = offsetsAtBirth();
+    Map<Integer, Long> guesses = facts.firstsAfter(partitions, oldBeforeMs - 1);
     Map<Integer, Long> oldest = facts.offsets(partitions, OffsetSpec.earliest());
     long beganNanos = System.nanoTime();
     List<Part> parts = new ArrayList<>();
     try (var consumer = clients.consumerOfUncommitted()) {
       for (int number : partitions) {
-        long first = Objects.requireNonNull(firsts.get(number));
-        long guess = first >= 0 ? first : Objects.requireNonNull(ends.get(number));
+        long guess = Objects.requireNonNull(guesses.get(number));
         long kept = Objects.requireNonNull(oldest.get(number));
         long start = searchBack(consumer, number, kept, guess);
-        // With no old message left before the start, nothing shows that the deleted ones were old.
-        boolean followsLoss = kept > 0 && start <= kept;
+        // With no old message left before the start, only the birth shows the deleted ones old.
+        boolean followsLoss = kept > birth.oldBefore(topicId, number, beginningMs) && start <= kept;
         parts.add(Part.leap(number, TopicPost.NO_OFFSET, start, followsLoss));
         if (System.nanoTime() - beganNanos > LONGEST_SEARCH.toNanos()) {
           break;
@@ -64,6 +67,17 @@ final class FirstOffsets {
       }
     }
     return parts;
+  }
+
+  private OffsetsAtBirth offsetsAtBirth() {
+    try {
+      return OffsetsAtBirth.in(clients.folder());
+    } catch (IOException | BadInput e) {
+      throw new BadInput(
+          "%s cannot be read. Copy it from another machine, or delete it, which may leave a gap"
+              .formatted(clients.folder().resolve(OffsetsAtBirth.FILE)),
+          e);
+    }
   }
 
   private long searchBack(Consumer<byte[], byte[]> consumer, int number, long kept, long guess) {

@@ -1,7 +1,11 @@
 package obligo.kafka;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -16,17 +20,42 @@ record OffsetRange(TopicPartition partition, long from, long end) {
     void read(ConsumerRecord<byte[], byte[]> message);
   }
 
-  /** Later messages may be shown too. */
   void read(Consumer<byte[], byte[]> consumer, Reader reader) {
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, from);
-    for (long at = from, movedNanos = System.nanoTime(); at < end; ) {
-      consumer.poll(Duration.ofMillis(100)).forEach(reader::read);
-      if (consumer.position(partition) > at) {
-        at = consumer.position(partition);
+    search(
+        consumer,
+        List.of(this),
+        message -> {
+          reader.read(message);
+          return false;
+        });
+  }
+
+  /** Reads ranges of different partitions side by side, each until a message ends its search. */
+  static void search(
+      Consumer<byte[], byte[]> consumer,
+      Collection<OffsetRange> ranges,
+      Predicate<ConsumerRecord<byte[], byte[]>> endsTheSearch) {
+    Map<TopicPartition, OffsetRange> open = new HashMap<>();
+    ranges.stream().filter(it -> it.from < it.end).forEach(it -> open.put(it.partition, it));
+    consumer.assign(open.keySet());
+    open.values().forEach(it -> consumer.seek(it.partition, it.from));
+    for (long movedNanos = System.nanoTime(); !open.isEmpty(); ) {
+      var messages = consumer.poll(Duration.ofMillis(100));
+      for (var next : messages.nextOffsets().entrySet()) {
         movedNanos = System.nanoTime();
-      } else if (System.nanoTime() - movedNanos > LONGEST_SILENCE.toNanos()) {
-        throw new TimeoutException(partition.topic() + " cannot be read to its end");
+        OffsetRange range = open.get(next.getKey());
+        if (range != null
+            && (messages.records(range.partition).stream()
+                    .filter(it -> it.offset() < range.end)
+                    .anyMatch(endsTheSearch)
+                || next.getValue().offset() >= range.end)) {
+          open.remove(range.partition);
+          consumer.assign(open.keySet());
+        }
+      }
+      if (System.nanoTime() - movedNanos > LONGEST_SILENCE.toNanos() && messages.isEmpty()) {
+        String topic = ranges.iterator().next().partition.topic();
+        throw new TimeoutException(topic + " cannot be read to its end");
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Message;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /** All the messages of a partition between the node's saved offset and the consumer's position. */
@@ -95,6 +96,13 @@ final class PartitionBuffer {
     }
     return new TopicPost.Part(
         partition, from, through, throughEpoch, false, through >= endOffset ? endedAtMs : 0, taken);
+  }
+
+  static Message messageOf(ConsumerRecord<byte[], byte[]> it) {
+    boolean isTooLarge = it.serializedValueSize() > TopicPost.MOST_BYTES_OF_A_VALUE;
+    int epoch = it.leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH);
+    return new Message(
+        it.offset(), epoch, it.timestamp(), isTooLarge, isTooLarge ? null : it.value());
   }
 
   static long bytesOf(Message message) {

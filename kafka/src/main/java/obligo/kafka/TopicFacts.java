@@ -8,6 +8,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
@@ -24,13 +27,9 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Asks the brokers about a topic that a source reads. */
 final class TopicFacts implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(TopicFacts.class);
-
   /**
    * @param unwritable the partitions with too few replicas in sync to take a producer's records
    */
@@ -77,7 +76,7 @@ final class TopicFacts implements AutoCloseable {
   /** Past any transaction that is open, so a consumer that has come so far waits for none. */
   Map<Integer, ListOffsetsResultInfo> ends(Collection<Integer> partitions)
       throws InterruptedException {
-    return ask(partitions, OffsetSpec.latest());
+    return ask(partitions, _ -> OffsetSpec.latest());
   }
 
   /**
@@ -98,28 +97,38 @@ final class TopicFacts implements AutoCloseable {
           }
           long next = Math.max(Objects.requireNonNull(oldest.get(number)), Math.min(offset, end));
           if (next != offset || why instanceof LogTruncationException) {
-            parts.add(loss(number, offset, next));
+            parts.add(Part.leap(number, offset, next, true));
           }
         });
     return parts;
   }
 
-  Part loss(int partition, long offset, long next) {
-    LOG.warn(
-        "{}-{} has lost offset {}. It goes on at {}, after a gap", topic, partition, offset, next);
-    return Part.leap(partition, offset, next, true);
+  /** For each partition, its first offset with a later timestamp, or else its end. */
+  SortedMap<Integer, Long> firstsAfter(List<Integer> partitions, long timeMs)
+      throws InterruptedException {
+    // In this order, no message is missed that comes between the questions.
+    var firsts = new TreeMap<>(offsets(partitions, OffsetSpec.latest()));
+    Map<Integer, Long> later = offsets(partitions, OffsetSpec.forTimestamp(timeMs + 1));
+    later.values().removeIf(offset -> offset < 0);
+    firsts.putAll(later);
+    return firsts;
   }
 
   Map<Integer, Long> offsets(Collection<Integer> partitions, OffsetSpec spec)
+      throws InterruptedException {
+    return offsets(partitions, _ -> spec);
+  }
+
+  Map<Integer, Long> offsets(Collection<Integer> partitions, Function<Integer, OffsetSpec> spec)
       throws InterruptedException {
     return ask(partitions, spec).entrySet().stream()
         .collect(toMap(Map.Entry::getKey, it -> it.getValue().offset()));
   }
 
-  private Map<Integer, ListOffsetsResultInfo> ask(Collection<Integer> partitions, OffsetSpec spec)
+  private Map<Integer, ListOffsetsResultInfo> ask(
+      Collection<Integer> partitions, Function<Integer, OffsetSpec> spec)
       throws InterruptedException {
-    var questions =
-        partitions.stream().collect(toMap(it -> new TopicPartition(topic, it), _ -> spec));
+    var questions = partitions.stream().collect(toMap(it -> new TopicPartition(topic, it), spec));
     return await(admin.listOffsets(questions).all()).entrySet().stream()
         .collect(toMap(it -> it.getKey().partition(), Map.Entry::getValue));
   }

@@ -21,10 +21,14 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A consumer, and what it has fetched. It makes the post that should follow each position. */
 final class TopicReading implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicReading.class);
   private static final long POST_BYTES = 3 << 20;
   private static final long BUFFER_BYTES = 8 << 20;
   private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
@@ -42,12 +46,22 @@ final class TopicReading implements AutoCloseable {
     static final Fetched NOTHING = new Fetched(List.of(), false);
   }
 
+  private final Clients clients;
   private final String topic;
   private final boolean cutsIdle;
   private final TopicFacts facts;
   private final FirstOffsets firstOffsets;
   private final Consumer<byte[], byte[]> consumer;
   private final Map<Integer, PartitionBuffer> buffers = new TreeMap<>();
+
+  /** How many the consumer has made. A broker that was replaced is reached only by a new one. */
+  private final Metric connections;
+
+  private Object knownConnections = 0.0;
+
+  /** Whether the brokers were seen to hold what was read, since the last connection was made. */
+  private boolean isChecked;
+
   private String id = "";
   private boolean isCompacted;
   private long postedNanos = System.nanoTime();
@@ -56,9 +70,15 @@ final class TopicReading implements AutoCloseable {
   private boolean isSpent;
 
   TopicReading(Clients clients, Source source, long beginningMs) {
+    this.clients = clients;
     topic = clients.topic().name();
     cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
     consumer = clients.consumer();
+    connections =
+        consumer.metrics().values().stream()
+            .filter(it -> it.metricName().name().equals("connection-creation-total"))
+            .findAny()
+            .orElseThrow();
     try {
       facts = new TopicFacts(clients);
     } catch (RuntimeException e) {
@@ -82,7 +102,7 @@ final class TopicReading implements AutoCloseable {
     } else if (!saved.id().equals(id) || id.isEmpty()) {
       fetched = Fetched.NOTHING;
     } else if (!unbegun.isEmpty()) {
-      fetched = new Fetched(firstOffsets.of(unbegun), false);
+      fetched = new Fetched(firstOffsets.of(id, unbegun), false);
     } else {
       fetched = new Fetched(fetch(saved), true);
     }
@@ -93,8 +113,7 @@ final class TopicReading implements AutoCloseable {
     isCompacted = now.isCompacted();
     if (!now.id().equals(id)) {
       id = now.id();
-      buffers.clear();
-      consumer.unsubscribe();
+      forgetWhatIsFetched();
       fetched = Fetched.NOTHING;
     }
     int partitions =
@@ -128,8 +147,42 @@ final class TopicReading implements AutoCloseable {
     } catch (OffsetOutOfRangeException gone) {
       losses = losses.isEmpty() ? losses(gone, saved) : losses;
     }
-    losses.forEach(loss -> buffers.remove(loss.partition()));
-    return losses.isEmpty() ? partsOf(wanted, ends, cutsIdle ? saved.nowMs() : 0) : losses;
+    var replaced = new ReplacedMessages(clients, facts, saved);
+    if (hasConnected()) {
+      forgetWhatIsFetched();
+    } else if (!isChecked && losses.isEmpty()) {
+      losses = replaced.losses();
+      isChecked = losses.isEmpty();
+    }
+    if (!losses.isEmpty()) {
+      return noted(replaced.backToTheUnread(losses));
+    }
+    return isChecked ? partsOf(wanted, ends, cutsIdle ? saved.nowMs() : 0) : List.of();
+  }
+
+  private boolean hasConnected() {
+    Object before = knownConnections;
+    knownConnections = connections.metricValue();
+    return !knownConnections.equals(before);
+  }
+
+  private void forgetWhatIsFetched() {
+    buffers.clear();
+    consumer.unsubscribe();
+    isChecked = false;
+  }
+
+  private List<Part> noted(List<Part> losses) {
+    for (Part it : losses) {
+      buffers.remove(it.partition());
+      LOG.warn(
+          "{}-{} has lost offset {}. It goes on at {}, after a gap",
+          topic,
+          it.partition(),
+          it.from(),
+          it.next());
+    }
+    return losses;
   }
 
   /**
@@ -142,7 +195,7 @@ final class TopicReading implements AutoCloseable {
         (number, end) -> {
           TopicPosition.Partition at = saved.partitions().get(number);
           if (end.leaderEpoch().filter(epoch -> epoch < at.leaderEpoch()).isPresent()) {
-            losses.add(facts.loss(number, at.offset(), at.offset()));
+            losses.add(Part.leap(number, at.offset(), at.offset(), true));
           }
         });
     isSpent |= !losses.isEmpty();
@@ -210,11 +263,7 @@ final class TopicReading implements AutoCloseable {
         consumer.seek(partition, buffer.position());
         return;
       }
-      boolean isTooLarge = it.serializedValueSize() > TopicPost.MOST_BYTES_OF_A_VALUE;
-      int epoch = it.leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH);
-      buffer.add(
-          new TopicPost.Message(
-              it.offset(), epoch, it.timestamp(), isTooLarge, isTooLarge ? null : it.value()));
+      buffer.add(PartitionBuffer.messageOf(it));
     }
     buffer.reached(next.offset(), next.leaderEpoch().orElse(TopicPost.NO_LEADER_EPOCH));
   }

@@ -1210,10 +1210,15 @@ components:
           type: array
           items:
             type: object
-            required: [offset, leader_epoch, waits]
+            required: [offset, leader_epoch, read, waits]
             properties:
               offset: {type: integer, format: int64, description: "The first that is not saved, or -1."}
               leader_epoch: {type: integer, description: "Kafka's leader epoch of what lies before the offset, or -1."}
+              read:
+                description: What is remembered of the messages before the offset, to notice if a broker has others there.
+                type: object
+                required: [last, digest, since, newest_ms]
+                properties: {last: {type: integer, format: int64}, digest: {type: integer, format: int64}, since: {type: integer, format: int64}, newest_ms: {type: integer, format: int64}}
               waits: {type: boolean}
 
     Source:

@@ -15,33 +15,42 @@ import obligo.formats.ByteWriter;
  * is saved exactly once. As a writer, a partition goes by its number.
  *
  * <pre>
- * offsets = "+" name isCompacted watchedUntil id partitions count (partition mark)* left?
- * mark    = offset hasLoss leaderEpoch
+ * offsets = "++" name isCompacted watchedUntil id partitions count (partition mark)* left?
+ * mark    = offset hasLoss leaderEpoch last digest since newest      see {@link ReadMessages}
  * left    = count (id count mark*)*          only beside the marks of all partitions
  * </pre>
  *
- * <p>Journals before version 6 begin at the id, which is never "+", and lack the leader epochs and
- * {@code left}.
+ * <p>Journals of version 6 begin with "+", and end each mark at its leader epoch. Earlier ones
+ * begin at the id, which is neither, and lack the leader epochs and {@code left}.
  */
 final class Offsets {
-  private static final String SINCE_VERSION_6 = "+";
+  private static final String VERSION_6 = "+";
+  private static final String SINCE_VERSION_7 = "++";
   private static final int MOST_TOPICS_LEFT = 4;
 
   /**
    * @param hasLoss whether messages are missing before the offset, whose times are not bounded yet
    */
-  record Mark(long offset, boolean hasLoss, int leaderEpoch) {
+  record Mark(long offset, boolean hasLoss, int leaderEpoch, ReadMessages read) {
+    private static Mark unreadAt(long offset, boolean hasLoss) {
+      return new Mark(
+          offset, hasLoss, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(offset));
+    }
+
     private void write(ByteWriter out) {
       out.writeVarint(offset + 1);
       out.writeBool(hasLoss);
       out.writeVarint(leaderEpoch + 1L);
+      read.write(out);
     }
 
-    private static Mark read(ByteReader in, boolean hasLeaderEpoch) {
+    private static Mark read(ByteReader in, int version) {
+      long offset = in.readVarint() - 1;
       return new Mark(
-          in.readVarint() - 1,
+          offset,
           in.readBool(),
-          hasLeaderEpoch ? in.readInt() - 1 : TopicPost.NO_LEADER_EPOCH);
+          version >= 6 ? in.readInt() - 1 : TopicPost.NO_LEADER_EPOCH,
+          version >= 7 ? ReadMessages.read(in) : ReadMessages.unknownBefore(offset));
     }
   }
 
@@ -115,13 +124,12 @@ final class Offsets {
             || topic.partitions() > marks.size()
             || topic.isCompacted() != isCompacted;
     boolean isRemade = isReplacedBy(topic);
-    var beginning =
-        new Mark(id.isEmpty() ? TopicPost.NO_OFFSET : 0, isRemade, TopicPost.NO_LEADER_EPOCH);
+    var beginning = Mark.unreadAt(id.isEmpty() ? TopicPost.NO_OFFSET : 0, isRemade);
     if (isRemade) {
       left.put(id, List.copyOf(marks));
       marks.clear();
       marks.addAll(Objects.requireNonNullElse(left.remove(topic.id()), List.of()));
-      marks.replaceAll(it -> new Mark(it.offset, true, it.leaderEpoch));
+      marks.replaceAll(it -> new Mark(it.offset, true, it.leaderEpoch, it.read));
       if (left.size() > MOST_TOPICS_LEFT) {
         left.pollFirstEntry();
       }
@@ -140,7 +148,7 @@ final class Offsets {
   }
 
   void write(List<String> writers, ByteWriter out) {
-    out.writeText(SINCE_VERSION_6);
+    out.writeText(SINCE_VERSION_7);
     out.writeText(name);
     out.writeBool(isCompacted);
     out.writeVarint(watchedUntilMs);
@@ -166,7 +174,13 @@ final class Offsets {
   /** Positions are not read in the order of their numbers. The latest word on each thing holds. */
   void read(ByteReader in, long number) {
     String first = in.readText();
-    boolean isRecent = first.equals(SINCE_VERSION_6);
+    int version =
+        switch (first) {
+          case SINCE_VERSION_7 -> 7;
+          case VERSION_6 -> 6;
+          default -> 5;
+        };
+    boolean isRecent = version >= 6;
     String topicName = isRecent ? in.readText() : "";
     boolean wasCompacted = isRecent && in.readBool();
     long watchedMs = isRecent ? in.readVarint() : 0;
@@ -181,31 +195,31 @@ final class Offsets {
       marks.subList(Math.min(partitions, marks.size()), marks.size()).clear();
       readFrom.subList(marks.size(), readFrom.size()).clear();
       while (marks.size() < partitions) {
-        marks.add(new Mark(TopicPost.NO_OFFSET, false, TopicPost.NO_LEADER_EPOCH));
+        marks.add(Mark.unreadAt(TopicPost.NO_OFFSET, false));
         readFrom.add(0L);
       }
     }
     int count = in.readCount();
     for (int i = 0; i < count; i++) {
       int partition = in.readInt();
-      Mark mark = Mark.read(in, isRecent);
+      Mark mark = Mark.read(in, version);
       if (partition < marks.size() && number > readFrom.get(partition)) {
         marks.set(partition, mark);
         readFrom.set(partition, number);
       }
     }
     if (isRecent && count == partitions) {
-      readLeft(in, number);
+      readLeft(in, version, number);
     }
   }
 
-  private void readLeft(ByteReader in, long number) {
+  private void readLeft(ByteReader in, int version, long number) {
     SequencedMap<String, List<Mark>> topics = new LinkedHashMap<>();
     for (int count = in.readCount(); count > 0; count--) {
       List<Mark> its = new ArrayList<>();
       topics.put(in.readText(), its);
       for (int partitions = in.readCount(); partitions > 0; partitions--) {
-        its.add(Mark.read(in, true));
+        its.add(Mark.read(in, version));
       }
     }
     if (number > leftReadFrom) {

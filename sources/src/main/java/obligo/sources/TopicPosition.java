@@ -14,7 +14,8 @@ public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
    *
    * @param offset the first that is not saved, or {@link TopicPost#NO_OFFSET}
    * @param leaderEpoch by which Kafka can tell whether it still has what lay before that offset
+   * @param read by which the reader can tell, if Kafka cannot
    * @param waits whether its next message would not be taken now
    */
-  public record Partition(long offset, int leaderEpoch, boolean waits) {}
+  public record Partition(long offset, int leaderEpoch, ReadMessages read, boolean waits) {}
 }

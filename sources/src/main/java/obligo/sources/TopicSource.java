@@ -39,6 +39,9 @@ public final class TopicSource {
     }
   }
 
+  /** What is wrong with a message, and what is remembered of its partition if it is skipped. */
+  private record Flaw(String why, ReadMessages ifSkipped) {}
+
   private final LiveSource live;
   private final SourceContext context;
   private final int node;
@@ -48,7 +51,7 @@ public final class TopicSource {
   private final BrokerOutages outages;
 
   /** By partition, what is wrong with the message at its offset. */
-  private final Map<Integer, String> flaws = new TreeMap<>();
+  private final Map<Integer, Flaw> flaws = new TreeMap<>();
 
   /** The partitions whose next record has been seen, and not taken. */
   private final Set<Integer> withMore = new HashSet<>();
@@ -154,6 +157,7 @@ public final class TopicSource {
                     new TopicPosition.Partition(
                         offsets.of(number).offset(),
                         offsets.of(number).leaderEpoch(),
+                        offsets.of(number).read(),
                         allWait
                             || flaws.containsKey(number)
                             || (withMore.contains(number) && greatestMs(number) > horizonMs)))
@@ -167,9 +171,10 @@ public final class TopicSource {
           "partition %d has not halted at offset %d; ./obligo status names those that have"
               .formatted(partition, offset));
     }
-    flaws.remove(partition);
+    ReadMessages read = flaws.remove(partition).ifSkipped;
     Mark halted = offsets.of(partition);
-    offsets.set(partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch()));
+    offsets.set(
+        partition, new Mark(offset + 1, asGap || halted.hasLoss(), halted.leaderEpoch(), read));
     lastLossMs = asGap ? nowMs : lastLossMs;
     journal.accept(live.noteOffsets(List.of(Integer.toString(partition)), nowMs));
   }
@@ -207,7 +212,7 @@ public final class TopicSource {
                     .formatted(
                         flaw.getKey(),
                         offsets.of(flaw.getKey()).offset(),
-                        flaw.getValue(),
+                        flaw.getValue().why,
                         context.source().at()));
   }
 
@@ -314,7 +319,10 @@ public final class TopicSource {
       lostUntilMs.ifPresent(timeMs -> live.noteLoss(timeMs + 1));
       var mark =
           new Mark(
-              read.offsetAfter(end), hasLoss && lostUntilMs.isEmpty(), read.leaderEpochAfter(end));
+              read.offsetAfter(end),
+              hasLoss && lostUntilMs.isEmpty(),
+              read.leaderEpochAfter(end),
+              readBefore(isLossNew).and(part.messages().subList(taken, end)));
       long reachedMs = reachedMs();
       if (mark.equals(offsets.of(part.partition()))
           && Math.max(nextMs, idleAtMs) <= greatestMs(part.partition())) {
@@ -332,6 +340,16 @@ public final class TopicSource {
       if (mark.hasLoss() && reachedMs() > reachedMs) {
         throw new IllegalStateException("partition " + writer + " has passed a loss without a gap");
       }
+    }
+
+    private ReadMessages readBefore(boolean isLossNew) {
+      if (offset == TopicPost.NO_OFFSET) {
+        Source source = context.source();
+        return ReadMessages.olderThanTheCluster(
+            source, source.times().startMs(context.firstEpoch()));
+      }
+      ReadMessages saved = offsets.of(part.partition()).read();
+      return isLossNew ? saved.afterALeapTo(read.offsetAfter(0)) : saved;
     }
 
     private long reachedMs() {
@@ -365,7 +383,8 @@ public final class TopicSource {
     private void noteWhatIsLeft() {
       boolean isAtTheEnd = taken == read.records().size();
       if (isAtTheEnd && read.flaw().isPresent()) {
-        flaws.put(part.partition(), read.flaw().get());
+        ReadMessages ifSkipped = readBefore(false).and(List.of(part.messages().get(taken)));
+        flaws.put(part.partition(), new Flaw(read.flaw().get(), ifSkipped));
       } else {
         flaws.remove(part.partition());
       }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GoldenPostsTest {
   private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
@@ -56,6 +59,15 @@ class GoldenPostsTest {
     node.post("web-1", sale(1, 20_000));
     node.runUntil(21_000);
     GOLDEN.pin("source-position-with-writers", node.position.orElseThrow());
+  }
+
+  @Test
+  void theOffsetsAtAClustersBirthAreWrittenAndReadAsTheyWere(@TempDir Path folder)
+      throws IOException {
+    var birth = new OffsetsAtBirth(Shop.NOON_MS, Map.of("id", List.of(0L, 70_000L)));
+    Golden.of(Format.OFFSETS_AT_BIRTH.id()).pin("file", birth.toBytes());
+    Files.write(folder.resolve(OffsetsAtBirth.FILE), birth.toBytes());
+    assertThat(OffsetsAtBirth.in(folder)).isEqualTo(birth);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static obligo.sources.TestNode.record;
 import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -148,7 +149,8 @@ class TopicSourceTest {
     TestNode node = begun(1);
     assertThat(
             node.feed(1, List.of(part(0, 0, List.of(sale(1, 0), value, sale(2, 0))))).partitions())
-        .containsExactly(new TopicPosition.Partition(1, 0, true));
+        .extracting("offset", "leaderEpoch", "waits")
+        .containsExactly(tuple(1L, 0, true));
     assertThat(node.topic().status(Optional.empty(), node.clock()).waiting())
         .contains("halted at offset 1");
   }
@@ -162,7 +164,8 @@ class TopicSourceTest {
         .contains("halted at offset 0: a message may have at most 15 MiB");
     node.topic().skip(0, 0, false, node.clock());
     assertThat(node.feed(1, List.of()).partitions())
-        .containsExactly(new TopicPosition.Partition(1, 0, false));
+        .extracting("offset", "leaderEpoch", "waits")
+        .containsExactly(tuple(1L, 0, false));
   }
 
   private static TestNode begun(int partitions) {

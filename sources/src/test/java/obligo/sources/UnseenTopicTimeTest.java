@@ -6,9 +6,13 @@ import static obligo.sources.TopicSourceTest.TOPIC;
 import static obligo.sources.TopicSourceTest.begun;
 import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import obligo.golden.Golden;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
 import obligo.sources.TopicPost.Part;
@@ -176,7 +180,35 @@ class UnseenTopicTimeTest {
     node.feed(1, List.of(new Part(0, 0, 5, 3, false, 0, List.of())));
     node.failOverFor(0);
     assertThat(node.feed(1, List.of()).partitions())
-        .containsExactly(new TopicPosition.Partition(5, 3, false));
+        .extracting("offset", "leaderEpoch", "waits")
+        .containsExactly(tuple(5L, 3, false));
+  }
+
+  @Test
+  void aSuccessorKnowsTheLastMessageThatWasReadOrSkipped() {
+    TestNode node = begun(TOPIC, 1);
+    Part part = part(0, 0, List.of(sale(1, 1_000), "no JSON"));
+    node.feed(1, List.of(part));
+    node.failOverFor(0);
+    assertThat(part.messages()).map(readBy(node)::endWith).containsExactly(true, false);
+
+    node.feed(1, List.of(part(0, 1, List.of("no JSON"))));
+    node.topic().skip(0, 1, false, node.clock());
+    node.failOverFor(0);
+    assertThat(part.messages()).map(readBy(node)::endWith).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal.5", "journal.6"})
+  void offsetsOfEarlierVersionsVouchForNoMessage(String id) throws IOException {
+    var node = new TestNode(TOPIC);
+    node.position = Optional.of(Files.readAllBytes(Golden.DATA.resolve(id + "/topic-position")));
+    node.failOverFor(30_000);
+    assertThat(readBy(node)).isEqualTo(ReadMessages.unknownBefore(1));
+  }
+
+  private static ReadMessages readBy(TestNode node) {
+    return node.feed(1, List.of()).partitions().getFirst().read();
   }
 
   private static String waiting(TestNode node) {

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import obligo.formats.Folders;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Topology;
+import obligo.sources.ReadMessages;
+import obligo.sources.Source;
 import obligo.sources.Sources;
 import obligo.sources.Topic;
 import obligo.sources.TopicPosition;
+import obligo.sources.TopicPosition.Partition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import obligo.testbed.sources.Broker;
@@ -73,25 +75,37 @@ class TopicReadingTest {
   void messagesThatWereDeletedInAClustersFirstMinutesAreALoss() throws Exception {
     broker.create("young", 1);
     write("young", bornMs, 10, at(bornMs));
-    var drop = Map.of(new TopicPartition("young", 0), RecordsToDelete.beforeOffset(5));
-    broker.admin().deleteRecords(drop).all().get();
+    deleteBefore("young", 5);
     assertThat(firstPart("young", TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH))
         .isEqualTo(Part.leap(0, TopicPost.NO_OFFSET, 5, true));
   }
 
   @Test
-  @KnownBug(value = "emptied-topic", fails = "begins with a loss")
   void messagesThatWereDeletedBeforeTheClusterBeganAreNoLoss() throws Exception {
     broker.create("emptied", 1);
-    write("emptied", bornMs - HOUR_MS, 1, at(bornMs - HOUR_MS));
-    var drop = Map.of(new TopicPartition("emptied", 0), RecordsToDelete.beforeOffset(1));
-    broker.admin().deleteRecords(drop).all().get();
-    try (TopicReading reading = reading("emptied", System.currentTimeMillis())) {
-      TopicPost post =
-          awaitPost(
-              reading, TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH, it -> !it.parts().isEmpty());
-      assertThat(post.parts().getFirst().followsLoss()).as("begins with a loss").isFalse();
+    write("emptied", bornMs - HOUR_MS, 2, at(bornMs - HOUR_MS));
+    deleteBefore("emptied", 1);
+    BirthSurvey.write(List.of(source("emptied")), folder);
+    long beginningMs = System.currentTimeMillis();
+    deleteBefore("emptied", 2);
+    assertThat(beginsWithALoss("emptied", beginningMs)).isFalse();
+    assertThat(beginsWithALoss("emptied", bornMs - 2 * HOUR_MS)).isTrue();
+
+    write("emptied", beginningMs, 1, at(beginningMs));
+    deleteBefore("emptied", 3);
+    assertThat(beginsWithALoss("emptied", beginningMs)).isTrue();
+  }
+
+  private boolean beginsWithALoss(String topic, long beginningMs) throws InterruptedException {
+    try (TopicReading reading = reading(topic, beginningMs)) {
+      return firstPart(reading, position(TopicPost.NO_OFFSET, TopicPost.NO_LEADER_EPOCH))
+          .followsLoss();
     }
+  }
+
+  private void deleteBefore(String topic, long offset) throws Exception {
+    var drop = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset));
+    broker.admin().deleteRecords(drop).all().get();
   }
 
   @Test
@@ -130,27 +144,56 @@ class TopicReadingTest {
         .isEqualTo(Part.leap(0, 11, 10, true));
   }
 
+  /** The topic "shorter" does not reach its saved offset again. */
   @Test
   @Timeout(300)
-  @KnownBug(value = "restored-broker", fails = "reports a loss", race = true)
-  void aNewReaderNoticesThatTheBrokerWasPutBackFromACopy() throws Exception {
-    broker.create("copied", 1);
-    write("copied", bornMs, 10, at(bornMs));
+  void aReaderGoesBackToTheNewMessagesOfABrokerThatWasPutBackFromACopy() throws Exception {
+    for (String topic : List.of("copied", "shorter")) {
+      broker.create(topic, 1);
+      write(topic, bornMs, 10, at(bornMs));
+    }
     Path data = folder.resolve("broker/data");
     broker.kill();
     Folders.copy(data, folder.resolve("copy"));
     broker.start();
     write("copied", bornMs, 1, at(bornMs));
-    Part read = firstPart("copied", 10, TopicPost.NO_LEADER_EPOCH);
+    write("shorter", bornMs, 5, at(bornMs));
+    Partition shorter = after(firstPart("shorter", 14, TopicPost.NO_LEADER_EPOCH));
+    try (TopicReading running = reading("copied")) {
+      Partition saved = after(firstPart(running, position(10, TopicPost.NO_LEADER_EPOCH)));
 
-    broker.kill();
-    Files.move(data, folder.resolve("discarded"));
-    Files.move(folder.resolve("copy"), data);
-    broker.start();
-    write("copied", bornMs + 1000, 20, at(bornMs + 1000));
-    assertThat(firstPart("copied", read.next(), read.leaderEpoch()).followsLoss())
-        .as("reports a loss")
-        .isTrue();
+      broker.kill();
+      Files.move(data, folder.resolve("discarded"));
+      Files.move(folder.resolve("copy"), data);
+      broker.start();
+      write("copied", bornMs + 1000, 20, at(bornMs + 1000));
+      write("shorter", bornMs + 1000, 2, at(bornMs + 1000));
+      assertThat(firstPart(running, saved)).isEqualTo(Part.leap(0, 11, 10, true));
+      assertThat(firstPart("copied", saved)).isEqualTo(Part.leap(0, 11, 10, true));
+      assertThat(firstPart("shorter", shorter)).isEqualTo(Part.leap(0, 15, 10, true));
+    }
+  }
+
+  @Test
+  void abortedMessagesAndMarkersAreNeitherALossNorUnread() throws Exception {
+    broker.create("aborted", 1);
+    write("aborted", bornMs, 1, at(bornMs));
+    Partition first = after(firstPart("aborted", 0, TopicPost.NO_LEADER_EPOCH));
+    try (var producer = broker.producer(Map.of("transactional.id", "aborting"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("aborted", at(bornMs))).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("aborted", 0, bornMs, null, at(bornMs))).get();
+      producer.commitTransaction();
+    }
+    Part second = firstPart("aborted", new Partition(3, 0, first.read(), false));
+    assertThat(second.messages()).map(TopicPost.Message::offset).containsExactly(3L);
+
+    var another = new ReadMessages(3, 0, 0, bornMs);
+    assertThat(firstPart("aborted", new Partition(4, 0, another, false)))
+        .isEqualTo(Part.leap(0, 4, 4, true));
   }
 
   @Test
@@ -191,32 +234,55 @@ class TopicReadingTest {
   }
 
   private TopicReading reading(String topic, long beginningMs) {
+    return new TopicReading(
+        new Clients(new Topic(topic, "k.properties"), folder), source(topic), beginningMs);
+  }
+
+  private static Source source(String topic) {
     String sources =
         "{'sources': [{'from': 'kafka', 'at': 'a', 'topic': '%s', 'properties': 'k.properties', 'time': '/meta/ts', 'unit': 'ms', 'lateness': '1s'}]}"
             .formatted(topic)
             .replace('\'', '"');
     var rules = Rules.compile("event ask()", new Topology(List.of("a"), Map.of()));
-    return new TopicReading(
-        new Clients(new Topic(topic, "k.properties"), folder),
-        Sources.fromText(sources, rules).all().getFirst(),
-        beginningMs);
+    return Sources.fromText(sources, rules).all().getFirst();
+  }
+
+  private static Partition position(long offset, int leaderEpoch) {
+    return new Partition(offset, leaderEpoch, ReadMessages.unknownBefore(offset), false);
+  }
+
+  /** No message before the part is newer than those in it. */
+  private static Partition after(Part part) {
+    ReadMessages read = ReadMessages.unknownBefore(0).and(part.messages());
+    return new Partition(part.next(), part.leaderEpoch(), read, false);
   }
 
   private Part firstPart(String topic, long offset, int leaderEpoch) throws InterruptedException {
+    return firstPart(topic, position(offset, leaderEpoch));
+  }
+
+  private Part firstPart(String topic, Partition saved) throws InterruptedException {
     try (TopicReading reading = reading(topic)) {
-      return awaitPost(reading, offset, leaderEpoch, it -> !it.parts().isEmpty())
-          .parts()
-          .getFirst();
+      return firstPart(reading, saved);
     }
+  }
+
+  private static Part firstPart(TopicReading reading, Partition saved) throws InterruptedException {
+    return awaitPost(reading, saved, it -> !it.parts().isEmpty()).parts().getFirst();
+  }
+
+  private static TopicPost awaitPost(
+      TopicReading reading, long offset, int leaderEpoch, Predicate<TopicPost> isAwaited)
+      throws InterruptedException {
+    return awaitPost(reading, position(offset, leaderEpoch), isAwaited);
   }
 
   /** The node stays at one position. */
   private static TopicPost awaitPost(
-      TopicReading reading, long offset, int leaderEpoch, Predicate<TopicPost> isAwaited)
+      TopicReading reading, Partition saved, Predicate<TopicPost> isAwaited)
       throws InterruptedException {
     String id = reading.next(new TopicPosition(1, "", List.of()), "").topic().id();
-    var at =
-        new TopicPosition(1, id, List.of(new TopicPosition.Partition(offset, leaderEpoch, false)));
+    var at = new TopicPosition(1, id, List.of(saved));
     while (true) {
       TopicPost post = reading.next(at, "");
       if (isAwaited.test(post)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
@@ -21,6 +22,7 @@ import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EpochTimes;
 import obligo.model.EventType;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -29,6 +31,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
+import obligo.sources.OffsetsAtBirth;
 import obligo.sources.Sources;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,9 +54,9 @@ public record DataFolder(Path path) {
     List<Path> files = new ArrayList<>();
     files.add(FolderListing.entry(folder, "topology.json"));
     files.addAll(WorkloadFolder.ruleFiles(folder));
-    Optional.of(FolderListing.entry(folder, Sources.FILE))
+    Stream.of(FolderListing.entry(folder, Sources.FILE), folder.resolve(OffsetsAtBirth.FILE))
         .filter(Files::exists)
-        .ifPresent(files::add);
+        .forEach(files::add);
     return files;
   }
 
@@ -139,6 +142,11 @@ public record DataFolder(Path path) {
                     : asked.forSources(nowMs, Sources.timesOf(workload.ruleSet())));
     settings.requireFitFor(sources);
     copy(workload);
+    if (asked.firstEpoch() == 0 && !sources.nodesWithTopics().isEmpty()) {
+      EpochTimes times = Sources.timesOf(workload.ruleSet());
+      long bornMs = BirthTime.afterASurveyMs(path.resolve(WORKLOAD), times);
+      settings = settings.withTimetable(asked.forSources(bornMs, times));
+    }
     DeploymentFile.write(placed.withSettings(settings), deploymentFile());
     return certified();
   }

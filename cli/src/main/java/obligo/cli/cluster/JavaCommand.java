@@ -114,8 +114,19 @@ public final class JavaCommand {
         : java;
   }
 
-  /** The process that reads and writes Kafka for these. Only it has Kafka's jars. */
+  /** The process that reads and writes Kafka for these. */
   static List<String> connector(Path deploymentFile, List<ProcessSpec> processes) {
+    List<String> command = withKafka("obligo.kafka.Connector", deploymentFile);
+    processes.forEach(process -> command.add(process.name()));
+    return List.copyOf(command);
+  }
+
+  static List<String> birthSurvey(Path workload) {
+    return withKafka("obligo.kafka.BirthSurvey", workload);
+  }
+
+  /** Only these programs have Kafka's jars. */
+  private static List<String> withKafka(String main, Path firstArgument) {
     String classPath = classPathArgument();
     String folder = System.getProperty("obligo.lib");
     if (folder != null) {
@@ -129,10 +140,9 @@ public final class JavaCommand {
                 QUIET_KAFKA,
                 "-Dobligo.starter=" + ProcessHandle.current().pid()),
             classPath,
-            "obligo.kafka.Connector");
-    command.add(deploymentFile.toAbsolutePath().normalize().toString());
-    processes.forEach(process -> command.add(process.name()));
-    return List.copyOf(command);
+            main);
+    command.add(firstArgument.toAbsolutePath().normalize().toString());
+    return command;
   }
 
   /** A JVM on this one's class path, with the options that all processes share. */

@@ -116,7 +116,7 @@ public final class PlaceCommand implements Subcommand {
                     all,
                     partitions,
                     options
-                        .settings(defaultsFor(all), workload.ruleSet())
+                        .settings(defaultsFor(all), workload)
                         .withClientTls(!insecure)
                         .withInsecure(insecure),
                     PortPlan.counting())));

@@ -61,7 +61,7 @@ public final class ReplayCommand implements Subcommand {
     }
     // A trace is history, so no epoch of it is too far ahead.
     IngestLimits limits = IngestLimits.DEFAULT.with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX);
-    Settings settings = options.settings(Settings.DEFAULT.withLimits(limits), workload.ruleSet());
+    Settings settings = options.settings(Settings.DEFAULT.withLimits(limits), workload);
     var lines = new LineCounter(System.out);
     var steady = new SteadyPart();
     Traffic traffic;

@@ -1,0 +1,41 @@
+package obligo.cli.cluster;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import obligo.model.EpochTimes;
+import obligo.sources.OffsetsAtBirth;
+
+/** A cluster that reads topics is born only once it has its {@link OffsetsAtBirth}, if it can. */
+final class BirthTime {
+  private static final Duration LONGEST_SURVEY = Duration.ofSeconds(10);
+  private static final long LONGEST_WAIT_FOR_AN_EPOCH_MS = 1000;
+
+  private BirthTime() {}
+
+  /** Asks the brokers, and gives a time whose epoch began after their answer, unless it is long. */
+  static long afterASurveyMs(Path workload, EpochTimes times) throws IOException {
+    Process survey =
+        new ProcessBuilder(JavaCommand.birthSurvey(workload))
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.INHERIT)
+            .start();
+    try {
+      if (!survey.waitFor(LONGEST_SURVEY)) {
+        System.err.println(
+            "Kafka does not answer from here. If a partition has been emptied, its node will begin with a gap");
+      }
+      if (times.epochMs() <= LONGEST_WAIT_FOR_AN_EPOCH_MS) {
+        Thread.sleep(times.epochMs());
+      }
+      return System.currentTimeMillis();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while Kafka was asked for its offsets");
+    } finally {
+      Processes.awaitEnd(survey.destroyForcibly());
+    }
+  }
+}
