@@ -6,6 +6,8 @@ import decimal
 import http.client
 import json
 import logging
+import pathlib
+import re
 import ssl
 import threading
 import time
@@ -13,7 +15,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from typing import Iterator
+from typing import Iterator, Optional
 
 _TRY_AGAIN = (408, 429, 500, 502, 503, 504)
 _PAUSE_S = 0.2
@@ -54,7 +56,7 @@ class Client:
         self._under_way = {}
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
+            urllib.request.HTTPSHandler(context=_trusting(ca_file)),
         )
 
     def post(self, node, records=(), writer=None, last: bool = False):
@@ -147,6 +149,31 @@ class Client:
         # Threads that fail at one process all move on to the same next one.
         self._turn = max(self._turn, turn + 1)
         time.sleep(_PAUSE_S)
+
+
+def _trusting(ca_file: Optional[str]) -> ssl.SSLContext:
+    """Refuses the certificates that a file `revoked` beside the authority's withdraws."""
+    context = ssl.create_default_context(cafile=ca_file)
+    if not ca_file or not (file := pathlib.Path(ca_file).with_name("revoked")).exists():
+        return context
+    text = file.read_text(encoding="utf-8")
+    if not re.fullmatch(r"((\S+ [0-9]+|[0-9a-fA-F]*)\n)+", text):
+        raise ValueError(f"{file} is cut short or damaged: copy it here again")
+    lines = [line.split() for line in text.splitlines() if line]
+
+    class Socket(ssl.SSLSocket):
+        def do_handshake(self, block: bool = False) -> None:
+            super().do_handshake(block)
+            certificate: dict = self.getpeercert() or {}
+            serial = int(certificate["serialNumber"], 16)
+            process = dict(pair for part in certificate["subject"] for pair in part).get("commonName")
+            for word, *times in lines:
+                # Above its lowest 64 bits, a serial says how often its process had been revoked before.
+                if (word == process and serial >> 64 < int(times[0])) if times else int(word, 16) == serial:
+                    raise ssl.SSLCertVerificationError(f"{process}: its certificate is revoked")
+
+    context.sslsocket_class = Socket
+    return context
 
 
 def _text(value):

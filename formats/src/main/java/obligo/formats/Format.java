@@ -97,7 +97,7 @@ public enum Format {
 
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3),
 
-  TOKEN_FILE(Scope.EXTERNAL, 'T', 1);
+  TOKEN_FILE(Scope.EXTERNAL, 'T', 1, 2);
 
   /** Who must agree on a format's version. */
   public enum Scope {

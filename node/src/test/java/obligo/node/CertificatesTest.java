@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.client.Endpoints;
 import obligo.client.Ledger;
 import obligo.client.Operator;
@@ -82,6 +83,7 @@ class CertificatesTest {
       }
       var thief = Endpoints.of(List.of(stolen.url(WITH_TLS)), servers.token);
       var _ = new Operator(thief.trusting(operators.authorityCertificate())).get("/v1/role");
+      assertThat(readInPython(servers, "b", operators)).containsExactly("[]");
 
       operators.revokeAndRenew(List.of(stolen));
 
@@ -89,7 +91,23 @@ class CertificatesTest {
       assertThatThrownBy(
               () -> new Operator(told.withPatience(Duration.ofSeconds(5))).get("/v1/role"))
           .hasStackTraceContaining("its certificate is revoked");
+      assertThat(readInPython(servers, "b", operators).toList().toString())
+          .contains("its certificate is revoked");
+      assertThat(readInPython(servers, "a", operators)).containsExactly("[]");
+      Files.writeString(operators.revoked(), "b");
+      assertThat(readInPython(servers, "b", operators).toList().toString()).contains("cut short");
     }
+  }
+
+  private static Stream<String> readInPython(LocalServers servers, String process, Secrets trusted)
+      throws IOException {
+    return PythonClientTest.outputOf(
+        "import obligo; print(list(obligo.Client('%s', '%s', '%s', patience=%d).verdicts()))"
+            .formatted(
+                servers.deployment().process(process).url(WITH_TLS),
+                servers.token,
+                trusted.authorityCertificate(),
+                Files.exists(trusted.revoked()) ? 5 : 60));
   }
 
   @Test

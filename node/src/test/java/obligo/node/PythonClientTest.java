@@ -152,7 +152,7 @@ class PythonClientTest {
     }
   }
 
-  private static Stream<String> outputOf(String program) throws IOException {
+  static Stream<String> outputOf(String program) throws IOException {
     return new ProcessBuilder(
             Installed.program("python3", "python3").toString(), "-B", "-c", program)
         .directory(Path.of("..", "client", "python").toFile())

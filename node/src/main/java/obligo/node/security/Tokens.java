@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -25,12 +26,15 @@ import obligo.formats.Sha256;
 import obligo.model.BadInput;
 
 /**
- * The file of bearer tokens: a line that gives its format, and then one a line, as its SHA-256 and
- * its role. A token is 256 random bits, so a fast hash keeps it as safe as a slow one would, and
- * the time that it takes to look a hash up tells nothing of any token.
+ * The file of bearer tokens: a line that gives its format, then one a line, as its SHA-256 and its
+ * role, and a line that shows that the file is whole. A token is 256 random bits, so a fast hash
+ * keeps it as safe as a slow one would, and the time that it takes to look a hash up tells nothing
+ * of any token.
  */
 public final class Tokens {
   private static final String FORMAT = "format ";
+  private static final String END = "end";
+  private static final Pattern FORMAT_LINE = Pattern.compile(FORMAT + "(\\d{1,9})\\R");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A copy empties the file before it fills it, which should put off no request. */
@@ -84,6 +88,9 @@ public final class Tokens {
   private void requireWhole(String text) {
     if (!text.endsWith("\n")) {
       throw new BadInput(file + " may be cut short, since its last line has no end");
+    }
+    if (versionOf(text).orElse(1) > 1 && text.lines().map(String::strip).noneMatch(END::equals)) {
+      throw new BadInput(file + " is cut short, since it lacks the line \"" + END + "\"");
     }
   }
 
@@ -158,7 +165,8 @@ public final class Tokens {
           all.entrySet().stream()
               .map(Tokens::lineOf)
               .collect(
-                  Collectors.joining("\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n")));
+                  Collectors.joining(
+                      "\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n" + END + "\n")));
       byHash = all;
       return all.size() - before;
     }
@@ -187,16 +195,22 @@ public final class Tokens {
 
   private static Map<String, Grant> grantsIn(String text) {
     Map<String, Grant> all = new LinkedHashMap<>();
-    Matcher format = Pattern.compile(FORMAT + "(\\d{1,9})\\R").matcher(text);
-    // A file that was written by hand may leave its format out.
-    boolean given = format.lookingAt();
-    Format.TOKEN_FILE.require(given ? Integer.parseInt(format.group(1)) : 1);
+    OptionalInt version = versionOf(text);
+    Format.TOKEN_FILE.require(version.orElse(1));
     text.lines()
-        .skip(given ? 1 : 0)
-        .filter(line -> !line.isBlank())
+        .skip(version.isPresent() ? 1 : 0)
+        .filter(line -> !line.isBlank() && !line.strip().equals(END))
         .map(line -> line.strip().split(" +", 2))
         .forEach(words -> all.put(words[0], Grant.parse(words[words.length - 1])));
     return all;
+  }
+
+  /** A file that its user wrote may leave its format out. */
+  private static OptionalInt versionOf(String text) {
+    Matcher format = FORMAT_LINE.matcher(text);
+    return format.lookingAt()
+        ? OptionalInt.of(Integer.parseInt(format.group(1)))
+        : OptionalInt.empty();
   }
 
   private static String hash(String token) {

@@ -35,4 +35,36 @@ class GoldenTokensTest {
     Files.writeString(file, "format 99\n");
     assertThatThrownBy(() -> new Tokens(file)).hasMessageContaining("version 99");
   }
+
+  @Test
+  void aFileOfTheFirstVersionIsWhole() {
+    var tokens = new Tokens(Golden.DATA.resolve("token-file.1/tokens"));
+    tokens.refresh();
+
+    assertThat(tokens.check("of ledger:a")).contains(Grant.parse("ledger:a"));
+    assertThat(tokens.mayBeGood("another")).isFalse();
+  }
+
+  @Test
+  void aCopyThatStopsAtTheEndOfALineCallsNoGoodTokenBad() throws IOException {
+    Path file = folder.resolve("tokens");
+    var running = new Tokens(file);
+    String first = running.issue(Grant.parse("reader"));
+    String second = running.issue(Grant.parse("operator"));
+    List<String> whole = Files.readAllLines(file);
+
+    Files.write(file, whole.subList(0, 2));
+    running.refresh();
+
+    assertThat(running.check(first)).isPresent();
+    assertThat(running.check(second)).isEmpty();
+    assertThat(running.mayBeGood(second)).isTrue();
+    assertThatThrownBy(() -> running.issue(Grant.parse("reader")))
+        .hasMessageContaining("cut short");
+
+    Files.write(file, whole.stream().filter(line -> !line.endsWith("operator")).toList());
+    running.refresh();
+
+    assertThat(running.mayBeGood(second)).isFalse();
+  }
 }

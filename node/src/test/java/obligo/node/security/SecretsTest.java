@@ -185,7 +185,7 @@ class SecretsTest {
     String token = secrets.tokens().issue(new Grant.Ledger("r10"));
     Tokens running = secrets.tokens();
     String whole = Files.readString(running.file());
-    Files.writeString(running.file(), whole.substring(0, whole.length() - 2));
+    Files.writeString(running.file(), whole.substring(0, whole.indexOf("r10") + 2));
     Files.setLastModifiedTime(running.file(), FileTime.fromMillis(0));
 
     running.refresh();
