@@ -11,6 +11,7 @@ from .delay_checks import check_delays
 from .kafka import PASSWORD
 from .ledger import TRY_AGAIN
 from .oracle import abandonments, version_starts
+from .reason_checks import false_reasons
 from .record import received_by
 from .restore_checks import check_backups, check_put_back
 from .site_checks import check_sites
@@ -234,6 +235,8 @@ def check(deployment, record, owed):
     check_abandoned(record, owed, first_heard, violations)
     check_lost_epochs(owed, first_heard, violations)
     check_evidence(deployment.business, record, trace, violations)
+    for falsehood in false_reasons(deployment.business, record, trace):
+        violations.add("reasons-are-true", falsehood)
     check_stories(record, owed, violations)
     check_races(record, violations)
     check_backups(record, violations)

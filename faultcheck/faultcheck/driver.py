@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from .amender import Amender, RacingAmender
 from .inquirer import Inquirer
-from .ledger import Ledger
+from .ledger import Ledger, encode
 from .prober import Prober
 from .subscriber import CommandSubscriber, Subscriber, follow_by_command
 from .web import NO_ANSWER, Caller
@@ -17,6 +17,7 @@ from .workload import EPOCH_S
 
 # It is there to tell 'never' from 'late', so it is far above every target.
 PATIENCE_S = 120
+EPOCHS_AN_HOUR = round(3600 / EPOCH_S)
 
 
 class Stuck(Exception):
@@ -89,6 +90,7 @@ class Driver:
     def start(self, obligo, out_of_phase=False):
         """With `obligo`, the program's own subscriber reads too. Ledgers that are `out_of_phase` end their epochs up to one apart."""
         self.await_health()
+        self._grow_old()
         if obligo:
             self._command = CommandSubscriber("command", follow_by_command(obligo, self.deployment), self.deployment, self.recorder, self._seed)
             self.wait_for("`obligo verdicts` has connected", self._command.source_host)  # or its start would count as silence
@@ -100,6 +102,19 @@ class Driver:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
         for client in [*self.ledgers.values(), *self._probers(), *self._subscribers, *self.amenders, *self._inquirers]:
             client.start()
+
+    def _grow_old(self) -> None:
+        """The ledgers take turns, since none may get far ahead of the others."""
+        business = self.deployment.business
+
+        def seals(node: str, epoch: int) -> bool:
+            batch = {"node": node, "epoch": epoch, "through": epoch + EPOCHS_AN_HOUR - 1, "offset": 0, "end": "seal", "events": []}
+            token = self.deployment.tokens[f"ledger:{node}"]
+            return any(self._caller.call(seat, "/v1/batches", token, encode([batch])).status == 200 for seat in self.deployment.seats[node])
+
+        for epoch in range(business.first_epoch - business.age, business.first_epoch, EPOCHS_AN_HOUR):
+            for node in self.deployment.seats:
+                self.wait_for(f"{node} has sealed the hour from epoch {epoch}", lambda: seals(node, epoch))
 
     def _make_ledgers(self, out_of_phase):
         phases = random.Random(f"phases{self._seed}")

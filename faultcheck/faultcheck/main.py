@@ -33,7 +33,7 @@ from .rules import Business
 from .sites import SITE_FAULTS, SiteNemesis
 from .sources import SourceDriver, present_epoch, source_settings
 from .suite import SUITES, run_suite
-from .workload import topology
+from .workload import EPOCH_S, topology
 
 LOG_PROCESSES_A_SITE = 3
 PLACEMENTS = 4
@@ -74,6 +74,7 @@ def parse_options():
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--sources", choices=["http", "kafka"], help="post plain JSON records in place of batches. kafka: settlement nodes read topics")
     option("--first-epoch", type=int, default=0)
+    option("--days-old", type=int, default=0, help="the ledgers first seal so many days of empty epochs. The global rules are left out")
     option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--latency", type=float, default=0, metavar="MS", help="each way, between the first site and every other")
     option("--apart", type=float, default=0, metavar="MS", help="instead: a round trip between any two sites")
@@ -114,7 +115,10 @@ def parse_options():
     if options.sources and (options.scenario not in (*SCENARIOS, *KAFKA_FAULTS) or options.scenario in ("closing", "overload") or options.step
                             or options.orders or options.halts or options.explain):
         parser.error("--sources goes only with faults of processes, links and replicated disks, and not with --orders, --halts or --explain")
-    options.first_epoch = present_epoch() if options.sources else options.first_epoch
+    if options.days_old and (options.sources or options.scenario in (*ATTACKS, *GROWTH) or ONLY_WITH.get(options.scenario) == "local"):
+        parser.error("--days-old goes with no sources, attacks, added nodes or lost local journals")
+    age = round(options.days_old * 24 * 3600 / EPOCH_S)
+    options.first_epoch = present_epoch() if options.sources else options.first_epoch + age
     options.change_rules |= options.scenario == "amend" or options.rivals
     options.client |= options.scenario == "cut-source"
     if options.scenario in ATTACKS:
@@ -124,7 +128,7 @@ def parse_options():
     else:
         options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch,
                                     options.counts, options.accounts, options.visits, options.random_rules, options.seed, options.loans,
-                                    options.money, kinds_of_source(options), options.scenario in GROWTH)
+                                    options.money, kinds_of_source(options), options.scenario in GROWTH, age)
     return options
 
 

@@ -107,6 +107,7 @@ class Business:
     money: int = 0
     sources: dict = field(default_factory=dict)  # node -> "named", "any" or "kafka"
     grows: bool = False
+    age: int = 0  # the empty epochs before the first. Rules of every epoch would have too many instances in them
 
     @property
     def nodes(self):
@@ -131,7 +132,7 @@ class Business:
         return 2300 if busy else 768
 
     def lasting_rules(self):
-        return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ()),
+        return [*payment_rules(), *(() if self.age else global_rules()), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ()),
                 *(orders.count_rules() if self.counts else ()), *(accounts.account_rules() if self.accounts else ()),
                 *(random_rules.lasting_rules(self.nodes, self.rule_seed) if self.random_events else ()),
                 *(loans.loan_rules() if self.loans else ()), *(money.money_rules() if self.money else ()),

@@ -57,6 +57,7 @@ REGRESSIONS = {
     "restore-log-rules": f"--scenario restore-log-rules {RESTORED} --tuning checkpoint_epochs=6000",
     "restore-log-closed": f"--scenario restore-log-closed {RESTORED} --tuning checkpoint_epochs=6000",
     "backup": f"--scenario backup {RESTORED} --retention 100",
+    "backup-old": f"--scenario backup {RESTORED} --retention 100 --days-old 3",
     "cut-source": "--scenario cut-source --nodes 5 --rate 300 --seconds 45",
 }
 # The same faults under other tunings and other rules, with many verdicts that rest on every node's silence.
@@ -82,16 +83,22 @@ APART = "--sites 3 --apart 40 --nodes 9 --rate 300 --lean"
 SITES = {
     "site-cut": f"--scenario site-cut {APART} --seconds 600",
     "site-lost": f"--scenario site-lost {APART} --retention 100",
+    "site-lost-old": f"--scenario site-lost {APART} --retention 100 --days-old 3",
     "site-lost-spanning": f"--scenario site-lost {APART} --retention 100 --journal sites",
     "site-cut-spanning": f"--scenario site-cut {APART} --seconds 30 --journal sites",
     "site-calm": f"--scenario site-calm {APART} --timed",
 }
 MONEY = "--core new --nodes 5 --rate 100 --money 40 --lean"
+STORED = "--nodes 5 --rate 100 --loans 30 --lean"
 POSTED = "--sources http --nodes 5 --rate 400 --lean"
-# The wider language, sources, and changes of nodes, machines and certificates.
+# The wider language, stored instances, sources, and changes of nodes, machines and certificates.
 FEATURES = {
     "crash-money": f"--scenario crash {MONEY} --change-rules",
     "storm-money": f"--scenario storm {MONEY} --halts --seconds 100",
+    "disk-stored": f"--scenario disk --core new {STORED} --retention 100",
+    "crash-stored": f"--scenario crash --core new {STORED} --change-rules",
+    "switch": f"--scenario switch {STORED} --change-rules",
+    "switch-local": f"--scenario switch {STORED} --journal local",
     "crash-posts": f"--scenario crash {POSTED} --change-rules",
     "storm-posts": f"--scenario storm {POSTED} --seconds 100",
     "disk-posts": f"--scenario disk {POSTED} --calm 7",
