@@ -65,7 +65,7 @@ The contract counts from the seal. The check now does, and the same record holds
 **What is not good yet.** From `replace` until `accept-loss` nobody stands in, so what needs the lost nodes waited for up to 42 s in these runs. After the ten-minute cut, the site's own ledgers got 429 for up to 6.4 s while their monitors caught up.
 
 `lose-site` could count as that acceptance. But the successor's only record that it has used it up is on its own disks, so a second loss of those would then pass as a gap with nobody's word.
-Nor can the stand-in go on until then, since the successor needs the lease to learn what it has lost. `LostSiteTest.whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted` is expected to fail.
+Nor can the stand-in go on until then, since the successor needs the lease to learn what it has lost. [A record in the control log](bugs/verdicts-wait-while-a-lost-site-is-replaced.md) has since ended that wait.
 
 **With the logged gap, and leases that wait for the control log,** two scenarios ran twice each on the new core, on four cores of a busy machine.
 

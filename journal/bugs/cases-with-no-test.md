@@ -12,8 +12,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 
 ## Lost sites and restores
 
-- A close is lost if its site goes within about a second, or is replaced without `lose-site` ([H103](h103-a-closed-node-of-a-lost-site-opens-again.md)).
-- A local journal that is lost again after `lose-site` cannot be sent again.
 - After `lose-site`, unread Kafka messages whose times lie before the loss are passed over.
 - A second restore of one backup learns of revoked tokens from the first cluster's folder. Give it the newer cluster's file with `--tokens`.
 - `restore` looks for the old cluster only at the backup's addresses.

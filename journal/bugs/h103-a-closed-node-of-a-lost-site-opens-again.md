@@ -10,4 +10,4 @@ Found by a model that tested the loss of a site at e2d2d397.
 
 **Test.** `LostSiteTest.aClosedNodeStaysClosedWhileItsSiteIsLostAndOnceThatIsReplaced`.
 
-**Cost.** A new record in the format `control-log`. It follows the close by about a second. If the site is lost in between, or is replaced without `lose-site`, the close is lost with the journal's other entries and must be sent again.
+**Cost.** A new record in the format `control-log`. [Two ways to lose a close](a-close-was-lost-with-its-journal.md) were fixed later.

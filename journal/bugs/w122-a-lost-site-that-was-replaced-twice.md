@@ -10,4 +10,4 @@ Found by a model that tested the loss of a site at e2d2d397.
 
 **Test.** `LostSiteTest.aLedgerGoesOnAfterTheGapAtAnyAgeAndAfterAnyNumberOfReplacements`.
 
-**Cost.** If such a journal is lost again later, its lost epochs end as a gap too, and cannot be sent again.
+**Cost.** A journal that was lost again could not be sent again, until [a later fix](a-journal-that-was-lost-again.md).

@@ -11,14 +11,16 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import obligo.engine.Core;
+import obligo.formats.Folders;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.host.Depth;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,27 +91,65 @@ class LostSiteTest {
     }
   }
 
-  @Test
-  @KnownBug(value = "sites", fails = "Expected size: 2 but was: 1")
-  void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted() throws IOException {
-    try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
+  @ParameterizedTest
+  @EnumSource(Core.class)
+  void whatNeedsALostNodeDoesNotWaitForTheLossToBeAccepted(Core core) throws IOException {
+    try (LocalServers cluster = inThreeSites(core)) {
       startWithoutTheWest(cluster);
       askAt(cluster, "c", 0);
       Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
       replaceTheWest(cluster, 1);
-      Await.until(
-          "it asks for the operator's word",
-          () -> cluster.get("b", "/v1/nodes/b/position").body().contains("accept-loss"));
+      int ofB = positionOf(cluster, "b");
 
       askAt(cluster, "c", 4);
       save(cluster, "{'node':'c','epoch':8,'through':40}");
+      save(cluster, "{'node':'b','epoch':%d,'events':[{'type':'reply','id':9}]}".formatted(ofB));
 
+      Await.until("that is decided", () -> verdicts(cluster).size() == 2);
+      assertThat(verdicts(cluster)).containsExactly("c 0.0 undecided", "c 4.0 met");
+      cluster.awaitInStatus("epochs before 4 are a gap");
       Await.until(
-          "that is decided, or overdue",
-          () ->
-              verdicts(cluster).size() == 2
-                  || !cluster.status("c").nodes().get(1).waiting().isEmpty());
-      assertThat(verdicts(cluster)).hasSize(2);
+          "the notice goes",
+          () -> {
+            WEST.forEach(process -> post(cluster, process, "/v1/accepted-loss"));
+            return cluster.status("c").stopped().isEmpty();
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL", "REPLICATED"})
+  void aJournalThatIsLostAgainIsSentAgainFromTheEndOfTheGap(JournalMode mode) throws IOException {
+    boolean isLocal = mode == JournalMode.LOCAL;
+    var seats = isLocal ? Map.of("a", List.of("a"), "b", List.of("b"), "c", List.of("c")) : SEATS;
+    try (var cluster =
+        inThreeSites(new LocalServers(folder, Settings.DEFAULT.withJournal(mode), RULES), seats)) {
+      startWithoutTheWest(cluster);
+      askAt(cluster, "c", 0);
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
+      replaceTheWest(cluster, 1);
+      assertThat(positionOnceAccepted(cluster, "b")).isEqualTo(4);
+      String both =
+          "{'node':'b','epoch':4,'events':[{'type':'ask','id':9},{'type':'reply','id':9}]}";
+      save(cluster, both);
+      Await.until("it is logged", () -> verdicts(cluster).contains("b 4.0 met"));
+
+      cluster.stopAtOnce(WEST);
+      for (String process : WEST) {
+        Folders.delete(Path.of(cluster.deployment().process(process).data(), "journal-1"));
+      }
+      WEST.forEach(cluster::start);
+
+      if (!isLocal) {
+        Await.until(
+            "it asks for the operator's word",
+            () -> cluster.get("b", "/v1/nodes/b/position").body().contains("accept-loss"));
+      }
+      assertThat(positionOnceAccepted(cluster, "b")).isEqualTo(4);
+      save(cluster, both);
+      askAt(cluster, "c", 4);
+      Await.until("c has its answer", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).contains("c 4.0 met");
     }
   }
 
@@ -222,7 +262,6 @@ class LostSiteTest {
     try (LocalServers cluster = inThreeSites(core).startAll()) {
       save(cluster, "{'node':'b','epoch':0,'events':[{'type':'ask','id':1}],'close':true}");
       Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
-      Await.until("the control log has the close", () -> hasAnEndOfB(cluster));
       WEST.parallelStream().forEach(cluster::stop);
       loseTheWest(cluster);
       askAt(cluster, "c", 0);
@@ -236,10 +275,37 @@ class LostSiteTest {
     }
   }
 
-  private static boolean hasAnEndOfB(LocalServers cluster) {
-    return OTHERS.stream()
-        .flatMap(process -> cluster.server(process).host().controlLog().stream())
-        .anyMatch(log -> !log.state().endsOf(1).isEmpty());
+  @Test
+  void aCloseIsNotAcknowledgedWhileOnlyItsSiteHasIt() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+      askAt(cluster, "b", 0);
+      assertThat(positionOf(cluster, "b")).isEqualTo(4);
+      cluster.stopAtOnce(List.of("log-1", "log-2"));
+      String close = "{'node':'b','epoch':4,'close':true}";
+
+      assertThat(cluster.post("b", close).body()).contains("503", "control log");
+
+      List.of("log-1", "log-2").forEach(cluster::start);
+      save(cluster, close);
+    }
+  }
+
+  @Test
+  void aNodeThatIsReplacedWithoutLoseSiteClosesWhereItHad() throws IOException {
+    try (LocalServers cluster = inThreeSites(Core.DEFAULT).startAll()) {
+      String ask = "{'node':'b','epoch':0,'events':[{'type':'ask','id':1}]";
+      save(cluster, ask + ",'close':true}");
+      Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
+      cluster.stopAtOnce(WEST);
+      replaceTheWest(cluster, 1);
+      assertThat(positionOnceAccepted(cluster, "b")).isZero();
+
+      assertThat(cluster.postToLeader(ask + ",'through':1}").body()).contains("409", "closed");
+      save(cluster, ask + "}");
+
+      askAt(cluster, "c", 0);
+      Await.until("the close decides that too", () -> verdicts(cluster).size() == 2);
+    }
   }
 
   private static boolean write(LocalServers cluster, String node, String records) {
@@ -391,6 +457,20 @@ class LostSiteTest {
     cluster.secrets.certify(replaced.processesOn("new"));
     DeploymentFile.write(replaced, cluster.file);
     WEST.forEach(cluster::start);
+  }
+
+  private static int positionOf(LocalServers cluster, String node) {
+    var position = new AtomicInteger(-1);
+    Await.until(
+        node + " has a position",
+        () -> {
+          WEST.stream()
+              .map(process -> cluster.get(process, "/v1/nodes/" + node + "/position"))
+              .filter(answer -> answer.statusCode() == 200)
+              .forEach(it -> position.set((int) Json.parse(it.body()).get("epoch").integer()));
+          return position.get() >= 0;
+        });
+    return position.get();
   }
 
   /** It gives no position before the gap, which the ledger could fill with events. */

@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.model.BadInput;
@@ -37,6 +38,13 @@ public final class SiteLoss {
         deployment,
         Stream.concat(lostBefore.stream(), lost.stream().map(ProcessSpec::name)).toList());
     return lost;
+  }
+
+  /** Whether most of these seats are in one site, which is not the only one. */
+  public static boolean couldTake(List<String> seats, Deployment deployment) {
+    List<String> sites = seats.stream().map(seat -> deployment.process(seat).site()).toList();
+    return deployment.processes().stream().map(ProcessSpec::site).distinct().count() > 1
+        && sites.stream().anyMatch(site -> 2 * Collections.frequency(sites, site) > sites.size());
   }
 
   private static void requireTheLog(String site, Deployment deployment, List<String> names) {

@@ -7,8 +7,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.storage.Journal;
@@ -17,19 +17,19 @@ import obligo.storage.Transport;
 /**
  * Lets the journal of a lost site's node go on, on the new machines. Its {@link StandIn} has told
  * the verdict log that its epochs had no instances, so events that were sent for those would never
- * be judged. So the journal answers nothing until three things have happened, in this order:
+ * be judged. So the journal answers nothing until four things have happened, in this order:
  *
  * <ol>
  *   <li>every seat of its partition has said that it will stand in no more;
  *   <li>its monitor has had the lease, and with it the end of the stand-in's gap;
+ *   <li>the control log has recorded that end;
  *   <li>it has saved that gap, and closed again if it had closed.
  * </ol>
+ *
+ * <p>The operator gave those epochs up with the site. If later ones are missing too, the journal
+ * has been lost again, and that is a {@link JournalLoss} like any other.
  */
 final class AfterStandIn {
-  private static final String UNACCEPTED =
-      "its journal was lost with its site. Run './obligo accept-loss', and it ends the lost epochs"
-          + " as a gap";
-
   private static final String ENDING =
       "its machines are new, and it is asking the control log and the verdict log how far a stand-in"
           + " had come";
@@ -48,20 +48,26 @@ final class AfterStandIn {
   private CompletableFuture<?> ending = CompletableFuture.completedFuture(null);
   private volatile boolean isDone;
 
-  AfterStandIn(JournalReplica replica, Journal journal, LostProcesses lost, Transport transport) {
+  AfterStandIn(
+      JournalReplica replica,
+      Journal journal,
+      LostProcesses lost,
+      Transport transport,
+      JournalEnds ends) {
     this.replica = replica;
     this.journal = journal;
     this.lost = lost;
     this.transport = transport;
     seats = replica.group().seats();
     node = replica.address.participant();
-    ends = new JournalEnds(node, replica.cluster.seats(), lost, transport);
+    this.ends = ends;
   }
 
   /** Call this about once a second. */
   void tend() {
-    if (journal.savedHere().closed() && replica.leading()) {
-      ends.recordClose(replica.cluster.offset().internal(journal.savedHere().next().epoch()));
+    if (hasGoneOn()) {
+      // An earlier release recorded no end of the gap. It lies no later than this.
+      var _ = recordResumption(journal.savedHere().next().epoch());
     }
     if (lost.haveLostTheirMajority(seats)) {
       isDone = false;
@@ -88,10 +94,11 @@ final class AfterStandIn {
    * Why the journal may not answer yet. Each call takes the next step, if one is due.
    *
    * @param leastEnd an epoch that the gap must reach, even if the stand-in's did not
+   * @param unacceptedLoss says what is lost, unless an operator has accepted that
    */
-  Optional<String> step(long leastEnd, BooleanSupplier isLossAccepted) {
+  Optional<String> step(long leastEnd, Supplier<Optional<String>> unacceptedLoss) {
     return isPending() && replica.isElected()
-        ? whyNotHandedOver().or(() -> endTheGap(leastEnd, isLossAccepted))
+        ? whyNotHandedOver().or(() -> endTheGap(leastEnd, unacceptedLoss))
         : Optional.empty();
   }
 
@@ -100,7 +107,7 @@ final class AfterStandIn {
    * the source may not begin, since it would put events into the stand-in's gap.
    */
   OptionalLong firstUnjudgedEpoch() {
-    boolean wasLost = 2 * count(seat -> lost.isSuccessor(seat) || lost.isLost(seat)) > seats.size();
+    boolean wasLost = 2 * gone() > seats.size();
     if (isPending() || (wasLost && !(replica.isElected() && ends.read()))) {
       return OptionalLong.empty();
     }
@@ -118,19 +125,29 @@ final class AfterStandIn {
         : Optional.empty();
   }
 
-  private synchronized Optional<String> endTheGap(long leastEnd, BooleanSupplier isLossAccepted) {
-    if (!ending.isDone() || replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
+  private synchronized Optional<String> endTheGap(
+      long leastEnd, Supplier<Optional<String>> unacceptedLoss) {
+    // Until the control log has been heard, it may be no successor at all.
+    if (2 * gone() <= seats.size()
+        || !ending.isDone()
+        || replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
       return Optional.of(ENDING);
     }
     Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
-    if (missing.isPresent() && !isLossAccepted.getAsBoolean()) {
-      return Optional.of(UNACCEPTED);
-    } else if (!replica.knowsTheRules() || !replica.leading()) {
+    if (!replica.knowsTheRules() || !replica.leading()) {
       return Optional.of(ENDING); // Nothing seems to be missing if the monitor has just stopped.
     }
     Position next = journal.savedHere().next();
-    List<Batch> batches = new ArrayList<>();
-    missing.ifPresent(gap -> batches.addAll(GapJournal.gaps(next, Math.max(leastEnd, gap.last()))));
+    long end = missing.map(gap -> Math.max(leastEnd, gap.last()) + 1).orElse(next.epoch());
+    if (!recordResumption(end)) {
+      return Optional.of(ENDING);
+    }
+    Optional<String> secondLoss =
+        missing.filter(it -> it.last() >= resumedAt()).flatMap(_ -> unacceptedLoss.get());
+    if (secondLoss.isPresent()) {
+      return secondLoss;
+    }
+    List<Batch> batches = new ArrayList<>(GapJournal.gaps(next, resumedAt() - 1));
     if (ends.closedAt().isPresent() && !journal.savedHere().closed()) {
       batches.add(Batch.closing(batches.isEmpty() ? next : batches.getLast().next()));
     }
@@ -139,6 +156,30 @@ final class AfterStandIn {
       ending = journal.append(batches);
     }
     return Optional.of(ENDING).filter(_ -> !isDone);
+  }
+
+  private boolean recordResumption(long epoch) {
+    return ends.recordResumption(replica.cluster.offset().internal(epoch));
+  }
+
+  private long resumedAt() {
+    return replica.cluster.offset().external(ends.resumedAt().orElse(0));
+  }
+
+  /** What a journal that lost all its seats has ended as a gap, once it takes events again. */
+  Optional<JournalLoss.Epochs> gap() {
+    return hasGoneOn() && ends.lostFrom().isPresent() && ends.resumedAt().orElse(0) > 0
+        ? Optional.of(
+            new JournalLoss.Epochs(replica.cluster.offset().firstEpoch(), resumedAt() - 1))
+        : Optional.empty();
+  }
+
+  private boolean hasGoneOn() {
+    return replica.leading() && gone() == seats.size() && !isPending();
+  }
+
+  private long gone() {
+    return count(seat -> lost.isSuccessor(seat) || lost.isLost(seat));
   }
 
   /** A seat that is itself still lost never runs again. */
@@ -155,9 +196,9 @@ final class AfterStandIn {
     if (isDone || lost.areKnownToBeNone()) {
       return false;
     }
-    long gone = count(seat -> lost.isSuccessor(seat) || lost.isLost(seat));
+    long gone = gone();
     if (2 * gone > seats.size()) {
-      return gone < seats.size() || isEmpty();
+      return gone < seats.size() || isEmpty() || replica.lostEpochs().isPresent();
     }
     // A journal with several seats may have its epochs from one that survived.
     return 2 * count(lost::mayBeSuccessor) > seats.size() && (seats.size() > 1 || isEmpty());

@@ -52,6 +52,34 @@ final class JournalEnds {
     var _ = record(new JournalEnd(node, JournalEnd.CLOSE, epoch));
   }
 
+  /** Completes once the close is recorded, which may be never. */
+  CompletableFuture<?> awaitClose(long epoch) {
+    var close = new JournalEnd(node, JournalEnd.CLOSE, epoch);
+    var recorded = new CompletableFuture<JournalEnd>();
+    Runnable review =
+        () -> {
+          if (known.contains(close)) {
+            recorded.complete(close);
+          }
+        };
+    review.run();
+    if (!recorded.isDone()) {
+      callNow(Optional.of(close), review);
+    }
+    return recorded;
+  }
+
+  /** Returns whether the end of the present loss is recorded, at that epoch or another. */
+  boolean recordResumption(long epoch) {
+    return resumedAt().isPresent()
+        || (read() && record(new JournalEnd(node, JournalEnd.RESUMED + loss(), epoch)));
+  }
+
+  /** The first epoch after the stand-ins' gap, once a successor has chosen it. */
+  OptionalLong resumedAt() {
+    return epochsOf(JournalEnd.RESUMED + loss()).min();
+  }
+
   /** Returns whether the start of the present loss is recorded, at that epoch or an earlier one. */
   boolean recordLoss(long epoch) {
     return lostFrom().isPresent() || record(new JournalEnd(node, loss(), epoch));
@@ -95,6 +123,10 @@ final class JournalEnds {
       return;
     }
     calledNanos = System.nanoTime();
+    callNow(news, () -> {});
+  }
+
+  private void callNow(Optional<JournalEnd> news, Runnable afterReply) {
     var out = new ByteWriter();
     out.writeVarint(TAG);
     out.writeVarint(node);
@@ -105,7 +137,8 @@ final class JournalEnds {
           transport
               .call(seat, ControlLog.GROUP, out.toByteArray())
               .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-              .thenAccept(reply -> take(new ByteReader(reply), loss));
+              .thenAccept(reply -> take(new ByteReader(reply), loss))
+              .thenRun(afterReply);
     }
   }
 

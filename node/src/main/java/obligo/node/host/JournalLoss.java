@@ -50,6 +50,16 @@ final class JournalLoss {
                 .formatted(lost.first(), lost.last()));
   }
 
+  /** Tells of the gap that a lost site has left, until an operator has seen that. */
+  Optional<String> notice(Epochs gap) {
+    return journal.recovery().acceptedBefore() > 0
+        ? Optional.empty()
+        : Optional.of(
+            ("its journal was lost with its site, so its epochs before %d are a gap. It takes events"
+                    + " again. Run './obligo accept-loss' to end this notice")
+                .formatted(gap.last() + 1));
+  }
+
   /** Whether a leader that is unchecked may take these batches. */
   synchronized boolean takesUnchecked(List<Batch> batches, long nowNanos) {
     noteLead(nowNanos);

@@ -70,6 +70,7 @@ public final class JournalReplica extends Replica {
   private final JournalLoss loss;
   private final FieldsNote fieldsNote;
   private final AfterStandIn afterStandIn;
+  private final RecordedClose close;
   private final AgreedClock clock;
   private final Retirement retirement;
   private final NodeCore core;
@@ -114,7 +115,9 @@ public final class JournalReplica extends Replica {
         cluster.core() == Core.NEW
             ? new NewNodeCore(this, journal.store()::open, wire)
             : new OldNodeCore(this, wire);
-    afterStandIn = new AfterStandIn(this, journal, lost, transport);
+    var ends = new JournalEnds(address.participant(), cluster.seats(), lost, transport);
+    afterStandIn = new AfterStandIn(this, journal, lost, transport, ends);
+    close = new RecordedClose(this, journal, ends);
     monitors.start(
         (term, inbox, account) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
@@ -192,6 +195,10 @@ public final class JournalReplica extends Replica {
     if (doubt.isPresent() && !(isUnchecked && loss.takesUnchecked(more, System.nanoTime()))) {
       return unavailable(doubt.get());
     }
+    Optional<Outcome> pastTheClose = close.refusal(more);
+    if (pastTheClose.isPresent()) {
+      return CompletableFuture.completedFuture(pastTheClose.get());
+    }
     Optional<String> fullDisk = whyTheLogLacksDisk(more);
     if (fullDisk.isPresent()) {
       return unavailable(fullDisk.get());
@@ -214,7 +221,12 @@ public final class JournalReplica extends Replica {
               return isUnchecked && outcome instanceof Outcome.Refused
                   ? new Outcome.Unavailable(name() + ": " + JournalLoss.UNCHECKED)
                   : outcome;
-            });
+            })
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.Saved && more.stream().anyMatch(Batch::close)
+                    ? close.confirm(outcome)
+                    : CompletableFuture.completedFuture(outcome));
   }
 
   /** The journal's position is in the ledgers' numbering, and the monitor's epoch in its own. */
@@ -266,6 +278,7 @@ public final class JournalReplica extends Replica {
   @Override
   void tend() {
     afterStandIn.tend();
+    close.tend();
     core.standing()
         .map(heard -> heard.rulebook().newest().schema())
         .ifPresent(
@@ -378,10 +391,10 @@ public final class JournalReplica extends Replica {
   private Optional<String> stepAfterStandIn() {
     Optional<Source> own = cluster.sources().at(address.participant());
     if (own.isEmpty() || own.get().isOfATopic() || !afterStandIn.isPending()) {
-      return afterStandIn.step(0, () -> whatIsLost().isEmpty());
+      return afterStandIn.step(0, this::whatIsLost);
     }
     return clock.isChecked()
-        ? afterStandIn.step(cluster.times().epochAt(clock.nowMs()), () -> whatIsLost().isEmpty())
+        ? afterStandIn.step(cluster.times().epochAt(clock.nowMs()), this::whatIsLost)
         : Optional.of("its machines are new, and it is comparing its clock with the others'");
   }
 
@@ -432,7 +445,8 @@ public final class JournalReplica extends Replica {
   /** Accepts the loss that it knows of. Says why that must be done again later, if it must. */
   Optional<String> acceptLoss() {
     journal.store().acceptLoss();
-    Optional<JournalLoss.Epochs> lost = lostEpochs().filter(_ -> whatIsLost().isPresent());
+    Optional<JournalLoss.Epochs> lost =
+        lostEpochs().filter(_ -> whatIsLost().isPresent()).or(this::unseenGap);
     if (lost.isPresent() && loss.accept(lost.get())) {
       LOG.warn("An operator lets {} go on, though it has lost {}", name(), lost.get());
     }
@@ -555,6 +569,15 @@ public final class JournalReplica extends Replica {
   @Override
   Optional<String> whyHalted() {
     return journal.whyHalted().or(this::whatIsLost).or(journal.store()::whyLacking);
+  }
+
+  @Override
+  public Optional<String> whyStopped() {
+    return super.whyStopped().or(() -> unseenGap().flatMap(loss::notice));
+  }
+
+  private Optional<JournalLoss.Epochs> unseenGap() {
+    return afterStandIn.gap().filter(gap -> !isLocal() && loss.notice(gap).isPresent());
   }
 
   @Override

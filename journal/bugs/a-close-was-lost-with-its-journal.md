@@ -1,0 +1,15 @@
+# A close was lost with its journal
+
+Found by the model that fixed [H103](h103-a-closed-node-of-a-lost-site-opens-again.md), by reading.
+
+**How it showed.** A close was acknowledged while the control log was down, so only its site had it. And a closed node that was replaced without `lose-site` took epochs after its close, though a verdict rested on there being none.
+
+**Cause.** The control log's record followed the acknowledgement, and only stand-ins and their successors read it.
+
+**Fix.** If one of several sites holds most of a journal, a close is acknowledged only once it is recorded. Any ledger's journal that has lost epochs reads the record, refuses epochs after the close, and closes when it gets there.
+
+It does not end the lost epochs as a gap by itself, since their ledger may send them again. A source closes only when it is retired and silent, and does that again.
+
+**Tests.** `LostSiteTest.aCloseIsNotAcknowledgedWhileOnlyItsSiteHasIt` and `.aNodeThatIsReplacedWithoutLoseSiteClosesWhereItHad`.
+
+**Cost.** Such a close waits for a commit of the control log, and gets status 503 while its site is cut off.

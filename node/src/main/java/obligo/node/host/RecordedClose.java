@@ -1,0 +1,88 @@
+package obligo.node.host;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.node.deployment.SiteLoss;
+import obligo.storage.Journal;
+import obligo.storage.Outcome;
+
+/**
+ * Keeps a node's close through the loss of its journal. Its ledger has gone by then, and verdicts
+ * may rest on the close, so the control log records it too.
+ */
+record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) {
+  private static final int PATIENCE_S = 2;
+
+  /** Call this about once a second. */
+  void tend() {
+    if (!replica.leading()) {
+      return;
+    }
+    if (journal.savedHere().closed()) {
+      ends.recordClose(openEpoch());
+    } else if (replica.source().isEmpty()) {
+      if (replica.lostEpochs().isPresent() || journal.recovery().acceptedBefore() > 0) {
+        var _ = ends.read();
+      }
+      closeIfDue();
+    }
+  }
+
+  /** Why a journal that has lost its close may not take these batches. */
+  Optional<Outcome> refusal(List<Batch> more) {
+    if (replica.lostEpochs().isPresent() && !ends.read()) {
+      return Optional.of(unavailable("it is asking the control log whether it had closed"));
+    }
+    return lostClose()
+        .filter(epoch -> more.stream().anyMatch(batch -> batch.next().epoch() > epoch))
+        .map(
+            epoch ->
+                new Outcome.Refused(
+                    "the node had closed at epoch " + epoch + " before its journal was lost",
+                    journal.savedHere().next()));
+  }
+
+  /** The answer to a saved close, which waits for the record if one site could take the journal. */
+  CompletableFuture<Outcome> confirm(Outcome saved) {
+    var seats = replica.cluster.seats();
+    if (!SiteLoss.couldTake(seats.of(replica.address.participant()), seats.deployment())) {
+      return CompletableFuture.completedFuture(saved);
+    }
+    return ends.awaitClose(openEpoch())
+        .thenApply(_ -> saved)
+        .completeOnTimeout(
+            unavailable("the control log has yet to record its close"),
+            PATIENCE_S,
+            TimeUnit.SECONDS);
+  }
+
+  private void closeIfDue() {
+    Position next = journal.savedHere().next();
+    if (lostClose().equals(Optional.of(next.epoch()))
+        && replica.knowsTheRules()
+        && replica.lostEpochs().isEmpty()
+        && replica.whyUnsound().isEmpty()) {
+      var _ = journal.append(List.of(Batch.closing(next)));
+    }
+  }
+
+  /** As ledgers count. An earlier release may have let the journal go on past it. */
+  private Optional<Long> lostClose() {
+    return ends.closedAt().stream()
+        .filter(epoch -> epoch >= openEpoch() && !journal.savedHere().closed())
+        .mapToObj(epoch -> replica.cluster.offset().external(epoch))
+        .findAny();
+  }
+
+  private long openEpoch() {
+    return replica.cluster.offset().internal(journal.savedHere().next().epoch());
+  }
+
+  private Outcome unavailable(String why) {
+    return new Outcome.Unavailable(replica.name() + ": " + why);
+  }
+}
