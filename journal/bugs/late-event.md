@@ -1,37 +1,36 @@
-# late-event: a late event is judged in an epoch that is not its own
+# late-event: a late event was judged in an epoch that is not its own
 
-**Fixed for triggers, open for matches.** Found by a model that compared the manual with the promises at e2d2d397.
+Found by a model that compared the manual with the promises at e2d2d397.
+
+**How it showed.** A capture that happened before its authorisation, and came late, met `eventually[0,1d]`.
 
 **Cause.** A late event is saved in the first open epoch, and monitors took it to have happened there.
 
-**Fix.** A stored batch says how many of its first events are late. `LateTriggers` ends their instances as `undecided` as they are declared, on both cores, [unless the trigger alone decides](late-trigger-undecided.md).
+**Fix.** A stored batch says how late each of its late events is. For their own instances, see [late triggers](late-trigger-undecided.md). For those that match them:
 
-**Cost.** Version 6 of the journal. Such an instance is `undecided` even where its true windows would decide: an owner cannot declare an instance in an epoch that it has reported.
+- A journal keeps a list of its late events, also in its snapshot, since stores and checkpoints outlive the epochs.
+- A node tells each peer of them ahead of its next message, and hubs pass that on. So an owner knows that an event was late before any answer counts it.
+- Both cores still match it where it is saved. `Boundary` finds where a formula's truth could change as an event moves: at the ends of a plain window, and everywhere under an operator that reads order. If a late event that passes the atom's tests has crossed one, the verdict is `undecided`.
 
-**Test.** `LateTriggersTest`; and `EventPostsTest`, which had expected `broken` for a trigger that was an hour late.
-
-## What is open
-
-Other instances still match the event in its new epoch. None of these was built:
-
-| way | why not |
+| other ways | why not |
 | --- | --- |
 | end its new epoch as a gap | the events of a gap still count as present |
 | keep it from the rules | a payment that is a second late would break a week's deadline, and long sums would miss it |
-| both | sound, but every open instance that needs the node's silence would be `undecided`, and all its states unknown |
+| both | tried in `backtest`, on 6,000 sales with two payments 3 s late: 1,202 were `undecided`, which hid 54 real breaks |
 | refuse its post | a shipper would send it for ever, or drop the records beside it |
-| match it by its own epoch | this is the fix. Answers, indexes, hubs' feeds and the state store of both cores all take matches in the order of their epochs |
+| match it in its own epoch | answers, indexes, hubs' feeds and the state store of both cores all take matches in the order of their epochs |
 
-The third way was tried in `backtest`, on batches written to match it: 6,000 sales in ten minutes, each to be paid exactly once within 60 s, and two payments 3 s late.
+**Test.** `LateMatchesTest`, on both cores. It replaces `CoverageTest.aLateEventIsAMatchInNoEpochButItsOwn`, which wanted the event out of its batch, though K12 promises that it is saved there.
 
-| the late payments are | met | broken | undecided |
-| --- | --- | --- | --- |
-| in their own epochs | 5,690 | 310 | 0 |
-| in their new epochs, as now | 5,690 | 310 | 0 |
-| left out, with a gap | 4,542 | 256 | 1,202 |
+**Cost.**
 
-Two late events hid 54 real breaks, which is worse than the bug.
+- Version 7 of the journal, and a new kind of message between monitors. Each replica of a journal and each monitor keeps up to 4 MiB of late events.
+- An instance whose boundary was crossed is `undecided`, where a run over the sorted records would decide it.
+- Tests that name a bound event other than the trigger are taken to pass. So a late event for a later step can make other keys' instances `undecided`.
+- Beyond the 4 MiB, about 16,000 events, the oldest lose their fields, and then count against every instance with a boundary in their time.
 
-Verdicts that were logged before it came cannot be mended by any design.
+## What is open
 
-`CoverageTest.aLateEventIsAMatchInNoEpochButItsOwn` is expected to fail.
+A verdict that is given before the event has come misses it. No design can mend that.
+
+An owner keeps its list in memory. If it has stored a late match, fails over, and decides that instance before it has heard from that node again, the verdict stands. That was found by reading, and has no test.

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import obligo.formats.BatchBytes;
+import obligo.formats.DelayedEvents;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.storage.Outcome;
@@ -36,6 +38,7 @@ public final class MemoryJournal {
   private record Replaced(Optional<byte[]> checkpoint, long first) {}
 
   private final List<Batch> batches = new ArrayList<>();
+  private final DelayedEvents delayed = new DelayedEvents();
   private Frontier frontier;
   private long first;
   private long retention;
@@ -103,6 +106,7 @@ public final class MemoryJournal {
       throw new UncheckedIOException(e);
     }
     batches.addAll(admission.admitted());
+    admission.admitted().forEach(it -> delayed.addAll(it.delayed()));
     frontier = admission.frontier();
     return Optional.empty();
   }
@@ -145,6 +149,7 @@ public final class MemoryJournal {
   MemoryJournal copy() {
     var copy = new MemoryJournal(first);
     copy.batches.addAll(batches);
+    copy.delayed.addAll(delayed.savedAfter(-1));
     copy.frontier = frontier;
     copy.first = first;
     copy.retention = retention;
@@ -223,6 +228,11 @@ public final class MemoryJournal {
       }
       epochsRead++;
       return Batches.join(epoch, Batches.of(epoch, batches));
+    }
+
+    @Override
+    public List<DelayedEvent> delayedAfter(long epoch) {
+      return delayed.savedAfter(epoch);
     }
 
     @Override

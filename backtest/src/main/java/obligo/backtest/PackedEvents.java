@@ -29,7 +29,7 @@ final class PackedEvents extends AbstractList<Event> {
         b.through(),
         b.restate(),
         b.close(),
-        b.lateEvents());
+        b.marks());
   }
 
   @Override

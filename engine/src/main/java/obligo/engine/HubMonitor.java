@@ -10,6 +10,7 @@ import obligo.control.ControlLink;
 import obligo.engine.global.GlobalOwner;
 import obligo.engine.hub.HubLimits;
 import obligo.engine.hub.Router;
+import obligo.engine.late.LateMatches;
 import obligo.engine.rules.Plans;
 import obligo.engine.session.Sessions;
 import obligo.model.Epochs;
@@ -151,6 +152,7 @@ public final class HubMonitor implements Hub {
   }
 
   private GlobalOwner recover() {
+    LateMatches.guard(self, producer.pending(), sessions.transport(), null);
     sessions.transport().open(producer.fencingToken(), nowMs);
     var recovered =
         new GlobalOwner(

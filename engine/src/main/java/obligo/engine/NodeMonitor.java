@@ -11,6 +11,7 @@ import obligo.engine.durable.DurablePath;
 import obligo.engine.explain.Recollection;
 import obligo.engine.heap.KeyRoom;
 import obligo.engine.heap.ProcessHeap;
+import obligo.engine.late.LateMatches;
 import obligo.engine.rules.PlanCache;
 import obligo.engine.rules.Plans;
 import obligo.engine.rules.UrgentQueries;
@@ -142,6 +143,7 @@ public final class NodeMonitor implements Monitor {
       watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook()));
     }
     if (owner == null && producer.leased()) {
+      LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
       transport.open(producer.fencingToken(), nowMs);
       plans.inherit(
           OldInstances.read(

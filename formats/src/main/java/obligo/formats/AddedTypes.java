@@ -74,6 +74,11 @@ public final class AddedTypes {
         : batch;
   }
 
+  public Event numbered(Event stored) {
+    follow(newest.get());
+    return read(stored);
+  }
+
   /** Of the fields that were added to events, or 0 if there are none. It fits in a JSON number. */
   public static long digestOfFields(Schema schema) {
     return schema.types().stream()
@@ -141,6 +146,6 @@ public final class AddedTypes {
         batch.through(),
         batch.restate(),
         batch.close(),
-        batch.lateEvents());
+        batch.marks());
   }
 }

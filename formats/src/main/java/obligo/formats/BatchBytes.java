@@ -1,7 +1,9 @@
 package obligo.formats;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.model.Batch;
@@ -18,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * instance may be shared by threads.
  *
  * <pre>
- * batch = flags epoch offset (through - epoch) count late? event*      all varints
- * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4     the last only if stored
+ * batch = flags epoch offset (through - epoch) count (late | marks)? event*      all varints
+ * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4 | has marks &lt;&lt; 5
+ * marks = count (least (most - least))* (restatedAt + 1)     only if stored
+ * late  = count                       in their place, in version 6 of the journal
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  *       | 2^24 type form field*       one that has added fields: see {@link EventForms}
  * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
@@ -36,6 +40,7 @@ public final class BatchBytes {
   private static final int RESTATE = 4;
   private static final int CLOSE = 8;
   private static final int HAS_LATE = 16;
+  private static final int HAS_MARKS = 32;
   private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
@@ -98,21 +103,47 @@ public final class BatchBytes {
     if (isStored) {
       BatchLimits.check(batch, mostThroughEpochs());
     }
+    boolean hasMarks = !batch.marks().equals(Batch.Marks.NONE);
     out.writeVarint(
         ENDS.indexOf(batch.end())
             | (batch.restate() ? RESTATE : 0)
             | (batch.close() ? CLOSE : 0)
-            | (batch.lateEvents() > 0 ? HAS_LATE : 0));
+            | (hasMarks ? HAS_MARKS : 0));
     out.writeVarint(batch.epoch());
     out.writeVarint(batch.offset());
     out.writeVarint(batch.through() - batch.epoch());
     out.writeVarint(batch.events().size());
-    if (batch.lateEvents() > 0) {
-      out.writeVarint(batch.lateEvents());
+    if (hasMarks) {
+      writeMarks(batch.marks(), out);
     }
     for (Event event : batch.events()) {
       writeEvent(event, out);
     }
+  }
+
+  private static void writeMarks(Batch.Marks marks, ByteWriter out) {
+    out.writeVarint(marks.delays().size());
+    for (Batch.Delay delay : marks.delays()) {
+      out.writeVarint(delay.least());
+      out.writeVarint(delay.most() - delay.least());
+    }
+    out.writeVarint(marks.restatedAt() + 1L);
+  }
+
+  private static Batch.Marks readMarks(int flags, int events, ByteReader in) {
+    if ((flags & (HAS_LATE | HAS_MARKS)) == 0) {
+      return Batch.Marks.NONE;
+    }
+    int late = in.readBelow(events + 1);
+    if ((flags & HAS_MARKS) == 0) {
+      return new Batch.Marks(Collections.nCopies(late, Batch.Delay.UNKNOWN), -1);
+    }
+    List<Batch.Delay> delays = new ArrayList<>(late);
+    for (int i = 0; i < late; i++) {
+      long least = in.readVarint();
+      delays.add(new Batch.Delay(least, least + in.readVarint()));
+    }
+    return new Batch.Marks(delays, in.readBelow(events + 2) - 1);
   }
 
   public Batch read(ByteReader in) {
@@ -121,7 +152,7 @@ public final class BatchBytes {
 
   /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
   Batch read(ByteReader in, LongConsumer memory) {
-    int flags = in.readBelow(2 * (isStored ? HAS_LATE : CLOSE));
+    int flags = in.readBelow(2 * (isStored ? HAS_MARKS : CLOSE));
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
     }
@@ -129,7 +160,7 @@ public final class BatchBytes {
     int offset = in.readInt();
     long through = epoch + in.readAtMost(mostThroughEpochs());
     int count = in.readCount();
-    int late = (flags & HAS_LATE) == 0 ? 0 : in.readBelow(count + 1);
+    Batch.Marks marks = readMarks(flags, count, in);
     memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
     Event[] events = new Event[count];
     @Nullable String[] recentTexts =
@@ -147,7 +178,7 @@ public final class BatchBytes {
             through,
             (flags & RESTATE) != 0,
             (flags & CLOSE) != 0,
-            late),
+            marks),
         mostThroughEpochs());
   }
 

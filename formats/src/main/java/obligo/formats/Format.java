@@ -31,7 +31,8 @@ public enum Format {
    * posts and seals of sources, and version 4 what it remembers of a loss, and the commits of the
    * state store. Version 5 adds the writers' clock to a source's position, and version 6 when a
    * source began to watch, a batch's late events, and the order of a post's changes of states.
-   * Version 7 adds to a topic's offsets a digest of the last message that was read.
+   * Version 7 adds to a topic's offsets a digest of the last message that was read, to a batch how
+   * late its events are and where it restates, and to a snapshot all late events.
    */
   JOURNAL(Scope.STORED, 'J', 2, 7),
 
@@ -72,7 +73,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 5),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 18),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 19),
 
   /** What the new core's monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 6),

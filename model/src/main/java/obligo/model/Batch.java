@@ -1,13 +1,13 @@
 package obligo.model;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Consecutive events of one node in one epoch.
  *
  * @param through the last epoch that this batch ends; {@code epoch} unless empty ones follow
- * @param lateEvents how many of its first events may have happened before its epoch. Only a source
- *     has any, and its batches hold whole epochs
+ * @param marks only a source has any, and its batches hold whole epochs
  */
 public record Batch(
     long epoch,
@@ -17,7 +17,7 @@ public record Batch(
     long through,
     boolean restate,
     boolean close,
-    int lateEvents) {
+    Marks marks) {
   /** What a node says of a batch for an epoch that it no longer keeps. */
   public static final String EXPIRED = "older than the journal's retention";
 
@@ -26,6 +26,22 @@ public record Batch(
     SEAL,
     MORE,
     GAP
+  }
+
+  /** By how many epochs an event may have happened before the one that it is saved in. */
+  public record Delay(long least, long most) {
+    public static final Delay UNKNOWN = new Delay(0, Epochs.MAX);
+  }
+
+  /**
+   * What a source knows of the times of an epoch's records.
+   *
+   * @param delays one for each of its first events, which are late
+   * @param restatedAt the index of the event before which every key was turned off, or -1. No event
+   *     after that is missing, even if the epoch is a gap
+   */
+  public record Marks(List<Delay> delays, int restatedAt) {
+    public static final Marks NONE = new Marks(List.of(), -1);
   }
 
   /** One whose events all happened in its epoch. */
@@ -37,7 +53,7 @@ public record Batch(
       long through,
       boolean restate,
       boolean close) {
-    this(epoch, offset, events, end, through, restate, close, 0);
+    this(epoch, offset, events, end, through, restate, close, Marks.NONE);
   }
 
   /** A whole, complete epoch. */
@@ -48,6 +64,19 @@ public record Batch(
   /** Closes a node where it stands, without ending another epoch. */
   public static Batch closing(Position at) {
     return new Batch(at.epoch(), at.offset(), List.of(), End.MORE, at.epoch(), false, true);
+  }
+
+  /** How many of its first events may have happened before its epoch. */
+  public int lateEvents() {
+    return marks.delays.size();
+  }
+
+  /** Those of them that a rule can match, and that may belong to another epoch. */
+  public List<DelayedEvent> delayed() {
+    return IntStream.range(0, lateEvents())
+        .filter(i -> events.get(i).type() >= 0 && marks.delays.get(i).most > 0)
+        .mapToObj(i -> new DelayedEvent(epoch - marks.delays.get(i).most, epoch, events.get(i)))
+        .toList();
   }
 
   public Position start() {

@@ -1,5 +1,6 @@
 package obligo.model;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -92,12 +93,23 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
           offset.internal(saved.through()),
           saved.restate(),
           saved.close(),
-          saved.lateEvents());
+          saved.marks());
     }
 
     @Override
     public boolean mayHold(long epoch, Predicate<byte[]> stored) {
       return journal.mayHold(offset.external(epoch), stored);
+    }
+
+    @Override
+    public List<DelayedEvent> delayedAfter(long epoch) {
+      List<DelayedEvent> all = journal.delayedAfter(offset.external(epoch));
+      return all.isEmpty() ? all : all.stream().map(this::renumbered).toList();
+    }
+
+    private DelayedEvent renumbered(DelayedEvent late) {
+      return new DelayedEvent(
+          offset.internal(late.earliest()), offset.internal(late.saved()), late.event());
     }
 
     @Override

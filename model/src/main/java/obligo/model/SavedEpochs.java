@@ -50,6 +50,11 @@ public interface SavedEpochs {
     return true;
   }
 
+  /** The late events of later epochs than this, as they are stored, even if those are trimmed. */
+  default List<DelayedEvent> delayedAfter(long epoch) {
+    return List.of();
+  }
+
   /** The newest checkpoint that is saved. */
   Optional<byte[]> checkpoint();
 

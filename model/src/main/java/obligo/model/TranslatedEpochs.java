@@ -1,5 +1,6 @@
 package obligo.model;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -45,6 +46,11 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   @Override
   public boolean mayHold(long epoch, Predicate<byte[]> stored) {
     return journal.mayHold(epoch, stored);
+  }
+
+  @Override
+  public List<DelayedEvent> delayedAfter(long epoch) {
+    return journal.delayedAfter(epoch);
   }
 
   @Override

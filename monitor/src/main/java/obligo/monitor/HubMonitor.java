@@ -11,6 +11,7 @@ import obligo.engine.Hub;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.heap.HeapShare;
+import obligo.engine.late.LateMatches;
 import obligo.formats.Format;
 import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;
@@ -248,6 +249,7 @@ public final class HubMonitor implements Hub {
   }
 
   private GlobalOwner recover() {
+    LateMatches.guard(self, producer.pending(), transport, null);
     transport.open(producer.fencingToken(), policy.nowMs());
     return new GlobalOwner(
         plans,

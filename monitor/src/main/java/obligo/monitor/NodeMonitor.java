@@ -14,6 +14,7 @@ import obligo.engine.Monitor;
 import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.heap.HeapShare;
+import obligo.engine.late.LateMatches;
 import obligo.formats.AddedTypes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -351,6 +352,7 @@ public final class NodeMonitor implements Monitor {
     if (producer.pending().firstUndeclared() < journal.first()) {
       declareDroppedEpochs();
     }
+    LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
     transport.open(producer.fencingToken(), policy.nowMs());
     if (!isLive() && !producer.pending().pendingEpochs().isEmpty()) {
       routes.backpressure().awaitFirstWord();

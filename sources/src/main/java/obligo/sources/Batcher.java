@@ -292,7 +292,8 @@ public final class Batcher {
    * @param gapsBefore the epochs before this one may lack events, and end as gaps
    */
   public List<Batch> batchesBefore(long before, long gapsBefore) {
-    return batchesBefore(before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0));
+    return batchesBefore(
+        before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0, 0));
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -322,10 +323,16 @@ public final class Batcher {
     // The sort is stable, so ties stay in the order of arrival.
     content.events.sort(
         Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
-    int late = 0;
-    for (; late < content.events.size() && content.events.get(late).sinceStartNs() < 0; late++) {
-      long timeNs = startNs(epoch) + content.events.get(late).sinceStartNs();
-      lateInLastBatches.add(new LateEvent(epoch, late, Timestamps.toMs(timeNs)));
+    List<Batch.Delay> delays = new ArrayList<>();
+    for (Timed timed : content.events) {
+      if (timed.sinceStartNs() < 0) {
+        long timeMs = Timestamps.toMs(startNs(epoch) + timed.sinceStartNs());
+        long epochs = epoch - times.epochAt(timeMs);
+        lateInLastBatches.add(new LateEvent(epoch, delays.size(), timeMs));
+        delays.add(new Batch.Delay(epochs, epochs));
+      } else if (epoch < seen.delayedBefore()) {
+        delays.add(new Batch.Delay(0, epoch - seen.delayedFrom()));
+      }
     }
     boolean isFlawed =
         content.isGap || content.wouldMisstate() || mayRulesLookFor(content.passedOver, epoch);
@@ -339,7 +346,7 @@ public final class Batcher {
         Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
         content.restates || (epoch == seen.firstWatched() && context.source().statesBeginOff()),
         false,
-        epoch < seen.delayedBefore() ? content.events.size() : late);
+        new Batch.Marks(delays, -1));
   }
 
   /** A seal would then prove the absence of events that were only passed over. */

@@ -7,9 +7,10 @@ import java.util.stream.LongStream;
  * end as gaps.
  *
  * @param firstWatched the first epoch that the source ever watched whole, where states begin off
+ * @param delayedFrom where the outage began
  * @param delayedBefore an outage may have put off the events of the epochs before this one
  */
-record Coverage(long firstWatched, long from, long before, long delayedBefore) {
+record Coverage(long firstWatched, long from, long before, long delayedFrom, long delayedBefore) {
   boolean covers(long epoch) {
     return epoch >= Math.max(firstWatched, from) && epoch < before;
   }

@@ -482,6 +482,7 @@ public final class LiveSource {
         firstWatch.firstWholeEpoch(),
         lostBefore,
         vouchedMs.isEmpty() ? Long.MAX_VALUE : times.epochAt(vouchedMs.getAsLong() - lateness.ms()),
+        times.epochAt(lost.startOfOneUpTo(sealedUntilMs())),
         source.isByArrival() ? times.epochAt(delayedUntilMs - 1) + 1 : 0);
   }
 

@@ -83,6 +83,7 @@ class CoverageTest {
     node.post("", sale(3, 0));
     assertThat(node.stepToClose()).isFalse();
     assertThat(node.startsOf(batch -> batch.lateEvents() > 0)).containsExactly(28_000L);
+    assertThat(startsOfThoseWith(new Batch.Delay(0, 80), node)).containsExactly(28_000L);
   }
 
   @Test
@@ -284,13 +285,17 @@ class CoverageTest {
   }
 
   @Test
-  @KnownBug(value = "late-event", fails = "found these extra elements")
-  void aLateEventIsAMatchInNoEpochButItsOwn() {
+  void aLateEventIsSavedWithItsOwnEpoch() {
     var node = new TestNode(ANY);
     node.runUntil(20_000);
     node.deliverEmptyPost("", 20_000);
     node.post("", sale(1, 500));
     node.runUntil(30_000);
-    assertThat(node.sealedEvents()).isSubsetOf("1@500");
+    assertThat(node.sealedEvents()).containsExactly("1@18000");
+    assertThat(startsOfThoseWith(new Batch.Delay(175, 175), node)).containsExactly(18_000L);
+  }
+
+  private static List<Long> startsOfThoseWith(Batch.Delay delay, TestNode node) {
+    return node.startsOf(batch -> batch.marks().delays().equals(List.of(delay)));
   }
 }

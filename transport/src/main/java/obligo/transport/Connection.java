@@ -207,7 +207,7 @@ final class Connection {
 
   /** Returns whether a message is left, beyond the most or because its receiver was not ready. */
   boolean deliver(Predicate<byte[]> receiver, int mostMessages, long nowMs) {
-    stream.deliver(receiver, mostMessages);
+    stream.deliver(receiver, transport.gossip(), mostMessages);
     if (stream.nextIsOfAnotherHistory()) {
       abandon(nowMs);
     }
@@ -280,7 +280,12 @@ final class Connection {
       sendBy(writtenMs + BEHIND_PAUSE_MS);
     } else if (canWrite) {
       writtenMs = nowMs;
-      stream.write(transport.listener().takeMessage(peer), nowMs);
+      byte[] message = transport.listener().takeMessage(peer);
+      transport
+          .gossip()
+          .takeNewsFor(peer)
+          .ifPresent(news -> stream.write(news, /* isGossip= */ true, nowMs));
+      stream.write(message, nowMs);
       receiptFor = wantsReceipt ? stream.written() : receiptFor;
       wantsReceipt = false;
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {

@@ -52,8 +52,13 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
    * A message, or a part of a long one.
    *
    * @param follows the digest of all segments before it
+   * @param isGossip whether the message is for the {@link Gossip}, and not for the listener
    */
-  record Segment(long number, int follows, boolean endsMessage, byte[] payload) {}
+  record Segment(long number, int follows, boolean endsMessage, boolean isGossip, byte[] payload) {
+    Segment(long number, int follows, boolean endsMessage, byte[] payload) {
+      this(number, follows, endsMessage, false, payload);
+    }
+  }
 
   private static final int HAS_LOG = 1;
   private static final int HAS_STREAM = 2;
@@ -61,6 +66,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
   private static final int HAS_SEGMENT = 8;
   private static final int ENDS_MESSAGE = 16;
   private static final int REQUEST_SHIFT = 5;
+  private static final int IS_GOSSIP = 128;
   private static final Request[] REQUESTS = Request.values();
 
   byte[] toBytes() {
@@ -70,6 +76,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
       flags |= HAS_STREAM | stream.request.ordinal() << REQUEST_SHIFT;
       flags |= stream.generation == 0 ? 0 : HAS_GENERATION;
       flags |= segment == null ? 0 : HAS_SEGMENT | (segment.endsMessage ? ENDS_MESSAGE : 0);
+      flags |= segment != null && segment.isGossip ? IS_GOSSIP : 0;
     }
     out.writeByte(flags);
     if (!logMessages.isEmpty()) {
@@ -103,7 +110,8 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
   static Packet parse(byte[] bytes) {
     var in = new ByteReader(bytes);
     int flags = in.readByte() & 0xFF;
-    if (flags >>> REQUEST_SHIFT >= REQUESTS.length) {
+    int request = (flags & ~IS_GOSSIP) >>> REQUEST_SHIFT;
+    if (request >= REQUESTS.length || (flags & (IS_GOSSIP | HAS_SEGMENT)) == IS_GOSSIP) {
       throw in.bad("a packet has unknown flags");
     }
     List<byte[]> log = new ArrayList<>(0);
@@ -121,12 +129,16 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
               in.readAtMost(Epochs.FOREVER),
               readDigest(in),
               (flags & HAS_SEGMENT) == 0 ? in.readAtMost(Epochs.FOREVER) : 0,
-              REQUESTS[flags >>> REQUEST_SHIFT]);
+              REQUESTS[request]);
       if ((flags & HAS_SEGMENT) != 0) {
         long number = stream.acknowledged + in.readZigzag();
         segment =
             new Segment(
-                number, readDigest(in), (flags & ENDS_MESSAGE) != 0, in.readRaw(in.remaining()));
+                number,
+                readDigest(in),
+                (flags & ENDS_MESSAGE) != 0,
+                (flags & IS_GOSSIP) != 0,
+                in.readRaw(in.remaining()));
       }
     }
     in.expectEnd();

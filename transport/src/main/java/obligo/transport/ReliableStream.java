@@ -54,12 +54,18 @@ final class ReliableStream {
   }
 
   void write(byte[] message, long nowMs) {
+    write(message, /* isGossip= */ false, nowMs);
+  }
+
+  void write(byte[] message, boolean isGossip, long nowMs) {
     int from = 0;
     do {
       int to = Math.min(message.length, from + SEGMENT_BYTES);
       byte[] payload =
           to - from == message.length ? message : Arrays.copyOfRange(message, from, to);
-      unsent.add(new Packet.Segment(written++, (int) writtenDigest, to == message.length, payload));
+      unsent.add(
+          new Packet.Segment(
+              written++, (int) writtenDigest, to == message.length, isGossip, payload));
       writtenDigest = extend(writtenDigest, payload);
       writtenMs.enqueue(nowMs);
       from = to;
@@ -157,7 +163,7 @@ final class ReliableStream {
   }
 
   /** Offers each whole message in turn, until one is declined. That one is offered again later. */
-  void deliver(Predicate<byte[]> receiver, int mostMessages) {
+  void deliver(Predicate<byte[]> receiver, Gossip gossip, int mostMessages) {
     int left = mostMessages;
     for (Packet.Segment next = arrived.get(taken);
         next != null && left > 0 && next.follows() == takenDigest();
@@ -168,6 +174,10 @@ final class ReliableStream {
       }
       if (!next.endsMessage()) {
         partial.writeRaw(payload, 0, payload.length);
+      } else if (next.isGossip()) {
+        gossip.hear(joined(payload));
+        partial.clear();
+        left--;
       } else if (receiver.test(partial.size() == 0 ? payload : joined(payload))) {
         partial.clear();
         left--;

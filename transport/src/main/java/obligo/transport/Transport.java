@@ -68,6 +68,7 @@ public final class Transport {
   /** When each connection is due. Most are not, and have left the processor's cache. */
   private long[] dueByPlace = {};
 
+  private Gossip gossip = Gossip.NONE;
   private long fencingToken;
   private long addressedAs;
   private long dueMs = Long.MAX_VALUE;
@@ -78,6 +79,11 @@ public final class Transport {
     this.listener = listener;
     this.byPeer = new Connection[layout.capacity()];
     this.detours = new Detours(layout, self, wire);
+  }
+
+  /** It must come before {@link #open}. */
+  public void spread(Gossip news) {
+    gossip = news;
   }
 
   /** Begins to take part, under the number that the verdict log gave this monitor. */
@@ -257,11 +263,16 @@ public final class Transport {
   void restarted(int peer) {
     spoiled.remove(peer);
     malformedLogMessages.remove(peer);
+    gossip.restarted(peer);
     listener.restarted(peer);
   }
 
   long fencingToken() {
     return fencingToken;
+  }
+
+  Gossip gossip() {
+    return gossip;
   }
 
   Listener listener() {

@@ -21,7 +21,7 @@ class ReliableStreamTest {
     random.nextBytes(message);
     var stream = new ReliableStream();
     stream.receive(new Packet.Segment(0, stream.takenDigest(), true, message));
-    stream.deliver(_ -> true, 1);
+    stream.deliver(_ -> true, Gossip.NONE, 1);
     return stream.takenDigest();
   }
 }

@@ -33,6 +33,7 @@ import obligo.protocol.Lasting;
 import obligo.protocol.Matches;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.shelf.ShelfKey;
@@ -364,9 +365,18 @@ final class DurableOwner {
     StoredInstance instance = row == null || row.step == null ? row : instances.get(row.instance());
     Judge.Decision decision = instance == null ? null : judge.judge(instance);
     if (instance != null && decision != null) {
-      decide(instance.id, decision);
+      decide(instance.id, unlessDoubted(instance.id, decision));
     }
     return instance == null ? 1 : judge.lastWork();
+  }
+
+  /** A shelved instance's verdict does not pass through the pending set, which would do this. */
+  private Judge.Decision unlessDoubted(InstanceId id, Judge.Decision decision) {
+    Event trigger = decision.evidence().trigger();
+    return decision.verdict() != Verdict.UNDECIDED
+            && pending.doubts().includes(id.epoch(), id.rule(), trigger)
+        ? new Judge.Decision(Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON))
+        : decision;
   }
 
   /** Another path, or an earlier monitor, may have been first. */

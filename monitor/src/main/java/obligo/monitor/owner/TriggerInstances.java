@@ -60,7 +60,7 @@ final class TriggerInstances extends InstanceGroup {
             entry,
             slot,
             Reasons.verdictOf(truth),
-            reason == null ? null : new Evidence(trigger, reason));
+            new Evidence(trigger, reason == null ? "" : reason));
   }
 
   @Override

@@ -33,6 +33,7 @@ import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
 import obligo.monitor.explain.SingleRulePlan;
+import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.LateTriggers;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +216,11 @@ public final class Investigation {
     notes.addAll(story.notes());
     Evidence evidence = logged == null ? null : logged.evidence();
     boolean isLate = evidence != null && evidence.reason().equals(LateTriggers.REASON);
-    if (isLate) {
+    boolean isDoubted = evidence != null && evidence.reason().equals(Doubts.REASON);
+    if (isDoubted) {
+      notes.add(
+          "The steps count a late event in the epoch that it is saved in, and so prove nothing.");
+    } else if (isLate) {
       notes.add("It was not judged. The steps count from the epoch in which its trigger is saved.");
     } else if (logged == null && mayNotExist(story)) {
       notes.add("No node that it reads has ended this epoch, so the instance may not exist.");
@@ -236,7 +241,7 @@ public final class Investigation {
         rule.triggerText(),
         members(trigger),
         rule.formulaText(),
-        isLate ? VerdictJson.word(Verdict.UNDECIDED) : story.outcome(),
+        isLate || isDoubted ? VerdictJson.word(Verdict.UNDECIDED) : story.outcome(),
         isLate ? Long.valueOf(epoch) : story.decidedAt(),
         logged == null ? null : shown(logged),
         travel.known() ? travel.subformulas() : null,

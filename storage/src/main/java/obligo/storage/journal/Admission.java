@@ -145,7 +145,7 @@ public final class Admission {
               batch.through(),
               batch.restate(),
               batch.close(),
-              batch.lateEvents()));
+              batch.marks()));
     }
   }
 

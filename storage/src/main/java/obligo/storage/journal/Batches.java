@@ -47,14 +47,14 @@ public final class Batches {
     }
     List<Event> events = new ArrayList<>();
     boolean restate = false;
-    int late = 0;
+    Batch.Marks marks = Batch.Marks.NONE;
     for (Batch batch : batches) {
       if (batch.epoch() == epoch) {
         events.addAll(batch.events());
         restate |= batch.restate();
-        late += batch.lateEvents();
+        marks = batch.marks().equals(Batch.Marks.NONE) ? marks : batch.marks();
       }
     }
-    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close(), late);
+    return new Batch(epoch, 0, events, last.end(), last.through(), restate, last.close(), marks);
   }
 }

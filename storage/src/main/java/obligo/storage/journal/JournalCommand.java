@@ -29,7 +29,8 @@ import obligo.storage.state.CommitPart;
  * </pre>
  *
  * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
- * Recovery}, and the changes of the state store.
+ * Recovery}, and the changes of the state store. From version 7 a seal is a {@code LATE_SEAL} if it
+ * has late events, which every replica must decode.
  */
 final class JournalCommand {
   enum Kind {
@@ -40,7 +41,12 @@ final class JournalCommand {
     SEAL,
     RECOVERY,
     CHANGES,
-    FIELDS;
+    FIELDS,
+    LATE_SEAL;
+
+    boolean isSeal() {
+      return this == SEAL || this == LATE_SEAL;
+    }
 
     static Kind read(ByteReader in) {
       return values()[in.readBelow(values().length)];
@@ -62,7 +68,8 @@ final class JournalCommand {
 
   static byte[] seal(
       long released, long keepFromStamp, byte[] position, List<Batch> batches, BatchBytes codec) {
-    ByteWriter out = begin(released, Kind.SEAL);
+    boolean hasLate = batches.stream().anyMatch(batch -> batch.lateEvents() > 0);
+    ByteWriter out = begin(released, hasLate ? Kind.LATE_SEAL : Kind.SEAL);
     out.writeVarint(keepFromStamp);
     out.writeBytes(position);
     return endWithBatches(out, batches, codec);
@@ -94,7 +101,7 @@ final class JournalCommand {
   /** Empty unless it is the command of a seal. */
   static Optional<byte[]> sourcePositionOf(byte[] command) {
     ByteReader in = new ByteReader(command);
-    if (readKind(in) != Kind.SEAL) {
+    if (!readKind(in).isSeal()) {
       return Optional.empty();
     }
     in.readVarint();
@@ -115,13 +122,11 @@ final class JournalCommand {
 
   private static Optional<Reach> readHead(ByteReader in) {
     Kind kind = readKind(in);
-    if (kind == Kind.SEAL) {
+    if (kind.isSeal()) {
       in.readVarint();
       in.readBytes();
     }
-    return kind == Kind.BATCHES || kind == Kind.SEAL
-        ? Optional.of(Reach.read(in))
-        : Optional.empty();
+    return kind == Kind.BATCHES || kind.isSeal() ? Optional.of(Reach.read(in)) : Optional.empty();
   }
 
   private static Kind readKind(ByteReader in) {

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.DelayedEvents;
 import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -43,10 +44,11 @@ import org.jspecify.annotations.Nullable;
  * can start from a trimmed journal without one.
  *
  * <pre>
- * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery commit
+ * snapshot = header first frontier hasCheckpoint [length checkpoint] recovery commit late fields*
  * </pre>
  *
- * The state store must have that commit, which snapshots before version 4 do not name.
+ * The state store must have that commit, which snapshots before version 4 do not name. Those before
+ * version 7 lack the {@linkplain DelayedEvents late events}.
  */
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
@@ -110,6 +112,7 @@ final class JournalMachine implements Machine {
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
   private final ReadCommands lastRead;
+  private final DelayedEvents delayed = new DelayedEvents();
   private Frontier frontier;
   private volatile KnownFields knownFields = KnownFields.NONE;
   private Recovery recovery = Recovery.NONE;
@@ -163,6 +166,7 @@ final class JournalMachine implements Machine {
       if (version >= 4) {
         recovery = Recovery.read(in);
         base = CommitId.read(in);
+        delayed.addAll(version >= 7 ? DelayedEvents.read(in) : List.of());
         while (in.hasMore()) {
           knownFields = knownFields.then(KnownFields.Step.read(in));
         }
@@ -183,6 +187,10 @@ final class JournalMachine implements Machine {
 
   synchronized Frontier frontier() {
     return frontier;
+  }
+
+  DelayedEvents delayed() {
+    return delayed;
   }
 
   KnownFields knownFields() {
@@ -296,6 +304,13 @@ final class JournalMachine implements Machine {
       case POST ->
           posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
       case SEAL -> takeSeal(span, in);
+      case LATE_SEAL -> {
+        takeSeal(span, in);
+        // Nobody sees the new frontier before this is done.
+        while (in.hasMore()) {
+          delayed.addAll(codec.read(in).delayed());
+        }
+      }
       case FIELDS -> knownFields = knownFields.then(KnownFields.Step.read(in));
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));
       case CHANGES -> {
@@ -424,6 +439,7 @@ final class JournalMachine implements Machine {
     checkpoint().ifPresent(state::writeBytes);
     recovery.write(state);
     commits.base().write(state);
+    DelayedEvents.write(delayed.savedAfter(-1), state);
     knownFields.steps().forEach(step -> step.write(state));
     TermIndex at = TermIndex.valueOf(last.term(), last.last());
     return new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex());

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.storage.Journal;
@@ -348,6 +349,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    @Override
+    public List<DelayedEvent> delayedAfter(long epoch) {
+      return saved.delayed().savedAfter(epoch);
     }
 
     @Override

@@ -19,6 +19,7 @@ import obligo.golden.Golden;
 import obligo.language.Rules;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Schema;
@@ -39,11 +40,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GoldenJournalTest {
   private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
   private static final Topology NODES = new Topology(List.of("a", "b"), Map.of());
-  private static final BatchBytes CODEC =
-      new BatchBytes(
-          new Vocabulary(
-              Rules.compile("event e(u: uuid, n: int, b: bool, to: node, t: text)", NODES).schema(),
-              NODES));
+  private static final Schema SCHEMA =
+      Rules.compile("event e(u: uuid, n: int, b: bool, to: node, t: text)", NODES).schema();
+  private static final BatchBytes CODEC = new BatchBytes(new Vocabulary(SCHEMA, NODES));
   private static final Event EVENT =
       new Event(0, new long[] {-1, 2, -300, 1, 1}, new String[] {"\u20ac 5"});
   private static final byte[] CHECKPOINT = {1, 2, 3};
@@ -106,7 +105,7 @@ class GoldenJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.2", "journal.3", "journal.4"})
+  @ValueSource(strings = {"journal.2", "journal.3", "journal.4", "journal.5", "journal.6"})
   void theCommandsAndTheSnapshotsOfEarlierVersionsAreStillRead(String id) throws IOException {
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve(id + "/commands")));
@@ -137,8 +136,31 @@ class GoldenJournalTest {
   }
 
   @Test
+  void lateEventsOutlastTheirEpochs() {
+    var marks = new Batch.Marks(List.of(new Batch.Delay(5, 5)), -1);
+    var batch = new Batch(0, 0, List.of(EVENT, EVENT), Batch.End.SEAL, 40, false, false, marks);
+    commands = new ArrayList<>(commands);
+    commands.set(2, JournalCommand.seal(0, 0, new byte[0], List.of(batch), CODEC));
+    commands.set(3, JournalCommand.seal(7, 0, new byte[0], LATE, CODEC));
+
+    Snapshot snapshot = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot-with-late-events", snapshot.state().toByteArray());
+    assertThat(replay(snapshot).first()).isEqualTo(41);
+    assertThat(replay(snapshot).delayed().savedAfter(-1))
+        .containsExactly(new DelayedEvent(-5, 0, EVENT));
+  }
+
+  @Test
+  void versionSixDoesNotSayHowLateAnEventIs() throws IOException {
+    byte[] bytes = Files.readAllBytes(Golden.DATA.resolve("journal.6/batch-with-late-events"));
+    assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes).marks().delays())
+        .containsExactly(Batch.Delay.UNKNOWN);
+  }
+
+  @Test
   void onlyAStoredBatchMayHaveLateEvents() {
-    var batch = new Batch(3, 0, List.of(Event.UNDECLARED), Batch.End.SEAL, 3, false, false, 1);
+    var marks = new Batch.Marks(List.of(new Batch.Delay(1, 2)), 1);
+    var batch = new Batch(3, 0, List.of(Event.UNDECLARED), Batch.End.SEAL, 3, false, false, marks);
     byte[] bytes = CODEC.encode(batch);
     GOLDEN.pin("batch-with-late-events", bytes);
     assertThat(BatchBytes.stored(new Schema(List.of())).decode(bytes)).isEqualTo(batch);
@@ -168,7 +190,7 @@ class GoldenJournalTest {
         new JournalMachine(
             0,
             Settings.defaults("p", Path.of("")).withRetention(1, 0),
-            CODEC,
+            BatchBytes.stored(SCHEMA),
             from,
             span -> List.of(new Pieces.Command(span, commands.get((int) span.first()))),
             () -> {},

@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class LateTriggersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 40);
+
+  /** As by arrival, and so slight that it changes no match. */
+  private static final Batch.Delay WITHIN_ITS_EPOCH = new Batch.Delay(0, 0);
 
   @ParameterizedTest
   @EnumSource
@@ -129,8 +133,7 @@ class LateTriggersTest {
             .anyMatch(Truth.UNKNOWN::equals);
   }
 
-  private static Map<Instance, Verdict> verdicts(
-      Core core, RuleSet rules, List<List<Batch>> batches) {
+  static Map<Instance, Verdict> verdicts(Core core, RuleSet rules, List<List<Batch>> batches) {
     Map<Instance, Verdict> got = new HashMap<>();
     Backtest.run(
         core,
@@ -143,6 +146,7 @@ class LateTriggersTest {
   }
 
   private static Batch withLate(Batch batch, int most) {
+    int late = batch.offset() == 0 ? Math.min(most, batch.events().size()) : 0;
     return new Batch(
         batch.epoch(),
         batch.offset(),
@@ -151,6 +155,6 @@ class LateTriggersTest {
         batch.through(),
         batch.restate(),
         batch.close(),
-        batch.offset() == 0 ? Math.min(most, batch.events().size()) : 0);
+        new Batch.Marks(Collections.nCopies(late, WITHIN_ITS_EPOCH), -1));
   }
 }

@@ -41,7 +41,7 @@ public final class LateTriggers {
       var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++) {
         switch (truthInAnyEpoch(rules.get(instances.rule(entry, slot)).formula(), trigger)) {
-          case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, null);
+          case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
         }

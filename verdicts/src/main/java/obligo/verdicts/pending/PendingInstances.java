@@ -58,6 +58,7 @@ public final class PendingInstances {
   private final PendingWeight weight = new PendingWeight();
   private final EpochRuns runs = new EpochRuns(weight);
   private final PackedEpochs packed = new PackedEpochs(weight);
+  private Doubts doubts = Doubts.NONE;
   private long declaredBytes;
   private Rulebook rulebook;
   private long next;
@@ -340,9 +341,18 @@ public final class PendingInstances {
     pendingEpochs.values().forEach(EpochInstances::forgetSummaries);
   }
 
+  public void heed(Doubts ofTheOwner) {
+    doubts = ofTheOwner;
+  }
+
+  public Doubts doubts() {
+    return doubts;
+  }
+
   /**
-   * Gives an open instance its verdict. The evidence of a met one is dropped, and long texts in
-   * that of others are cut.
+   * Gives an open instance its verdict, or {@code undecided} if that is {@linkplain #heed doubted}.
+   * The evidence of a met one serves only to tell its trigger, and long texts in that of others are
+   * cut.
    */
   public void decide(
       EpochInstances epochInstances,
@@ -354,6 +364,13 @@ public final class PendingInstances {
     if (!Bits.get(epochInstances.open(), instance)) {
       throw new IllegalStateException(
           "An instance of epoch " + epochInstances.epoch() + " is decided twice");
+    }
+    Event trigger = evidence == null ? null : evidence.trigger();
+    if (verdict != Verdict.UNDECIDED
+        && doubts.hasAny()
+        && doubts.includes(epochInstances.epoch(), epochInstances.rule(entry, slot), trigger)) {
+      decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON));
+      return;
     }
     Decisions decisions = changes.about(epochInstances);
     decisions.add(entry, instance);

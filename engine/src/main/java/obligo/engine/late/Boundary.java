@@ -1,0 +1,165 @@
+package obligo.engine.late;
+
+import static obligo.model.Epochs.plus;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import obligo.language.Condition;
+import obligo.language.FieldTest;
+import obligo.language.Formula;
+import obligo.language.Value;
+import obligo.language.Variable;
+import obligo.language.Window;
+
+/**
+ * Where it matters to a formula on which side an atom's event lies: at the start of each epoch from
+ * {@code first} to {@code last}, counted from the instance's. An event that moves across no
+ * boundary leaves the formula's truth as it is.
+ *
+ * <p>A plain window has one at each end. Where the order of events matters, as under {@code until},
+ * every epoch that is read has one.
+ */
+record Boundary(Formula.EventAtom atom, long first, long last) {
+  private static final Window NOW = new Window(0, 0);
+
+  /** What is asked of a formula's truths in the epochs of a window. */
+  private enum Use {
+    SOME,
+    EVERY,
+    EACH;
+
+    Use negated() {
+      return switch (this) {
+        case SOME -> EVERY;
+        case EVERY -> SOME;
+        case EACH -> EACH;
+      };
+    }
+
+    /** That of the operands of an operator which itself asks this of them. */
+    Use through(Use operator, Window epochs) {
+      return this == operator || isOne(epochs) ? operator : EACH;
+    }
+  }
+
+  static List<Boundary> allOf(Formula formula) {
+    var finder = new Finder();
+    finder.visit(formula, NOW, Use.EACH);
+    return finder.found.stream().distinct().toList();
+  }
+
+  private static boolean isOne(Window epochs) {
+    return epochs.from() == epochs.to();
+  }
+
+  private static Window ahead(Window epochs, Window by) {
+    return new Window(epochs.from() + by.from(), plus(epochs.to(), by.to()));
+  }
+
+  private static Window back(Window epochs, Window by) {
+    return ahead(epochs, new Window(-by.to(), -by.from()));
+  }
+
+  private static final class Finder {
+    private final List<Boundary> found = new ArrayList<>();
+
+    /** Where the bound events may lie, but for the trigger. */
+    private final Map<Variable, Window> bound = new HashMap<>();
+
+    void visit(Formula formula, Window at, Use use) {
+      Use some = use.through(Use.SOME, at);
+      Use every = use.through(Use.EVERY, at);
+      switch (formula) {
+        // A late change of a state leaves a gap.
+        case Formula.Constant _, Formula.StateAtom _ -> {}
+        case Formula.EventAtom atom -> add(atom, at, use);
+        case Formula.Not(var operand) -> visit(operand, at, use.negated());
+        case Formula.Or(var operands) -> operands.forEach(it -> visit(it, at, some));
+        case Formula.And(var operands) -> operands.forEach(it -> visit(it, at, every));
+        case Formula.Implies(var premise, var conclusion) -> {
+          visit(premise, at, some.negated());
+          visit(conclusion, at, some);
+        }
+        case Formula.Eventually(var window, var operand) -> visit(operand, ahead(at, window), some);
+        case Formula.Always(var window, var operand) -> visit(operand, ahead(at, window), every);
+        case Formula.Once(var window, var operand) -> visit(operand, back(at, window), some);
+        case Formula.Historically(var window, var operand) ->
+            visit(operand, back(at, window), every);
+        case Formula.Until until -> visitEach(until, ahead(at, new Window(0, until.window().to())));
+        case Formula.Unless unless -> visitEach(unless, ahead(at, Window.UNBOUNDED));
+        case Formula.Since since -> visitEach(since, back(at, new Window(0, since.window().to())));
+        case Formula.Nodes nodes -> visitEach(nodes, at);
+        case Formula.Count count -> visitTotal(count.atom(), at, count.window());
+        case Formula.Holds holds -> {
+          for (Value.Aggregate each : holds.aggregates().toList()) {
+            visitTotal(each.atom(), at, each.window());
+          }
+        }
+        case Formula.Some(var window, var variable, var atom, var body) -> {
+          Window epochs = ahead(at, window);
+          visit(atom, epochs, readsItsEpoch(body) || names(body, variable) ? Use.EACH : some);
+          bound.put(variable, epochs);
+          visit(body, epochs, Use.EACH);
+        }
+        case Formula.From(var event, var operand) -> visit(operand, epochsOf(event), Use.EACH);
+      }
+    }
+
+    private Window epochsOf(Variable event) {
+      return bound.getOrDefault(event, NOW);
+    }
+
+    private void visitEach(Formula operator, Window epochs) {
+      operator.operands().forEach(it -> visit(it, epochs, Use.EACH));
+    }
+
+    private void visitTotal(Formula.Atom atom, Window at, Window window) {
+      visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH);
+    }
+
+    private void add(Formula.EventAtom atom, Window epochs, Use use) {
+      long end = plus(epochs.to(), 1);
+      if (use == Use.EACH) {
+        found.add(new Boundary(atom, epochs.from(), end));
+      } else {
+        found.add(new Boundary(atom, epochs.from(), epochs.from()));
+        found.add(new Boundary(atom, end, end));
+      }
+      for (Window other : orderedAgainst(atom).map(this::epochsOf).toList()) {
+        found.add(new Boundary(atom, other.from(), plus(other.to(), 1)));
+      }
+    }
+  }
+
+  private static boolean readsItsEpoch(Formula formula) {
+    return formula instanceof Formula.Atom
+        || (!(formula instanceof Formula.From)
+            && formula.operands().stream().anyMatch(Boundary::readsItsEpoch));
+  }
+
+  /** Whether the formula asks when a bound event happened. */
+  private static boolean names(Formula formula, Variable event) {
+    return (formula instanceof Formula.From from && from.event().equals(event))
+        || (formula instanceof Formula.Atom atom && orderedAgainst(atom).anyMatch(event::equals))
+        || formula.operands().stream().anyMatch(it -> names(it, event));
+  }
+
+  private static Stream<Variable> orderedAgainst(Formula.Atom atom) {
+    return atom.tests().stream()
+        .flatMap(it -> it instanceof FieldTest.General(var test) ? eventsOf(test) : Stream.empty());
+  }
+
+  private static Stream<Variable> eventsOf(Condition test) {
+    return switch (test) {
+      case Condition.Before(var event) -> Stream.of(event);
+      case Condition.After(var event) -> Stream.of(event);
+      case Condition.Negation(var operand) -> eventsOf(operand);
+      case Condition.All(var operands) -> operands.stream().flatMap(Boundary::eventsOf);
+      case Condition.Any(var operands) -> operands.stream().flatMap(Boundary::eventsOf);
+      default -> Stream.empty();
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package obligo.engine.late;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import obligo.formats.DelayedEvents;
+import obligo.language.Conditions.Reading;
+import obligo.model.DelayedEvent;
+import obligo.model.Event;
+import obligo.model.Field;
+
+/** One node's late events, by their types and keys. */
+final class LateIndex {
+  private record Key(int type, Field field) {}
+
+  private final DelayedEvents events;
+  private final UnaryOperator<Event> reading;
+  private final Map<Integer, Run> byType = new HashMap<>();
+  private final Map<Key, Map<Object, Run>> byKey = new HashMap<>();
+  private Run ofAnyType = new Run();
+  private long through = -1;
+  private int size;
+
+  /** {@code reading} turns a stored event into the form that rules read. */
+  LateIndex(DelayedEvents events, UnaryOperator<Event> reading) {
+    this.events = events;
+    this.reading = reading;
+  }
+
+  /** Whether one that may match has moved across the start of any of these epochs. */
+  boolean hasAnyAcross(long first, long last, Matcher matcher) {
+    catchUp();
+    Run candidates = byType.get(matcher.type());
+    Matcher.Equality equality = candidates == null ? null : matcher.key();
+    if (candidates != null && equality != null) {
+      Run ofType = candidates;
+      candidates =
+          byKey
+              .computeIfAbsent(new Key(matcher.type(), equality.field()), it -> index(ofType, it))
+              .get(equality.value());
+    }
+    return ofAnyType.hasAnyAcross(first, last, _ -> true)
+        || (candidates != null
+            && candidates.hasAnyAcross(first, last, it -> matcher.mayMatch(eventOf(it))));
+  }
+
+  private void catchUp() {
+    List<DelayedEvent> fresh = events.savedAfter(through);
+    if (size + fresh.size() != events.size()) {
+      // Old ones have been joined.
+      byType.clear();
+      byKey.clear();
+      ofAnyType = new Run();
+      fresh = events.savedAfter(-1);
+    }
+    fresh.forEach(this::add);
+    size = events.size();
+    through = events.lastSaved();
+  }
+
+  private void add(DelayedEvent stored) {
+    if (stored.event() == null) {
+      ofAnyType.add(stored);
+      return;
+    }
+    Event event = reading.apply(stored.event());
+    var late = new DelayedEvent(stored.earliest(), stored.saved(), event);
+    byType.computeIfAbsent(event.type(), _ -> new Run()).add(late);
+    byKey.forEach(
+        (key, byValue) -> {
+          if (key.type == event.type()) {
+            file(late, key, byValue);
+          }
+        });
+  }
+
+  private static Map<Object, Run> index(Run ofType, Key key) {
+    Map<Object, Run> byValue = new HashMap<>();
+    ofType.all.forEach(late -> file(late, key, byValue));
+    return byValue;
+  }
+
+  private static void file(DelayedEvent late, Key key, Map<Object, Run> byValue) {
+    Object value = Matcher.comparable(Reading.of(eventOf(late), key.field));
+    byValue.computeIfAbsent(value, _ -> new Run()).add(late);
+  }
+
+  private static Event eventOf(DelayedEvent late) {
+    return Objects.requireNonNull(late.event());
+  }
+
+  /** Some of them, in the order in which they were saved. */
+  private static final class Run {
+    private final List<DelayedEvent> all = new ArrayList<>(1);
+    private long longestDelay;
+
+    void add(DelayedEvent late) {
+      all.add(late);
+      longestDelay = Math.max(longestDelay, late.saved() - late.earliest());
+    }
+
+    boolean hasAnyAcross(long first, long last, Predicate<DelayedEvent> test) {
+      var wanted = new DelayedEvent(first, first, null);
+      int at = -1 - Collections.binarySearch(all, wanted, (a, b) -> a.saved() < b.saved() ? -1 : 1);
+      for (; at < all.size() && all.get(at).saved() - longestDelay < last; at++) {
+        if (all.get(at).earliest() < last && test.test(all.get(at))) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

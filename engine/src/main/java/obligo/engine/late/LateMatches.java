@@ -1,0 +1,100 @@
+package obligo.engine.late;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.AddedTypes;
+import obligo.formats.DelayedEvents;
+import obligo.language.Place;
+import obligo.language.Rule;
+import obligo.language.Truth;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.transport.Transport;
+import obligo.verdicts.pending.Doubts;
+import obligo.verdicts.pending.LateTriggers;
+import obligo.verdicts.pending.PendingInstances;
+import org.jspecify.annotations.Nullable;
+
+/** Doubts an instance if a late event that it may match has moved across a {@link Boundary}. */
+public final class LateMatches implements Doubts {
+  private final int self;
+  private final PendingInstances pending;
+  private final LateGossip gossip;
+  private final AddedTypes types;
+  private final Map<Integer, LateIndex> indexes = new HashMap<>();
+  private final IdentityHashMap<Rule, List<Boundary>> boundaries = new IdentityHashMap<>();
+  private int version;
+
+  private LateMatches(int self, PendingInstances pending, LateGossip gossip) {
+    this.self = self;
+    this.pending = pending;
+    this.gossip = gossip;
+    types = new AddedTypes(() -> pending.rulebook().versions().getLast().ruleSet().schema());
+  }
+
+  /**
+   * Every monitor must call this before it opens its transport.
+   *
+   * @param journal with its events as they are stored. Null for a hub
+   */
+  public static void guard(
+      int self, PendingInstances pending, Transport transport, @Nullable SavedEpochs journal) {
+    var gossip = new LateGossip(self, journal);
+    transport.spread(gossip);
+    pending.heed(new LateMatches(self, pending, gossip));
+  }
+
+  @Override
+  public boolean hasAny() {
+    return !gossip.known().isEmpty();
+  }
+
+  @Override
+  public boolean includes(long epoch, int number, @Nullable Event trigger) {
+    if (!hasAny()) {
+      return false;
+    }
+    if (version != pending.rulebook().version()) {
+      version = pending.rulebook().version();
+      indexes.clear();
+      boundaries.clear();
+    }
+    Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
+    for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
+      if (isCrossed(each, epoch, trigger)) {
+        return trigger == null
+            || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
+      }
+    }
+    return false;
+  }
+
+  private boolean isCrossed(Boundary boundary, long epoch, @Nullable Event trigger) {
+    long first = Epochs.plus(epoch, boundary.first());
+    long last = Epochs.plus(epoch, boundary.last());
+    for (Map.Entry<Integer, DelayedEvents> node : gossip.known().entrySet()) {
+      if (node.getValue().lastSaved() >= first
+          && mayInclude(boundary.atom().place(), node.getKey(), trigger)
+          && indexes
+              .computeIfAbsent(node.getKey(), _ -> new LateIndex(node.getValue(), types::numbered))
+              .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayInclude(Place place, int node, @Nullable Event trigger) {
+    return switch (place) {
+      case Place.Named named -> Collections.binarySearch(named.members(), node) >= 0;
+      case Place.Here _ -> node == self;
+      case Place.Addressed(var field) ->
+          trigger == null || (!field.isAbsentIn(trigger) && trigger.words()[field.slot()] == node);
+      case Place.OfBound _ -> true;
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package obligo.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import obligo.model.DelayedEvent;
+import obligo.model.Event;
+import org.junit.jupiter.api.Test;
+
+class DelayedEventsTest {
+  @Test
+  void beyondItsRoomItJoinsTheOldestAndStillCoversAll() {
+    var random = new Random(1);
+    var kept = new DelayedEvents();
+    List<DelayedEvent> all = new ArrayList<>();
+    for (long saved = 100; all.size() < 200_000; saved += 1 + random.nextInt(500)) {
+      var event = new Event(0, new long[] {saved}, Event.NO_TEXTS);
+      all.add(new DelayedEvent(saved - random.nextInt(50), saved, event));
+      kept.addAll(List.of(all.get(all.size() - 1)));
+    }
+    assertThat(kept.bytes()).isLessThanOrEqualTo(DelayedEvents.MOST_BYTES);
+    assertThat(kept.savedAfter(all.get(191_999).saved())).isEqualTo(all.subList(192_000, 200_000));
+    var earliestBySaved = new TreeMap<Long, Long>();
+    kept.savedAfter(-1).forEach(it -> earliestBySaved.put(it.saved(), it.earliest()));
+    assertThat(all)
+        .allMatch(it -> earliestBySaved.ceilingEntry(it.saved()).getValue() <= it.earliest());
+  }
+
+  @Test
+  void itKeepsNoHugeEventAndNothingTwice() {
+    var kept = new DelayedEvents();
+    var huge = new Event(0, new long[0], new String[] {"x".repeat(100_000)});
+    kept.addAll(List.of(new DelayedEvent(1, 5, huge)));
+    kept.addAll(List.of(new DelayedEvent(1, 5, huge)));
+    assertThat(kept.savedAfter(-1)).containsExactly(new DelayedEvent(1, 5, null));
+  }
+}

@@ -1,0 +1,12 @@
+package obligo.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event that is saved in a later epoch than it may have happened in.
+ *
+ * @param earliest the first epoch in which it may have happened
+ * @param event null if this stands for any number of events of any type, which all happened and are
+ *     all saved within these epochs
+ */
+public record DelayedEvent(long earliest, long saved, @Nullable Event event) {}

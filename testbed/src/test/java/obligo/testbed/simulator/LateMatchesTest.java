@@ -1,0 +1,160 @@
+package obligo.testbed.simulator;
+
+import static obligo.model.Verdict.MET;
+import static obligo.model.Verdict.UNDECIDED;
+import static obligo.testbed.simulator.StoringCluster.A;
+import static obligo.testbed.simulator.StoringCluster.AUTH;
+import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.CAPTURE;
+import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import obligo.engine.Core;
+import obligo.language.Formula;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.RandomCase;
+import obligo.verdicts.pending.Doubts;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No verdict rests on the epoch in which a late event was saved. */
+class LateMatchesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 12);
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheInstanceThatALateEventPrecededIsUndecided(Core core) {
+    for (String place : List.of("b", "all", "here")) {
+      StoringCluster nodes = cluster(core, "eventually[0,1d] capture(id == x.id) at " + place);
+      nodes.idle(20);
+      nodes.seal(A, events(AUTH, 1, 2));
+      nodes.idle(20);
+      nodes.seal(A, events(AUTH, 2, 4));
+      nodes.idle(20);
+      int settler = place.equals("here") ? A : B;
+      nodes.end(settler, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 4)), 2, 30));
+      nodes.idle(30);
+      assertThat(nodes.verdicts).as(place).containsExactlyInAnyOrder(MET, UNDECIDED, MET);
+      assertThat(nodes.reasons).containsExactly(Doubts.REASON);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void successorsKnowWhatWasLate(Core core) {
+    StoringCluster nodes = cluster(core, "once[0,500] capture(id == x.id) at b");
+    nodes.idle(300);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 3)), 1, 200));
+    nodes.idle(400);
+    IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
+    nodes.seal(A, events(AUTH, 1, 3));
+    nodes.idle(80);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  /** A verdict that came before the late event did could not know of it. */
+  @ParameterizedTest
+  @EnumSource
+  void inRandomCasesAVerdictHasTheEventInItsOwnEpochOrMissesIt(Core core) {
+    int withheld = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      boolean isWhole = core == Core.NEW && seed % 2 == 0;
+      withheld +=
+          check(core, seed, isWhole ? RandomCase.ofWholeLanguage(seed, 20) : RandomCase.of(seed));
+    }
+    assertThat(withheld).isPositive();
+  }
+
+  /** Makes one event late. Returns how many verdicts its saved epoch would have made false. */
+  private static int check(Core core, int seed, RandomCase given) {
+    var random = new Random(31L * seed);
+    RuleSet rules = given.compile();
+    int node = seed % given.batches().size();
+    List<Batch> own = given.batches().get(node);
+    int[] ends =
+        IntStream.range(0, own.size()).filter(i -> own.get(i).end() != Batch.End.MORE).toArray();
+    int[] targets =
+        IntStream.range(1, ends.length).filter(i -> mayBeLate(own.get(ends[i]))).toArray();
+    if (targets.length == 0) {
+      return 0;
+    }
+    int target = targets[random.nextInt(targets.length)];
+    int to = ends[target];
+    int from = ends[target - 1 - random.nextInt(Math.min(target, 6))];
+    Batch saved = own.get(to);
+
+    List<Event> rest = new ArrayList<>(saved.events());
+    List<Event> joined = new ArrayList<>(own.get(from).events());
+    joined.add(rest.set(0, Event.UNDECLARED));
+    var without = replaced(given.batches(), node, to, with(saved, rest, Batch.Marks.NONE));
+    var missing = LateTriggersTest.verdicts(core, rules, without);
+    var truth =
+        LateTriggersTest.verdicts(
+            core,
+            rules,
+            replaced(without, node, from, with(own.get(from), joined, Batch.Marks.NONE)));
+    var asSaved = LateTriggersTest.verdicts(core, rules, given.batches());
+
+    Batch marked = late(saved, 1, saved.epoch() - own.get(from).epoch());
+    Map<Instance, Verdict> got =
+        LateTriggersTest.verdicts(core, rules, replaced(given.batches(), node, to, marked));
+    int withheld = 0;
+    for (Instance each : missing.keySet()) {
+      if (rules
+          .rules()
+          .get(each.rule())
+          .formula()
+          .atoms()
+          .anyMatch(Formula.StateAtom.class::isInstance)) {
+        continue; // A source leaves a gap if a late event changes a state.
+      }
+      var right = List.of(truth.get(each), missing.get(each), UNDECIDED);
+      assertThat(got.get(each)).as("seed %d, %s", seed, each).isIn(right);
+      withheld += right.contains(asSaved.get(each)) ? 0 : 1;
+    }
+    return withheld;
+  }
+
+  private static boolean mayBeLate(Batch batch) {
+    return batch.offset() == 0 && !batch.events().isEmpty();
+  }
+
+  private static List<List<Batch>> replaced(List<List<Batch>> all, int node, int at, Batch other) {
+    List<Batch> own = new ArrayList<>(all.get(node));
+    own.set(at, other);
+    List<List<Batch>> copy = new ArrayList<>(all);
+    copy.set(node, own);
+    return copy;
+  }
+
+  static StoringCluster cluster(Core core, String formula) {
+    return new StoringCluster("rule r on x: auth at a expect " + formula) {
+      @Override
+      Core firstCore() {
+        return core;
+      }
+    };
+  }
+
+  /** Its first events happened so many epochs before it. */
+  static Batch late(Batch batch, int events, long epochs) {
+    var delays = Collections.nCopies(events, new Batch.Delay(epochs, epochs));
+    return with(batch, batch.events(), new Batch.Marks(delays, -1));
+  }
+
+  static Batch with(Batch b, List<Event> events, Batch.Marks marks) {
+    return new Batch(
+        b.epoch(), b.offset(), events, b.end(), b.through(), b.restate(), b.close(), marks);
+  }
+}
