@@ -19,7 +19,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 ## Others
 
 - After two faults together, an added field can still be dropped or shown wrongly ([W132](w132-a-second-field-hid-the-first.md), [W134](w134-a-lost-journal-dropped-an-added-field.md)).
-- A change that adds a state, and is sent again before it has committed, gets status 409 though it is made. A model that tested the fix of P105 saw that with one process paused.
 - A torn copy of a state store that 0.2.0 wrote goes unnoticed ([W124](w124-a-store-ahead-of-its-log.md)).
 - A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
 - Clients that are not ours, such as `curl`, [accept a revoked certificate](the-python-client-accepted-a-revoked-key.md) until the authority is replaced.

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import obligo.control.ControlAnswer.Refusal;
 import obligo.control.ControlAnswer.Terms;
 import obligo.formats.Format;
+import obligo.language.Amendment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -442,7 +443,7 @@ public final class ControlServer {
   private Proposal.Outcome outcomeOf(Proposal proposal) {
     return state
         .versionAfter(proposal.base())
-        .filter(version -> Arrays.equals(version.text(), proposal.text()))
+        .filter(version -> Amendment.askForTheSame(version.text(), proposal.text()))
         .<Proposal.Outcome>map(version -> new Proposal.Enacted(version.number(), version.start()))
         .orElseGet(() -> new Proposal.Stale(state.rulebook().version()));
   }

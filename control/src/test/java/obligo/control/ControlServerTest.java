@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import obligo.golden.KnownBug;
+import obligo.language.Circumstances;
 import obligo.language.LookBacks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,19 @@ class ControlServerTest {
 
     var enacted = new Proposal.Enacted(2, 600);
     assertThat(outcomes).containsExactly(enacted, enacted, new Proposal.Stale(2));
+  }
+
+  @Test
+  void aRepeatGetsTheSameAnswerThoughTheLedgersHaveMovedOn() {
+    for (long present = 7; present < 9; present++) {
+      byte[] text =
+          Samples.amendmentTo("second").madeIn(new Circumstances(present, Map.of())).bytes();
+      server.amend(new Proposal(1, text, LookBacks.NONE, 0), nowMs, outcomes::add);
+      expectChange(0, 70);
+      expectChange(1, 60);
+    }
+
+    assertThat(outcomes).hasSize(2).containsOnly(new Proposal.Enacted(2, 600));
   }
 
   @Test

@@ -59,7 +59,7 @@ class GoldenControlLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"control-log.1", "control-log.2", "control-log.3"})
+  @ValueSource(strings = {"control-log.1", "control-log.2", "control-log.3", "control-log.4"})
   void earlierVersionsAreStillRead(String id) {
     Golden old = Golden.of(id);
     ControlState replayed =

@@ -22,7 +22,11 @@ final class Samples {
 
   /** A change from the first version to one with a rule of that name. */
   static byte[] changeTo(String rule) {
+    return amendmentTo(rule).bytes();
+  }
+
+  static Amendment amendmentTo(String rule) {
     var files = List.of(new RuleFile("rules.obl", RULES.formatted(rule)));
-    return Amendment.of(FIRST.version(1).ruleSet(), files, TOPOLOGY).bytes();
+    return Amendment.of(FIRST.version(1).ruleSet(), files, TOPOLOGY);
   }
 }

@@ -39,9 +39,11 @@ public enum Format {
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
-   * Version 9 adds to a change of rules the epoch from which its states are followed.
+   * Version 9 adds to a change of rules the epoch from which its states are followed. In version
+   * 10, evidence may name a node that its version lacks, and a change may spare nodes from its
+   * abandonment.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 7, 9),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7, 10),
 
   /** The verdict log's old open instances: their records, files and parts of a snapshot. */
   SHELF(Scope.STORED, 'O', 1),
@@ -50,7 +52,7 @@ public enum Format {
   VERDICT_LOG(Scope.STORED, 'V', 3),
 
   /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
-  CONTROL_LOG(Scope.STORED, 'K', 1, 4),
+  CONTROL_LOG(Scope.STORED, 'K', 1, 5),
 
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 11),

@@ -33,13 +33,17 @@ public sealed interface VerdictFrame {
 
   /**
    * The names of the rules, by number, and the events, that are in force from an epoch on. It comes
-   * before any verdict of these epochs, and may come again.
+   * before any verdict of these epochs, and may come again, perhaps with more nodes.
    */
   record Version(int number, long start, List<String> rules, Schema schema, List<String> nodes)
       implements VerdictFrame {
     /** One that has no other nodes than the stream's start, and so lists none. */
     public Version(int number, long start, List<String> rules, Schema schema) {
       this(number, start, rules, schema, List.of());
+    }
+
+    public Version withNodes(List<String> more) {
+      return new Version(number, start, rules, schema, more);
     }
 
     public Topology topology() {

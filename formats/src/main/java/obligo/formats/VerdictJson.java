@@ -60,6 +60,7 @@ public final class VerdictJson implements VerdictSink {
    * Writes a frame's verdicts, each with the cursor after it. Returns the cursor after them all.
    */
   public Cursor write(Verdicts frame, Cursor before) {
+    versions.withMostNodes().ifPresent(this::learnNodesOf);
     String head = ",\"cursor\":\"" + before.textBefore(frame.partition());
     String tail = before.textAfter(frame.partition(), frame.history()) + '"';
     VerdictBlock.Reader reader = frame.block().reader();
@@ -78,12 +79,15 @@ public final class VerdictJson implements VerdictSink {
     out.flush();
   }
 
-  private void beginLine(int rule, int node, long epoch, int index, Verdict verdict) {
-    Version version = versions.inForceAt(epoch);
+  private void learnNodesOf(Version version) {
     if (version.nodes().size() > vocabulary.topology().nodes().size()) {
       vocabulary = vocabulary.widened(version.schema(), version.topology());
       events = null;
     }
+  }
+
+  private void beginLine(int rule, int node, long epoch, int index, Verdict verdict) {
+    Version version = versions.inForceAt(epoch);
     lines.append("{\"rule\":\"").append(version.rules().get(rule));
     if (node == NONE) {
       lines.append("\",\"epoch\":").append(epoch);

@@ -2,6 +2,7 @@ package obligo.formats;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.formats.VerdictFrame.Version;
 import obligo.model.BadInput;
@@ -58,6 +59,15 @@ public final class Versions {
   public synchronized void dropAfter(int number) {
     newestFirst =
         Arrays.stream(newestFirst).filter(old -> old.number() <= number).toArray(Version[]::new);
+  }
+
+  /** The one that names the most nodes. An event may name a node that its own version lacks. */
+  public Optional<Version> withMostNodes() {
+    return Arrays.stream(newestFirst).max(Comparator.comparingInt(it -> it.nodes().size()));
+  }
+
+  public Optional<Version> newest() {
+    return Arrays.stream(newestFirst).findFirst();
   }
 
   public Version inForceAt(long epoch) {

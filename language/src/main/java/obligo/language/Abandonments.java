@@ -2,11 +2,14 @@ package obligo.language;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Which rules of a partition's versions an operator has given up: see {@link Rulebook.Version}. A
@@ -19,8 +22,8 @@ public final class Abandonments {
   /** By version, the sorted names of the rules that it changes or removes. */
   private final Map<Integer, String[]> ended = new HashMap<>();
 
-  /** By a rule's name, the newest version that abandons it. */
-  private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
+  /** By a rule's name, the versions that abandon it. */
+  private final Map<String, List<Rulebook.Version>> abandonedBy = new HashMap<>();
 
   /** The rules that are abandoned in other partitions, but not in this one. */
   private final Set<String> abandonedElsewhere = new HashSet<>();
@@ -44,12 +47,35 @@ public final class Abandonments {
     return newest;
   }
 
+  /** Whether the instances that an owner starts in this epoch are given up. */
+  public boolean isAbandoned(Rulebook.Version version, int rule, int owner, long epoch) {
+    return version.number() < newest && isAbandoned(version, rule, it -> !it.spares(owner, epoch));
+  }
+
+  /** The same, whichever the owner is. */
+  public boolean isAbandonedEverywhere(Rulebook.Version version, int rule, long epoch) {
+    return isAbandoned(
+        version, rule, it -> it.sparedFrom().values().stream().allMatch(from -> epoch < from));
+  }
+
+  /**
+   * Whether its instances are given up, but for those that are {@linkplain Circumstances spared}.
+   */
   public boolean isAbandoned(Rulebook.Version version, int rule) {
+    return isAbandoned(version, rule, _ -> true);
+  }
+
+  private boolean isAbandoned(Rulebook.Version version, int rule, Predicate<Circumstances> covers) {
     if (version.number() >= newest) {
       return false;
     }
-    Rulebook.Version asking = abandonedBy.get(version.ruleSet().rules().get(rule).name());
-    return asking != null && lastEpochOf(version, rule) < asking.start();
+    String name = version.ruleSet().rules().get(rule).name();
+    for (Rulebook.Version asking : abandonedBy.getOrDefault(name, List.of())) {
+      if (lastEpochOf(version, rule) < asking.start() && covers.test(asking.circumstances())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether another partition may have given up this rule, though this one has not. */
@@ -95,7 +121,7 @@ public final class Abandonments {
       return;
     }
     for (String rule : version.abandoned()) {
-      abandonedBy.put(rule, version);
+      abandonedBy.computeIfAbsent(rule, _ -> new ArrayList<>()).add(version);
       newest = version.number();
     }
   }

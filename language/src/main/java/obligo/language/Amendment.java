@@ -13,7 +13,6 @@ import obligo.language.compiler.Declarations;
 import obligo.language.compiler.ThousandsSeparators;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
-import obligo.model.Epochs;
 import obligo.model.Topology;
 
 /**
@@ -60,7 +59,7 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
             runs(base.rules(), compilation.passages()),
             difference.abandoned(),
             LookBacks.NONE,
-            Epochs.FOREVER);
+            Circumstances.NONE);
     byte[] bytes = RevisionCodec.write(revision);
     // Once these bytes are in the log, nothing can refuse them any more.
     RuleSet received = RevisionCodec.read(bytes).applyTo(base);
@@ -70,10 +69,17 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
     return new Amendment(received, difference, bytes);
   }
 
-  /** The same, whose new states are followed from this epoch on, if the version starts later. */
-  public Amendment withStatesFrom(long epoch) {
-    return new Amendment(
-        next, difference, RevisionCodec.write(RevisionCodec.read(bytes).madeAt(epoch)));
+  public Amendment madeIn(Circumstances circumstances) {
+    return new Amendment(next, difference, bytesWith(circumstances, bytes));
+  }
+
+  /** Whether two changes' bytes differ in nothing but their {@link Circumstances}. */
+  public static boolean askForTheSame(byte[] one, byte[] other) {
+    return Arrays.equals(bytesWith(Circumstances.NONE, one), bytesWith(Circumstances.NONE, other));
+  }
+
+  private static byte[] bytesWith(Circumstances circumstances, byte[] change) {
+    return RevisionCodec.write(RevisionCodec.read(change).with(circumstances));
   }
 
   /** Its bytes with the look-backs that a planner has found, without which no rule waits. */

@@ -22,8 +22,6 @@ import obligo.model.Topology;
  * @param topology as JSON, or empty if it is the same
  * @param runs which give all the declarations, and the rules in their order
  * @param abandoned see {@link Rulebook.Version#abandoned}
- * @param present the first epoch that no ledger had begun when the change was made, or {@code
- *     FOREVER} if that was not noted
  */
 record Revision(
     long digest,
@@ -32,7 +30,7 @@ record Revision(
     List<Run> runs,
     List<String> abandoned,
     LookBacks lookBacks,
-    long present) {
+    Circumstances circumstances) {
   record File(String name, TextPatch patch) {}
 
   sealed interface Run {}
@@ -44,11 +42,11 @@ record Revision(
   record Written(int file, int from, int to, int count) implements Run {}
 
   Revision with(LookBacks other) {
-    return new Revision(digest, topology, files, runs, abandoned, other, present);
+    return new Revision(digest, topology, files, runs, abandoned, other, circumstances);
   }
 
-  Revision madeAt(long epoch) {
-    return new Revision(digest, topology, files, runs, abandoned, lookBacks, epoch);
+  Revision with(Circumstances other) {
+    return new Revision(digest, topology, files, runs, abandoned, lookBacks, other);
   }
 
   RuleSet applyTo(RuleSet base) {

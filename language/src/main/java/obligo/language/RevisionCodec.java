@@ -11,14 +11,13 @@ import java.util.zip.InflaterInputStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.model.Epochs;
 
 /**
  * The bytes of a {@link Revision}.
  *
  * <pre>
  * revision  = deflate(digest topology count file... count run... count abandoned... [more])
- * more      = look-backs [present]
+ * more      = look-backs [present [count (node spared-from)...]]
  * topology  = text                                     empty if it is the same
  * file      = name {@link TextPatch patch}
  * run       = 0 first count                            rules that are kept
@@ -53,12 +52,13 @@ final class RevisionCodec {
     }
     plain.writeVarint(revision.abandoned().size());
     revision.abandoned().forEach(plain::writeText);
-    boolean hasPresent = revision.present() != Epochs.FOREVER;
-    if (hasPresent || !revision.lookBacks().equals(LookBacks.NONE)) {
+    boolean hasCircumstances =
+        !revision.circumstances().equals(Circumstances.NONE) || !revision.abandoned().isEmpty();
+    if (hasCircumstances || !revision.lookBacks().equals(LookBacks.NONE)) {
       revision.lookBacks().write(plain);
     }
-    if (hasPresent) {
-      plain.writeVarint(revision.present());
+    if (hasCircumstances) {
+      revision.circumstances().write(plain);
     }
     byte[] packed = deflate(plain);
     if (packed.length > MAX_BYTES || plain.size() > MAX_PLAIN_BYTES) {
@@ -90,9 +90,10 @@ final class RevisionCodec {
       abandoned.add(in.readText());
     }
     LookBacks lookBacks = in.hasMore() ? LookBacks.read(in) : LookBacks.NONE;
-    long present = in.hasMore() ? in.readAtMost(Epochs.FOREVER) : Epochs.FOREVER;
+    Circumstances circumstances = Circumstances.read(in, !abandoned.isEmpty());
     in.expectEnd();
-    return new Revision(digest, topology, files, runs, List.copyOf(abandoned), lookBacks, present);
+    return new Revision(
+        digest, topology, files, runs, List.copyOf(abandoned), lookBacks, circumstances);
   }
 
   private static void write(ByteWriter out, int... numbers) {

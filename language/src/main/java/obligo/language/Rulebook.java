@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
-import obligo.model.Epochs;
 import obligo.model.Schema;
 
 /**
@@ -32,8 +31,6 @@ public record Rulebook(List<Version> versions) {
    *     by this version or before it
    * @param isAdopted whether the partition that this book is from had lost the version in a restore
    *     and got it back from another, as it could at format level 1. It is no part of the id
-   * @param present the first epoch that no ledger had begun when it was made, or {@code FOREVER} if
-   *     that was not noted
    */
   public record Version(
       int number,
@@ -44,10 +41,10 @@ public record Rulebook(List<Version> versions) {
       List<String> abandoned,
       boolean isAdopted,
       RuleStarts starts,
-      long present) {
+      Circumstances circumstances) {
     /** The states that it adds begin at this epoch, unknown. */
     public long statesFrom() {
-      return Math.min(present, start);
+      return Math.min(circumstances.present(), start);
     }
 
     /** This may take a while before the start, so only a spare thread should ask then. */
@@ -68,7 +65,7 @@ public record Rulebook(List<Version> versions) {
                 List.of(),
                 false,
                 RuleStarts.OF_THE_FIRST_VERSION,
-                Epochs.FOREVER)));
+                Circumstances.NONE)));
   }
 
   /**
@@ -98,7 +95,7 @@ public record Rulebook(List<Version> versions) {
             revision.abandoned(),
             isAdopted,
             starts,
-            revision.present());
+            revision.circumstances());
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 

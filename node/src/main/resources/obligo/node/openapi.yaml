@@ -1170,6 +1170,7 @@ components:
               term: {type: integer, format: int64}
               lead: {$ref: "#/components/schemas/Lead"}
               stopped: {type: [string, "null"], description: Why its monitor cannot do all its work and what to do.}
+              logged_through: {type: object, additionalProperties: {type: integer, format: int64}, description: "For each of a partition's nodes, the last epoch whose instances this replica has."}
         control_log: {type: [string, "null"], description: "The phase of its replica of the control log, if it has one."}
         activity: {$ref: "#/components/schemas/Activity"}
         troubles: {$ref: "#/components/schemas/Troubles"}

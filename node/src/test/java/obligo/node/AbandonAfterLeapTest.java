@@ -8,7 +8,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +19,6 @@ class AbandonAfterLeapTest {
       "event ask(id: int) rule again on q: ask at a expect eventually[1,%d] ask at b";
 
   @Test
-  @KnownBug(value = "W156", fails = "the later instance", race = true)
   void aLedgerThatWasSilentAtTheChangeLosesNoLaterInstance(@TempDir Path folder)
       throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES.formatted(5)).startAll()) {
@@ -38,6 +36,34 @@ class AbandonAfterLeapTest {
       assertThat(cluster.get("c", "/v1/verdicts").body())
           .as("the later instance")
           .contains("broken");
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseNodeWasDownThoughItsOpenInstancesAreGivenUp(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, RULES.formatted(5)).startAll()) {
+      var _ = cluster.postToLeader("{'node':'a','epoch':0,'events':[{'type':'ask','id':1}]}");
+      Await.until(
+          "it is logged", () -> cluster.get("log-0", "/v1/process").body().contains("\"a\":0"));
+      leap(cluster);
+      cluster.stopAtOnce(List.of("a", "b"));
+      Await.until(
+          "the change is made",
+          () -> cluster.send(change(cluster, /* isDryRun= */ false)).statusCode() == 200);
+      cluster.start("a");
+      cluster.start("b");
+      var _ = cluster.postToLeader("{'node':'b','epoch':0,'through':9}");
+      var _ =
+          cluster.postToLeader(
+              "{'node':'a','epoch':1,'through':9,'events':[{'type':'ask','id':2}]}");
+      Await.until(
+          "both are judged", () -> cluster.get("c", "/v1/verdicts").body().lines().count() == 2);
+
+      assertThat(cluster.get("c", "/v1/verdicts").body())
+          .contains(
+              "\"epoch\":0,\"index\":0,\"verdict\":\"undecided\"",
+              "\"epoch\":1,\"index\":0,\"verdict\":\"broken\"");
     }
   }
 

@@ -77,7 +77,6 @@ class NewNodesTest {
   }
 
   @Test
-  @KnownBug(value = "no-trigger", fails = "the verdict's trigger")
   void aVerdictOfAnEarlierVersionShowsATriggerThatNamesIt(@TempDir Path folder) throws IOException {
     String rules = RULES + " event reply() rule r on q: ask at a expect reply at a";
     try (var cluster = new LocalServers(folder, NEW_CORE, rules).startAll()) {

@@ -3,6 +3,7 @@ package obligo.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
@@ -28,6 +29,9 @@ public interface LogPartition {
 
   /** The epoch before which verdicts may be missing, since a loss was accepted; or 0. */
   long lossCut();
+
+  /** The first epoch of an owner whose instances this replica lacks. Empty while it is down. */
+  OptionalLong nextEpochOf(int owner);
 
   /** If this replica lacks a file of its archive: which, and what an operator can do. */
   Optional<String> whyTorn();

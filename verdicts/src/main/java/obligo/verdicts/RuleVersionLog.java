@@ -32,11 +32,12 @@ final class RuleVersionLog {
   }
 
   /**
-   * An abandonment counts from its place in the log, and not from when each owner hears of it. So
-   * every copy that has it gives up the same instances, whatever an owner decided meanwhile.
+   * Replays the abandonments of earlier releases: see {@link
+   * obligo.language.Circumstances#overrules}. Any other leaves an owner's verdicts as they are.
    */
   VerdictSink overruling(VerdictSink sink) {
-    if (abandonments.newest() == 0) {
+    if (abandonments.newest() == 0
+        || !rulebook.version(abandonments.newest()).circumstances().overrules()) {
       return sink;
     }
     return (rule, node, epoch, index, verdict, evidence) -> {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import obligo.control.AcceptedLoss;
 import obligo.control.ControlAnswer;
@@ -110,6 +111,11 @@ public final class VerdictStateMachine {
   /** The versions that this partition knows. */
   public Rulebook rulebook() {
     return versionLog.rulebook();
+  }
+
+  /** Gives each owner that has had a lease, with the first epoch that it has not declared. */
+  public void forEachNextEpoch(ObjLongConsumer<Integer> action) {
+    ownerStates.forEach((owner, state) -> action.accept(owner, state.pending().next()));
   }
 
   /** The cut of its last accepted loss, or 0. */

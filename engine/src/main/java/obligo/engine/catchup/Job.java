@@ -228,7 +228,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
       // An instance's first turn asks its questions, and those should share their batches.
       boolean mayAsk =
           rows.judged[row] == 0
-              && !owner.plans().isAbandoned(version, rule)
+              && !isAbandoned(row)
               && !owner.lanes().isCostlyAtOnce(version, rule);
       if (!mayAsk && owner.lanes().defers(version, rule, this, row)) {
         deferred.set(row);
@@ -350,9 +350,15 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     return owner.evaluator().forecast(lookups.formulaOf(row), rows.epoch[row], facts).isProved();
   }
 
+  private boolean isAbandoned(int row) {
+    return owner
+        .plans()
+        .isAbandoned(version, rows.rule[row].number(), owner.node(), rows.epoch[row]);
+  }
+
   private void judge(int row, Routes routes) {
     int number = rows.rule[row].number();
-    if (owner.plans().isAbandoned(version, number)) {
+    if (isAbandoned(row)) {
       decide(row, Verdict.UNDECIDED, Abandonments.REASON);
       return;
     }

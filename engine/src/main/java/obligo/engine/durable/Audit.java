@@ -135,7 +135,7 @@ final class Audit {
       return;
     }
     int version = context.plans().rulebook().inForceAt(id.epoch()).number();
-    if (context.plans().isAbandoned(version, id.rule())) {
+    if (context.plans().isAbandoned(version, id.rule(), context.node(), id.epoch())) {
       owner.decide(
           id, new Judge.Decision(Verdict.UNDECIDED, new Evidence(null, Abandonments.REASON)));
     } else {

@@ -84,7 +84,7 @@ final class Judge {
 
   private @Nullable Decision decide(
       StoredInstance instance, Map<StoredSteps.Subject, StoredInstance> ownSteps) {
-    if (plans.isAbandoned(instance.version, instance.id.rule())) {
+    if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
     long epoch = instance.id.epoch();
@@ -123,7 +123,7 @@ final class Judge {
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */
   Optional<Formula> leftOf(StoredInstance instance) {
-    if (plans.isAbandoned(instance.version, instance.id.rule())) {
+    if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return Optional.empty();
     }
     long epoch = instance.id.epoch();

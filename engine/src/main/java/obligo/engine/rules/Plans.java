@@ -159,7 +159,12 @@ public final class Plans {
     return mayEnd ? abandonments.lastEpochOf(rulebook.version(version), rule) : Epochs.FOREVER;
   }
 
-  /** Whether an operator has given up the open instances of this rule. */
+  /** Whether an operator has given up the instances that a node starts in this epoch. */
+  public boolean isAbandoned(int version, int rule, int node, long epoch) {
+    return abandonments.isAbandoned(rulebook.version(version), rule, node, epoch);
+  }
+
+  /** Whether an operator has given up any instances of this rule. At a hub, that means all. */
   public boolean isAbandoned(int version, int rule) {
     return abandonments.isAbandoned(rulebook.version(version), rule);
   }

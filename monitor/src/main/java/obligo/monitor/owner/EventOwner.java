@@ -371,20 +371,25 @@ public final class EventOwner {
     group.loadedEpoch.remove(group);
   }
 
+  boolean isAbandoned(Plan plan, int rule, long epoch) {
+    return plans.abandonments().isAbandoned(plan.version(), rule, node(), epoch);
+  }
+
   private boolean hasAbandoned(EpochInstances epochInstances, int entry) {
     Plan plan = plans.inForceAt(epochInstances.epoch());
     return IntStream.range(0, epochInstances.slots(entry))
         .anyMatch(
             slot ->
                 epochInstances.isOpen(entry, slot)
-                    && plans.isAbandoned(plan, epochInstances.rule(entry, slot)));
+                    && isAbandoned(plan, epochInstances.rule(entry, slot), epochInstances.epoch()));
   }
 
   private boolean isWhollyAbandoned(EpochInstances epochInstances, int entry) {
     Plan plan = plans.inForceAt(epochInstances.epoch());
     return IntStream.range(0, epochInstances.slots(entry))
         .filter(slot -> epochInstances.isOpen(entry, slot))
-        .allMatch(slot -> plans.isAbandoned(plan, epochInstances.rule(entry, slot)));
+        .allMatch(
+            slot -> isAbandoned(plan, epochInstances.rule(entry, slot), epochInstances.epoch()));
   }
 
   private void sweepIfAbandoned(long epoch) {

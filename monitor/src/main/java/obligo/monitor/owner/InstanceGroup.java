@@ -95,7 +95,12 @@ abstract class InstanceGroup {
   final boolean isAbandoned(int slot, Plans plans) {
     return plan.version().number() < plans.lastAbandoning()
         && rules[slot] != null
-        && ruleNumbers(slot).stream().allMatch(rule -> plans.isAbandoned(plan, rule));
+        && ruleNumbers(slot).stream().allMatch(rule -> isAbandonedFor(rule, plans));
+  }
+
+  /** Whether an operator has given up its instance of this rule. */
+  boolean isAbandonedFor(int rule, Plans plans) {
+    return plans.abandonments().isAbandoned(plan.version(), rule);
   }
 
   /** Reads what a turn will, besides its rules and answers: see {@link obligo.model.Prefetch}. */

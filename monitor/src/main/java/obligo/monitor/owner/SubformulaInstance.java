@@ -80,4 +80,10 @@ final class SubformulaInstance extends InstanceGroup {
   long lastChance(int slot, Plans plans) {
     return FOREVER;
   }
+
+  /** It does not know its owner, which may be a node that was spared. */
+  @Override
+  boolean isAbandonedFor(int rule, Plans plans) {
+    return plans.abandonments().isAbandonedEverywhere(plan.version(), rule, anchor);
+  }
 }

@@ -9,6 +9,7 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ final class TriggerInstances extends InstanceGroup {
   @Override
   List<Integer> ruleNumbers(int slot) {
     return List.of(ruleNumber(slot));
+  }
+
+  @Override
+  boolean isAbandonedFor(int rule, Plans plans) {
+    return loadedEpoch.owner().isAbandoned(plan, rule, anchor);
   }
 
   int ruleNumber(int slot) {

@@ -162,9 +162,8 @@ public final class Plans {
     return abandonments.newest();
   }
 
-  /** Whether an operator has given up this rule's instances: see {@link Rulebook.Version}. */
-  public boolean isAbandoned(Plan plan, int number) {
-    return abandonments.isAbandoned(plan.version(), number);
+  public Abandonments abandonments() {
+    return abandonments;
   }
 
   /** Whether another node may refuse to judge a subformula of this rule, though this one must. */

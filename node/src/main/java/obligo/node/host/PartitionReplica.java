@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -178,6 +179,16 @@ public final class PartitionReplica extends Replica {
         log.beforeEnd(RECENT_VERDICTS),
         counts,
         tally.origins().orElse(null));
+  }
+
+  @Override
+  Map<String, Long> loggedThrough() {
+    Map<String, Long> epochs = new TreeMap<>();
+    for (int node : cluster.layout().nodesOf(address.participant(), cluster.seats().names())) {
+      log.nextEpochOf(node)
+          .ifPresent(next -> epochs.put(cluster.nameOf(node), cluster.offset().external(next) - 1));
+    }
+    return epochs;
   }
 
   @Override

@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -252,7 +253,13 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica, S
         phase,
         status.term(),
         lead.orElse(null),
-        whyStopped().orElse(null));
+        whyStopped().orElse(null),
+        loggedThrough());
+  }
+
+  /** See {@link ProcessReport.Replica#loggedThrough}. */
+  Map<String, Long> loggedThrough() {
+    return Map.of();
   }
 
   /** Why it or its monitor cannot do all its work, and what to do. */

@@ -3,7 +3,9 @@ package obligo.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
@@ -13,10 +15,12 @@ import obligo.control.Proposal;
 import obligo.formats.AddedTypes;
 import obligo.formats.Json;
 import obligo.language.Amendment;
+import obligo.language.Circumstances;
 import obligo.language.Difference;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
+import obligo.model.Epochs;
 import obligo.model.Topology;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
@@ -28,6 +32,7 @@ import obligo.node.report.LateStart;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
+import obligo.node.report.Stragglers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class Rulebooks {
   private static final Logger LOG = LoggerFactory.getLogger(Rulebooks.class);
   private static final int PASS_ON_MS = 30_000;
+  private static final long FAR_BEHIND_MS = 10_000;
   private static final int MAX_BODY_BYTES = 40 << 20;
 
   /** What the leader does with a request. */
@@ -184,9 +190,13 @@ final class Rulebooks {
     if (!difference.declared().isEmpty()) {
       AddedTypes.requireDistinct(amendment.next().schema());
     }
+    Circumstances circumstances =
+        base.number() < rulebook.version()
+            ? Circumstances.NONE
+            : new Circumstances(present(amendment, base, token), spared(difference, base, token));
     Proposal proposal =
         host.cluster()
-            .propose(base, withThePresent(amendment, base, rulebook, token))
+            .propose(base, amendment.madeIn(circumstances))
             .delayedByAtMost(LateStart.LONG_WAIT_EPOCHS);
     refuseLateAbandonment(rulebook, difference.abandoned(), token);
     if (base.number() == rulebook.version()) {
@@ -242,21 +252,41 @@ final class Rulebooks {
    * Has new states be followed from now on, so that a ledger may restate as soon as the change is
    * made. Not so if their events are new too: until the commit no restatement can hold those.
    */
-  private Amendment withThePresent(
-      Amendment change, Rulebook.Version base, Rulebook rulebook, String token) {
+  private long present(Amendment change, Rulebook.Version base, String token) {
     List<String> added = change.difference().states();
     int types = base.ruleSet().schema().types().size();
     if (added.isEmpty()
         || change.next().states().stream()
             .anyMatch(it -> Math.max(it.from().id(), it.to().id()) >= types)) {
-      return change;
-    } else if (base.number() < rulebook.version()) {
-      // A change that is sent again must have the same bytes, to get the same answer.
-      return change.withStatesFrom(rulebook.version(base.number() + 1).present());
+      return Epochs.FOREVER;
     }
     return LateStart.present(status.glance(token))
-        .map(epoch -> change.withStatesFrom(host.cluster().offset().internal(epoch)))
-        .orElse(change);
+        .map(epoch -> host.cluster().offset().internal(epoch))
+        .orElse(Epochs.FOREVER);
+  }
+
+  /** See {@link Circumstances#sparedFrom}. */
+  private Map<Integer, Long> spared(Difference difference, Rulebook.Version base, String token) {
+    if (difference.abandoned().isEmpty()) {
+      return Map.of();
+    }
+    Stragglers stragglers = status.stragglers(token);
+    Optional<String> unknown = stragglers.anyUnknown();
+    if (unknown.isPresent()) {
+      throw Problem.unavailable(
+          "nothing was changed: neither %s nor its partition of the verdict log says which of its instances are open"
+              .formatted(unknown.get()));
+    }
+    EpochOffset offset = host.cluster().offset();
+    long far = 1 + Math.ceilDiv(FAR_BEHIND_MS, host.cluster().times().epochMs());
+    Map<Integer, Long> spared = new HashMap<>();
+    stragglers
+        .behindByMoreThan(far, offset.external(base.start()))
+        .forEach(
+            (node, epoch) ->
+                spared.put(
+                    Records.numberOf(host.cluster(), node), Math.max(0, offset.internal(epoch))));
+    return spared;
   }
 
   private long earliestStart(String token) {

@@ -19,6 +19,7 @@ import obligo.node.report.MissingVerdicts;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.report.StatusCollector;
+import obligo.node.report.Stragglers;
 import obligo.node.report.Turns;
 
 /** What an operator asks about this process and its cluster. */
@@ -87,6 +88,12 @@ final class Status {
   ClusterStatus glance(String token) {
     Deployment deployment = directory.deployment();
     return of(deployment, reports(deployment, Depth.GLANCE, token));
+  }
+
+  Stragglers stragglers(String token) {
+    Deployment deployment = directory.deployment();
+    List<ProcessReport> reports = reports(deployment, Depth.GLANCE, token);
+    return new Stragglers(of(deployment, reports), reports);
   }
 
   void alerterDelivers(Request request) throws IOException {

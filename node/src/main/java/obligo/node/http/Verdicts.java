@@ -88,6 +88,9 @@ final class Verdicts {
       open(subscription, request, query);
       refuseIfHalted(request);
       nameLosses(subscription, request, query);
+      if (!request.relayed()) {
+        subscription.nameNodes(cluster.layout().nodes(), () -> cluster.seats().names().nodes());
+      }
       if (request.isHead()) {
         var _ =
             request.stream(

@@ -51,13 +51,18 @@ public final class LateStart {
   public static Optional<Long> present(ClusterStatus status) {
     long present = 0;
     for (ClusterStatus.Node node : status.nodes()) {
-      Position next = node.position();
-      if (next == null) {
-        return Optional.empty();
+      Optional<Long> first = firstUnbegun(node);
+      if (first.isEmpty()) {
+        return first;
       }
-      present = Math.max(present, next.epoch() + Math.min(1, next.offset()));
+      present = Math.max(present, first.get());
     }
     return Optional.of(present);
+  }
+
+  static Optional<Long> firstUnbegun(ClusterStatus.Node node) {
+    return Optional.ofNullable(node.position())
+        .map(next -> next.epoch() + Math.min(1, next.offset()));
   }
 
   /** How many epochs the furthest monitor has yet to go before a version starts. */

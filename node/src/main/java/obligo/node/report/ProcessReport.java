@@ -48,6 +48,8 @@ public record ProcessReport(
    * @param phase down, at_gate, catching_up, following or leading
    * @param lead present if it leads, was asked, and its monitor answered in time
    * @param stopped why its monitor cannot do all its work, and what to do, if that is so
+   * @param loggedThrough for each of a partition's nodes, the last epoch whose instances this
+   *     replica has
    */
   public record Replica(
       String name,
@@ -56,7 +58,8 @@ public record ProcessReport(
       String phase,
       long term,
       @Nullable Lead lead,
-      @Nullable String stopped) {
+      @Nullable String stopped,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> loggedThrough) {
     public boolean leading() {
       return phase.equals("leading");
     }

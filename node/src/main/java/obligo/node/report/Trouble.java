@@ -11,6 +11,9 @@ import java.util.Locale;
  * @param detail what is wrong, and what to do
  */
 public record Trouble(String cause, String subject, String detail) {
+  /** Stands between a node's name and why its monitor has no room for more events. */
+  public static final String IS_OVERLOADED = " is overloaded: ";
+
   /** The rules in ops/ page for any cause that they do not name. */
   public enum Cause {
     NO_LEADER,
@@ -40,5 +43,9 @@ public record Trouble(String cause, String subject, String detail) {
 
   public boolean has(Cause other) {
     return cause.equals(other.word());
+  }
+
+  boolean isOverloadOf(String node) {
+    return subject.equals(node) && detail.contains(node + IS_OVERLOADED);
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import obligo.formats.Cursor;
 import obligo.formats.CursorRefused;
 import obligo.formats.VerdictFrame;
@@ -51,6 +52,11 @@ public final class Subscription implements AutoCloseable {
   private volatile @Nullable Exception failure;
   private volatile boolean closed;
   private int ended;
+  private Supplier<List<String>> nodes = List::of;
+  private int nodesNamed;
+
+  /** Verdicts that follow the frame which names their nodes. */
+  private VerdictFrame.@Nullable Verdicts heldBack;
 
   /** By partition: the epoch before which it may lack verdicts. */
   private final SortedMap<Integer, Long> losses = new TreeMap<>();
@@ -155,8 +161,33 @@ public final class Subscription implements AutoCloseable {
     return silences.areAllSilent();
   }
 
+  /**
+   * Has the subscriber, who knows so many nodes, told of further ones before any more verdicts. An
+   * event can name an added node, and be judged, before its partition has the version that adds it.
+   */
+  public void nameNodes(int known, Supplier<List<String>> deployed) {
+    nodesNamed = known;
+    nodes = deployed;
+  }
+
   /** The next frame: a keep-alive if none comes in time, and an end or a refusal as the last. */
   public VerdictFrame next() throws IOException, InterruptedException {
+    VerdictFrame frame = heldBack == null ? nextOfThePartitions() : heldBack;
+    heldBack = null;
+    List<String> names = nodes.get();
+    if (frame instanceof VerdictFrame.Verdicts verdicts
+        && verdicts.block().count() > 0
+        && names.size() > nodesNamed) {
+      heldBack = verdicts;
+      frame = versions.newest().orElseThrow().withNodes(names);
+    }
+    if (frame instanceof VerdictFrame.Version version) {
+      nodesNamed = Math.max(nodesNamed, version.nodes().size());
+    }
+    return frame;
+  }
+
+  private VerdictFrame nextOfThePartitions() throws IOException, InterruptedException {
     while (ended < tails.size()) {
       if (failure instanceof CursorRefused refused) {
         return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));

@@ -53,7 +53,7 @@ class CensusTest {
             KnownFields.NONE,
             null,
             null);
-    var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
+    var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null, Map.of());
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);
     var report =
         new ProcessReport(

@@ -174,6 +174,22 @@ class SubscriptionTest {
     assertThat(numbersByPartition().getFirst()).containsExactly(0L);
   }
 
+  @Test
+  void anAddedNodeIsNamedBeforeTheVerdictsOfAPartitionThatHasNotHeardOfIt() throws Exception {
+    List<String> deployed = List.of("a", "", "east");
+    subscription.nameNodes(1, () -> deployed);
+    subscription.add(
+        partition(0), List.of(restored(List.of(FIRST), List.of(FIRST, verdictAt(9)))), LONG);
+
+    List<String> named = List.of();
+    for (VerdictFrame frame = subscription.next();
+        !(frame instanceof VerdictFrame.Verdicts);
+        frame = subscription.next()) {
+      named = frame instanceof VerdictFrame.Version version ? version.nodes() : named;
+    }
+    assertThat(named).isEqualTo(deployed);
+  }
+
   private static VerdictFrame.Version version(int number, String rule) {
     return new VerdictFrame.Version(
         number, 10L * (number - 1), List.of(rule), new Schema(List.of()));

@@ -2,6 +2,7 @@ package obligo.storage.partition;
 
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import obligo.formats.ByteRope;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
@@ -35,6 +36,8 @@ public interface Clerk {
     return 0;
   }
 
+  default void forEachNextEpoch(ObjLongConsumer<Integer> action) {}
+
   /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
       VerdictStateMachine stateMachine, EpochOffset offset, Consumer<Rulebook> onRulebook) {
@@ -49,6 +52,11 @@ public interface Clerk {
       @Override
       public long cut() {
         return stateMachine.cut();
+      }
+
+      @Override
+      public void forEachNextEpoch(ObjLongConsumer<Integer> action) {
+        stateMachine.forEachNextEpoch(action);
       }
 
       @Override

@@ -57,6 +57,7 @@ final class PartitionMachine implements Machine {
   private final Runnable onVerdicts;
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
+  private final Map<Integer, Long> nextEpochs = new ConcurrentHashMap<>();
   private volatile long lossCut;
   private long snapshotIndex;
   private long commandBytes;
@@ -91,7 +92,7 @@ final class PartitionMachine implements Machine {
       Format.VERDICT_LOG.readHeader(in);
       output = new OutputChecksum(in);
       clerk.load(in.readRope());
-      lossCut = clerk.cut();
+      publishProgress();
     }
     this.archive = new Archive(disk, snapshot.catalog(), settings.filesInList(), repairs);
     this.onVerdicts = onVerdicts;
@@ -114,6 +115,15 @@ final class PartitionMachine implements Machine {
 
   boolean wasProposedHere(long verdict) {
     return Objects.requireNonNull(isOwnFrom.floorEntry(verdict)).getValue();
+  }
+
+  private void publishProgress() {
+    lossCut = clerk.cut();
+    clerk.forEachNextEpoch(nextEpochs::put);
+  }
+
+  long nextEpochOf(int owner) {
+    return nextEpochs.getOrDefault(owner, 0L);
   }
 
   long lossCut() {
@@ -180,7 +190,7 @@ final class PartitionMachine implements Machine {
     if (block.count() > 0) {
       archiveBlock();
     }
-    lossCut = clerk.cut();
+    publishProgress();
     output.endEntry(command.span().last(), archive.end(), rejected.size());
     commandBytes += command.bytes().length;
     cutIfDue(command.span());

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -97,6 +98,12 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   @Override
   public Rulebook rulebook() {
     return rulebook.get();
+  }
+
+  @Override
+  public OptionalLong nextEpochOf(int owner) {
+    PartitionMachine running = machine;
+    return running == null ? OptionalLong.empty() : OptionalLong.of(running.nextEpochOf(owner));
   }
 
   @Override

@@ -7,6 +7,9 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import obligo.language.Circumstances;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -162,6 +165,40 @@ class AbandoningTest {
     cluster.restartAll();
     cluster.idle(1_000, A, B);
     assertThat(cluster.verdictsOf("kept")).hasSize(50 * epochs).containsOnly(Verdict.MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "always[0,20] not ack(k == r.k) at b",
+        "always[0,2000] not ack(k == r.k) at b",
+        "always[0,20] (ack at b implies eventually[0,2] req at b)"
+      })
+  void aNodeThatWasFarBehindLosesOnlyTheInstancesThatItHadBegun(String formula) {
+    var cluster =
+        new SmallCluster(NODES, "rule old on r: req at a expect " + formula, Budget.DEFAULT);
+    cluster.seal(A, keysOf(0));
+    cluster.tick();
+    long start = cluster.change(new Circumstances(Epochs.FOREVER, Map.of(A, 1L)), OTHER, "old");
+    cluster.seal(A, keysOf(1));
+    cluster.idle(700, A, B);
+    cluster.restartAll();
+    cluster.idle(1_400, A, B);
+
+    assertThat(cluster.verdictsOf("old", 0, 1)).hasSize(50).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("old", 1, start)).hasSize(50).containsOnly(Verdict.MET);
+  }
+
+  /** The log would have no trigger to show for it. */
+  @Test
+  void aVerdictThatIsOnItsWayToTheLogIsNotGivenUp() {
+    var cluster = new SmallCluster(NODES, OTHER, Budget.DEFAULT, 200);
+    cluster.idle(30, A, B);
+    cluster.change(DAILY, "other");
+    cluster.seal(A, keysOf(0));
+    cluster.idle(30, A, B);
+
+    assertThat(cluster.verdictsOf("other")).hasSize(50).containsOnly(Verdict.MET);
   }
 
   private static String lasting(String name, int epochs) {

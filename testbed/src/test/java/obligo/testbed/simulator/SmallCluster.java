@@ -19,6 +19,7 @@ import obligo.engine.Core;
 import obligo.engine.Monitor;
 import obligo.engine.Tuning;
 import obligo.language.Amendment;
+import obligo.language.Circumstances;
 import obligo.language.RuleFile;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
@@ -188,6 +189,10 @@ final class SmallCluster {
 
   /** Makes a new version, and returns its first epoch. */
   long change(String rules, String... abandoned) {
+    return change(Circumstances.NONE, rules, abandoned);
+  }
+
+  long change(Circumstances circumstances, String rules, String... abandoned) {
     Rulebook.Version base = virtual.rulebook(0).versions().getLast();
     var change =
         Amendment.of(
@@ -196,7 +201,7 @@ final class SmallCluster {
             topology,
             List.of(abandoned));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
-    virtual.amend(virtual.proposal(base, change), outcomes::add);
+    virtual.amend(virtual.proposal(base, change.madeIn(circumstances)), outcomes::add);
     for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
       virtual.runFor(1);
     }

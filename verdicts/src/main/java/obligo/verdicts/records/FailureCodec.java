@@ -17,7 +17,6 @@ import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Evidence;
 import obligo.model.Field;
-import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Verdict;
 import obligo.verdicts.coding.BitModel;
@@ -141,7 +140,7 @@ final class FailureCodec {
   private Evidence evidence(Coder coder, Evidence given, long epoch, RuleSet rules) {
     Event trigger = Objects.requireNonNullElse(given.trigger(), Event.UNDECLARED);
     return new Evidence(
-        flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0 && hasOnlyNodesOf(rules, trigger))
+        flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0)
             ? events.code(
                 coder,
                 coder.reading() ? trigger : rules.schema().type(trigger.type()).fit(trigger),
@@ -150,20 +149,8 @@ final class FailureCodec {
         reason(coder, given.reason(), epoch));
   }
 
-  /** One may name a node that only a later version has, whose number cannot be coded. */
-  private static boolean hasOnlyNodesOf(RuleSet rules, Event event) {
-    for (Field field : rules.schema().type(event.type()).fields()) {
-      if (field.type() == FieldType.NODE
-          && event.words()[field.slot()] >= rules.topology().nodes().size()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private Event event(Coder coder, Event given, RuleSet rules) {
     Schema schema = rules.schema();
-    int nodes = rules.topology().nodes().size();
     EventType type = schema.type(count(coder, Count.TYPE, schema.types().size() - 1, given.type()));
     long[] words = coder.reading() ? new long[type.wordCount()] : given.words().clone();
     String[] strings = new String[type.textCount()];
@@ -178,7 +165,8 @@ final class FailureCodec {
       switch (field.type()) {
         case INT -> words[slot] = signed(coder, fields, place, words[slot]);
         case BOOL -> words[slot] = coder.raw(1, words[slot]);
-        case NODE -> words[slot] = coder.number(fields, place, nodes - 1, words[slot]);
+        // It may be a node that was added after this version.
+        case NODE -> words[slot] = coder.number(fields, place, Integer.MAX_VALUE, words[slot]);
         case UUID -> {
           words[slot] = coder.raw(Long.SIZE, words[slot]);
           words[slot + 1] = coder.raw(Long.SIZE, words[slot + 1]);
