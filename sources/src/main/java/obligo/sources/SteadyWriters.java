@@ -28,8 +28,11 @@ final class SteadyWriters {
   private static final long LONGEST_PAUSE_MS = 2000;
   private static final long STEADY_AFTER_MS = 5000;
 
-  /** What a post after a longer pause adds to a run, so six posts make any writer steady. */
-  private static final long CREDIT_OF_A_SELDOM_POST_MS = 1000;
+  /**
+   * What a post after a longer pause adds to a run, and a newcomer's at least. So six posts make
+   * any writer steady.
+   */
+  private static final long CREDIT_OF_A_POST_MS = 1000;
 
   private static final int MOST_WRITERS = 1000;
   private static final int MOVED = 1;
@@ -66,6 +69,7 @@ final class SteadyWriters {
   }
 
   private final long patienceMs;
+  private final long latenessMs;
   private final Map<String, Run> runs = new TreeMap<>();
   private final Set<String> changed = new TreeSet<>();
 
@@ -76,6 +80,7 @@ final class SteadyWriters {
 
   SteadyWriters(Source.Timing timing) {
     patienceMs = Math.max(LONGEST_PAUSE_MS, timing.maxLatenessMs());
+    latenessMs = timing.latenessMs();
   }
 
   /** A post that was held up on its way has reached less than its arrival. */
@@ -84,12 +89,21 @@ final class SteadyWriters {
     changed.add(writer);
     Run run = runs.get(writer);
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
-    if (run != null && run.isGivenUp()) {
+    if (run != null
+        && (run.isGivenUp() || !run.isSteady())
+        && postReachedMs == run.reachedMs
+        && arrivedMs - reachedMs > latenessMs) {
+      // It has had to send a post again, so it may have more that wait behind that one.
+      runs.put(writer, new Run(GIVEN_UP, arrivedMs, reachedMs));
+    } else if (run != null && run.isGivenUp()) {
       runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS, arrivedMs, reachedMs));
     } else if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
-      runs.put(writer, new Run(run.firstMs, Math.max(run.lastMs, arrivedMs), reachedMs));
+      long lastMs = Math.max(run.lastMs, arrivedMs);
+      long shortfallMs =
+          run.isSteady() ? 0 : Math.max(0, CREDIT_OF_A_POST_MS - (lastMs - run.lastMs));
+      runs.put(writer, new Run(run.firstMs - shortfallMs, lastMs, reachedMs));
     } else if (run != null && (run.isSteady() || arrivedMs - run.lastMs <= patienceMs)) {
-      long lengthMs = run.lastMs - run.firstMs + CREDIT_OF_A_SELDOM_POST_MS;
+      long lengthMs = run.lastMs - run.firstMs + CREDIT_OF_A_POST_MS;
       runs.put(writer, new Run(arrivedMs - lengthMs, arrivedMs, reachedMs));
     } else if (run != null || runs.size() < MOST_WRITERS) {
       runs.put(writer, new Run(arrivedMs, arrivedMs, reachedMs));

@@ -1,0 +1,47 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** When a source of {@code "any"} begins to wait for a writer. */
+class NewWritersTest {
+  private final TestNode node = new TestNode("'lateness': '2s', 'writers': 'any'");
+
+  @Test
+  void sixPostsMakeItKnownHoweverCloseTheyCome() {
+    for (int post = 0; post < 6; post++) {
+      int timeMs = 20_000 + post / 3 * 6_000;
+      node.runUntil(timeMs);
+      node.post("w", sale(post, timeMs));
+    }
+    node.runUntil(45_000);
+
+    assertThat(node.post("w", sale(9, 27_000)).late()).isZero();
+  }
+
+  @Test
+  void oneThatHadToSendItsFirstPostAgainIsWaitedFor() {
+    sendsItsFirstPostAgain();
+    node.runUntil(45_000);
+
+    assertThat(node.post("w", sale(2, 24_000)).late()).isZero();
+  }
+
+  @Test
+  void ifThatWasItsOnlyPostItLeavesNoGap() {
+    sendsItsFirstPostAgain();
+    node.runUntil(100_000);
+
+    assertThat(node.sealedUntilMs()).isEqualTo(98_000);
+    assertThat(node.gaps()).isEmpty();
+  }
+
+  private void sendsItsFirstPostAgain() {
+    for (int timeMs : new int[] {20_000, 23_000, 25_000}) {
+      node.runUntil(timeMs);
+      node.post("w", sale(1, 20_000));
+    }
+  }
+}
