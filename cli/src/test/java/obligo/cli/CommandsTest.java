@@ -79,6 +79,14 @@ class CommandsTest {
   }
 
   @Test
+  void aStrayWordInAScenarioIsTheOnlyMistake() throws IOException {
+    write("event a() rule r on e: a at n expect a at n");
+    Files.writeString(
+        folder.resolve("rules.test"), "scenario \"s\" through 9 1: a() at n oops expect r: met");
+    assertThat(run("test", folder).err()).contains("found 'oops'").doesNotContain("cannot fail");
+  }
+
+  @Test
   void checkLocatesAMistakeInAFolderOfRules() throws IOException {
     write("event a()");
     Path file = Files.createDirectories(folder.resolve("rules")).resolve("team.obl");

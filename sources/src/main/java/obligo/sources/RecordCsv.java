@@ -162,7 +162,10 @@ public final class RecordCsv implements RecordReader {
     return String.join(between, row)
             .lines()
             .map(text -> text.split(Pattern.quote(between), -1))
-            .filter(cells -> cells.length == header.size())
+            .filter(
+                cells ->
+                    cells.length > columnOf(nameOf(time))
+                        && cells.length > columnOf(nameOf(maker.shape().type())))
             .filter(cells -> maker.isTime(cells[columnOf(nameOf(time))].strip()))
             .count()
         > 1;
@@ -194,9 +197,7 @@ public final class RecordCsv implements RecordReader {
               .formatted(row.size(), header.size()));
     }
     Source.Shape shape = maker.shape();
-    if (namesAColumn(part(shape.type()))
-        && namesAColumn(part(shape.time()))
-        && !row.stream().map(String::strip).toList().equals(header)) {
+    if (isAnotherHeader()) {
       throw new BadInput(
           "it names other columns than the first row, or in another order; give each export its own file");
     }
@@ -240,8 +241,18 @@ public final class RecordCsv implements RecordReader {
     return field.type() == FieldType.INT && field.declared().scale() < (separator == ',' ? 1 : 3);
   }
 
-  private boolean namesAColumn(@Nullable String cell) {
-    return cell != null && !cell.isEmpty() && header.contains(cell);
+  /** A row that has no time, and names the columns of the type and the time, is a header. */
+  private boolean isAnotherHeader() {
+    Source.Shape shape = maker.shape();
+    return namesTheColumnOf(shape.type())
+        && namesTheColumnOf(shape.time())
+        && !maker.isTime(Objects.requireNonNullElse(part(shape.time()), ""))
+        && !row.stream().map(String::strip).toList().equals(header);
+  }
+
+  private boolean namesTheColumnOf(@Nullable JsonPointer pointer) {
+    return pointer != null
+        && row.stream().map(String::strip).anyMatch(nameOf(pointer)::equalsIgnoreCase);
   }
 
   private @Nullable String part(@Nullable JsonPointer pointer) {

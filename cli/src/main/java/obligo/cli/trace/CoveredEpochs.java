@@ -30,8 +30,14 @@ record CoveredEpochs(
     return Math.max(offset.firstEpoch(), offset.hasPast() ? times.epochAt(fromMs - 1) + 1 : 0);
   }
 
-  /** The first after them. As in a cluster, a named writer's silence is not taken for absence. */
+  /**
+   * The first after them. As in a cluster, a named writer's silence is not taken for absence. Nor
+   * is a file with no records, as a failed export leaves.
+   */
   long endOf(int node, List<String> writers, List<RecordFile> own) {
+    if (own.isEmpty()) {
+      return offset.firstEpoch();
+    }
     long latestMs =
         writers.isEmpty()
             ? all.stream().mapToLong(RecordFile::latestMs).max().orElse(0)

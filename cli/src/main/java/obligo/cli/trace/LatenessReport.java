@@ -74,7 +74,7 @@ final class LatenessReport {
     }
     if (outOfOrder == 0) {
       return files.isEmpty()
-          ? source.at() + ": no events\n"
+          ? source.at() + ": no record with a time, so its events are unknown\n"
           : summary + "  each file is in order\n";
     }
     return summary

@@ -53,6 +53,27 @@ class ExportedFilesTest {
     assertThatThrownBy(this::verdicts).hasMessageContaining("line 2: a cell begins with a quote");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ts,level,type,n", "seq,ts,type,n", "TS,TYPE,M,N"})
+  void aLaterHeaderIsKnownWhereverItHasTheTypeAndTime(String header) throws IOException {
+    table("bank", "ts,type,n,m", "@00Z,paid,1,2", header);
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 3: it names other columns");
+  }
+
+  @Test
+  void strayQuotesAreNoticedInRowsThatLeaveOutTheirLastCell() throws IOException {
+    table("bank", "type,n,ts,note,extra", "paid,1,@00Z,'big", "paid,2,@01Z,tv 32'");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 2: a cell begins with a quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "type,n,ts\n"})
+  void aFileWithNoRecordsProvesNoAbsence(String text) throws IOException {
+    table("till", "type,n,ts", "sale,1,@00Z", "tick,0,@30Z");
+    write("trace/bank.csv", text);
+    assertThat(verdicts()).containsExactly("undecided");
+  }
+
   @Test
   void aQuotedCellMayHoldLinesAndSeparators() throws IOException {
     table("till", "type,n,ts", "sale,1,@00Z");

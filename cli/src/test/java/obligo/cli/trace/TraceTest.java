@@ -94,7 +94,7 @@ class TraceTest {
     write(
         "trace/till.csv",
         "Type, N, TS\nsale, 1, %d\ntick, , %d".formatted(NOON_MS, NOON_MS + 5000));
-    write("trace/bank.jsonl", "");
+    write("trace/bank.jsonl", line("tick", 0, 0));
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
 

@@ -46,7 +46,19 @@ public final class DeclarationReader extends OblParser {
   public static List<Diagnostic> readScenarios(
       RuleFile source, Consumer<? super ScenarioContext> each) {
     var reader = new DeclarationReader(source);
-    return reader.readAll(() -> each.accept(reader.scenario()), Set.of(SCENARIO));
+    return reader.readAll(() -> each.accept(reader.wholeScenario()), Set.of(SCENARIO));
+  }
+
+  /** A stray word ends a scenario early, and is the mistake to report. */
+  private ScenarioContext wholeScenario() {
+    ScenarioContext scenario = scenario();
+    if (_input.LA(1) != EOF && _input.LA(1) != SCENARIO) {
+      throw new Mistake(
+          getCurrentToken(),
+          "expected a step, 'expect' or 'scenario' but found '%s'; %s"
+              .formatted(getCurrentToken().getText(), form(scenario)));
+    }
+    return scenario;
   }
 
   private List<Diagnostic> readAll(Runnable readOne, Set<Integer> firstWords) {

@@ -1,0 +1,11 @@
+# Joined exports and stray quotes were still misread
+
+Found by a model that tested the clients at 32e096cd.
+
+**How it showed.** `backtest` gave a false `broken` if a second export in one file had another column where the type or time had been, or capitals. So it did for two stray quotes in rows that left out their last cell.
+
+**Cause.** A later header was known only by the cells under the first header's type and time. A row inside a cell was known only if it had every cell.
+
+**Fix.** A header is any row with no time that names those two columns, anywhere and in any case. A row inside a cell need only reach them.
+
+**Tests.** Two cases of `ExportedFilesTest` fail without the fix: `aLaterHeaderIsKnownWhereverItHasTheTypeAndTime` and `strayQuotesAreNoticedInRowsThatLeaveOutTheirLastCell`.
