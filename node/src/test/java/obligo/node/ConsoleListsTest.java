@@ -52,6 +52,9 @@ class ConsoleListsTest {
     send("b", first, first + 19, "");
     send("b", first + 20, first + 11_000, "{'type':'large','amount':90071992547409.93}");
     Await.until("all have broken", () -> verdicts().size() == 271);
+    // Its replicas forget that all this was really logged just now.
+    cluster.whileTheLogIsStopped(_ -> {});
+    Await.until("the log serves", () -> cluster.get("c", "/v1/verdicts").statusCode() == 200);
     URI home = cluster.deployment().process("c").url(cluster.deployment().settings());
     browser.open(home.resolve("/#token=" + cluster.token));
     browser.sees("#role", "operator");
@@ -119,6 +122,18 @@ class ConsoleListsTest {
                   .map((row) => row.querySelector(".described").textContent));
                 """))
         .isEqualTo(List.of("first", "second", "second", "new"));
+  }
+
+  @Test
+  void aNestedFieldIsShownByItsPath() {
+    assertThat(
+            browser.run(
+                """
+                return import("./console/dom.js").then(({ event }) =>
+                  [...event({ type: "sale", shop: { name: "Zed" }, tip: null }).querySelectorAll(".pair")]
+                    .map((pair) => pair.textContent));
+                """))
+        .isEqualTo(List.of("shop.nameZed", "tipnull"));
   }
 
   private void go(Object page) {

@@ -3,6 +3,7 @@ package obligo.node.host;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import obligo.formats.EvidenceTexts;
@@ -32,27 +33,37 @@ public final class IngestQuota implements Quota, EpochLimits {
   private final IngestLimits limits;
   private final LongSupplier presentEpoch;
   private final LongFunction<Triggers> triggersAt;
+  private final BooleanSupplier knowsTheRules;
 
   /** Of the open epoch, once it has been measured. */
   private @Nullable Usage open;
+
+  private boolean wasSure;
 
   /**
    * Makes the quota of one term of leadership.
    *
    * @param presentEpoch by the deployment's timetable
    * @param triggersAt the node's triggers in an epoch
+   * @param knowsTheRules whether those are sure, so that what they gave may be remembered
    */
   public IngestQuota(
-      IngestLimits limits, LongSupplier presentEpoch, LongFunction<Triggers> triggersAt) {
+      IngestLimits limits,
+      LongSupplier presentEpoch,
+      LongFunction<Triggers> triggersAt,
+      BooleanSupplier knowsTheRules) {
     this.limits = limits;
     this.presentEpoch = presentEpoch;
     this.triggersAt = triggersAt;
+    this.knowsTheRules = knowsTheRules;
   }
 
   @Override
   public Optional<OverLimit> judge(List<Batch> fresh, Admission.Saved saved) throws IOException {
     Position at = fresh.getFirst().start();
     long present = presentEpoch.getAsLong();
+    open = wasSure ? open : null;
+    wasSure = knowsTheRules.getAsBoolean();
     Usage usage = usageBefore(at, saved);
     for (Batch batch : fresh) {
       if (batch.through() - present > limits.maxLeadEpochs() && !onlyCloses(batch)) {

@@ -68,6 +68,7 @@ public final class JournalReplica extends Replica {
   private final Journal journal;
   private final Optional<NodeSource> source;
   private final JournalLoss loss;
+  private final UnheardRules unheardRules;
   private final FieldsNote fieldsNote;
   private final AfterStandIn afterStandIn;
   private final RecordedClose close;
@@ -84,6 +85,7 @@ public final class JournalReplica extends Replica {
   private volatile @Nullable Schema declared;
   private volatile @Nullable SavedEpochs epochs;
   private Position counted = Position.START;
+  private long countedTerm = -1;
   private long events;
   private long batches;
 
@@ -110,6 +112,7 @@ public final class JournalReplica extends Replica {
             monitors);
     fieldsNote = new FieldsNote(journal);
     loss = new JournalLoss(journal);
+    unheardRules = new UnheardRules(settings.limits());
     retirement = new Retirement(settings, epochMs);
     core =
         cluster.core() == Core.NEW
@@ -207,6 +210,11 @@ public final class JournalReplica extends Replica {
     if (overload.isPresent()) {
       return CompletableFuture.completedFuture(new Outcome.Busy(overload.get()));
     }
+    boolean lacksTheRules = !knowsTheRules();
+    if (lacksTheRules && isElected() && unheardRules.putsOff(more, System.nanoTime())) {
+      return unavailable(UnheardRules.WHY);
+    }
+    passOverWhatOthersSaved();
     long arrivedMs = System.currentTimeMillis();
     Schema first = cluster.vocabulary().schema();
     return journal
@@ -217,6 +225,8 @@ public final class JournalReplica extends Replica {
             outcome -> {
               if (outcome instanceof Outcome.Saved(Position next)) {
                 count(more, next, arrivedMs);
+              } else if (lacksTheRules && UnheardRules.restsOnThem(outcome)) {
+                return new Outcome.Unavailable(name() + ": " + UnheardRules.WHY);
               }
               return isUnchecked && outcome instanceof Outcome.Refused
                   ? new Outcome.Unavailable(name() + ": " + JournalLoss.UNCHECKED)
@@ -278,6 +288,9 @@ public final class JournalReplica extends Replica {
   @Override
   void tend() {
     afterStandIn.tend();
+    if (knowsTheRules()) {
+      unheardRules.heard();
+    }
     close.tend();
     core.standing()
         .map(heard -> heard.rulebook().newest().schema())
@@ -495,11 +508,21 @@ public final class JournalReplica extends Replica {
                               new Triggers(
                                   cluster.layout(), address.participant(), known, version)))
               .get();
-        });
+        },
+        this::knowsTheRules);
   }
 
   private Optional<String> busy(String why) {
     return Optional.of(name() + " is overloaded: " + why);
+  }
+
+  /** An earlier leader has counted all that was saved before this one's first request. */
+  private synchronized void passOverWhatOthersSaved() {
+    ReplicaStatus now = status();
+    if (now.phase() != ReplicaStatus.Phase.LEADING || now.term() != countedTerm) {
+      counted = savedHere().next();
+      countedTerm = now.phase() == ReplicaStatus.Phase.LEADING ? now.term() : -1;
+    }
   }
 
   /** Leaves out what is only acknowledged again. */

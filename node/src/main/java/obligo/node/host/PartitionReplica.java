@@ -37,6 +37,7 @@ public final class PartitionReplica extends Replica {
   private static final long RECENT_VERDICTS = 1_000_000;
 
   private final LogPartition log;
+  private final LogGrowth growth = new LogGrowth();
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
@@ -209,6 +210,7 @@ public final class PartitionReplica extends Replica {
   @Override
   void tend() {
     checked.watch(status().phase(), log.end());
+    growth.note(status().serving(), log.end(), System.currentTimeMillis());
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.prepare(newest));
@@ -227,5 +229,9 @@ public final class PartitionReplica extends Replica {
         .flatMap(version -> version.ruleSet().rules().stream())
         .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
         .anyMatch(rule -> cluster.layout().ownerOfGlobalRule(rule.name()) == address.participant());
+  }
+
+  public LogGrowth growth() {
+    return growth;
   }
 }

@@ -258,7 +258,13 @@ final class Records {
     }
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
     var search = new FailureSearch(log.get(), vocabulary(), cluster.offset(), asked, limit);
-    read(mayGoOn -> request.prepareJson(ReportJson.write(search.run(mayGoOn)))).send();
+    long recent =
+        vocabulary()
+            .timetable()
+            .map(times -> times.startMs(asked.from()))
+            .map(host.partition(asked.partition()).orElseThrow().growth()::firstLoggedSince)
+            .orElse(Long.MAX_VALUE);
+    read(mayGoOn -> request.prepareJson(ReportJson.write(search.run(recent, mayGoOn)))).send();
   }
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {

@@ -56,8 +56,9 @@ public final class FailureSearch {
     this.limit = limit;
   }
 
-  public Failures run(BooleanSupplier mayGoOn) {
-    var since = asked.byLog() ? new LoggedSince(log, asked.from(), mayGoOn) : null;
+  /** The verdicts from the number {@code recent} on are known to have been logged in the period. */
+  public Failures run(long recent, BooleanSupplier mayGoOn) {
+    var since = asked.byLog() ? new LoggedSince(log, asked.from(), recent, mayGoOn) : null;
     long floor = since == null ? 0 : since.floor();
     VerdictBlock.Stretches all =
         (_, epoch, _) -> {

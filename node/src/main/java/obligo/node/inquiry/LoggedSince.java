@@ -8,8 +8,8 @@ import obligo.storage.LogPartition;
 
 /**
  * Which verdicts of a partition were logged from some epoch on. The log has no times but its
- * verdicts' epochs. If it has none from just before that epoch, it cannot tell, and each instance
- * counts whose window reaches that far.
+ * verdicts' epochs, and those at which this replica saw it grow. If it has no verdicts from just
+ * before that epoch, it cannot tell, and each instance counts whose window reaches that far.
  */
 final class LoggedSince {
   private static final long JUST_BEFORE_EPOCHS = 100;
@@ -18,10 +18,11 @@ final class LoggedSince {
   private final long floor;
   private final IdentityHashMap<Rule, Long> windows = new IdentityHashMap<>();
 
-  LoggedSince(LogPartition log, long from, BooleanSupplier mayGoOn) {
+  LoggedSince(LogPartition log, long from, long recent, BooleanSupplier mayGoOn) {
     this.from = from;
-    floor = LogScan.firstReaching(log, from, mayGoOn);
-    if (LogScan.firstReaching(log, from - JUST_BEFORE_EPOCHS, mayGoOn) >= floor) {
+    long byEpochs = LogScan.firstReaching(log, from, mayGoOn);
+    floor = Math.min(recent, byEpochs);
+    if (LogScan.firstReaching(log, from - JUST_BEFORE_EPOCHS, mayGoOn) >= byEpochs) {
       log.rulebook().versions().stream()
           .flatMap(version -> version.ruleSet().rules().stream())
           .forEach(rule -> windows.computeIfAbsent(rule, it -> Decidability.horizon(it.formula())));

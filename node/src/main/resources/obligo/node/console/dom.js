@@ -62,5 +62,14 @@ export function instanceLink({ rule, node, epoch, index }, text) {
 export function event({ type, ...fields }) {
   const shown = (text) => (CUT.test(text) ? text : link("find", text));
   const field = ([name, value]) => html("span.pair", html("i", name), shown(String(value)));
-  return html("p.event", html("b", type), Object.entries(fields).map(field));
+  return html("p.event", html("b", type), flattened(fields).map(field));
+}
+
+/** A verdict's trigger has the field `shop.name` inside a member `shop`. */
+function flattened(fields, prefix = "") {
+  return Object.entries(fields).flatMap(([name, value]) =>
+    value && Object.getPrototypeOf(value) === Object.prototype
+      ? flattened(value, `${prefix}${name}.`)
+      : [[prefix + name, value]],
+  );
 }

@@ -31,7 +31,8 @@ class IngestQuotaTest {
             () -> 0,
             _ -> {
               throw new AssertionError("there are no events to trigger anything");
-            });
+            },
+            () -> true);
     var end = new Batch(59, 1, List.of(), Batch.End.SEAL, 59, false, false);
 
     assertThat(quota.judge(List.of(end), trimmed)).isEmpty();

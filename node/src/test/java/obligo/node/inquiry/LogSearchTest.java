@@ -202,7 +202,9 @@ class LogSearchTest implements Archive.Repairs {
   private Failures failures(String rule, long from, long to, boolean byLog) {
     var asked = new Inquiry.Unmet(0, rule, from, to, byLog, 3, Failures.Place.AFTER_ALL);
     return Failures.NONE.plus(
-        new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3).run(() -> true), 3);
+        new FailureSearch(log, VOCABULARY, EpochOffset.NONE, asked, 3)
+            .run(Long.MAX_VALUE, () -> true),
+        3);
   }
 
   private EvidenceSearch.Result find(String key, long before, BooleanSupplier mayGoOn) {

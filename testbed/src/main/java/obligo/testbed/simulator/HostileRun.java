@@ -134,7 +134,8 @@ final class HostileRun {
     for (int node = 0; node < NODES.size(); node++) {
       var triggers = new Triggers(layout, node, first, first.version(1));
       quotas.add(
-          new IngestQuota(limits, () -> (time.nowMs() - START_MS) / EPOCH_MS, _ -> triggers));
+          new IngestQuota(
+              limits, () -> (time.nowMs() - START_MS) / EPOCH_MS, _ -> triggers, () -> true));
     }
     cluster =
         new VirtualCluster(

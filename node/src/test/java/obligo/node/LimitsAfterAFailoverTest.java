@@ -1,0 +1,50 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.node.deployment.IngestLimits;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class LimitsAfterAFailoverTest {
+  @Test
+  void aSuccessorRefusesNothingForGoodBeforeItHasHeardTheRules(@TempDir Path folder)
+      throws IOException {
+    var limits = new IngestLimits(100, 1, 10, IngestLimits.DEFAULT.maxLeadEpochs(), 1);
+    String tooMany =
+        "{'node':'a','epoch':1,'events':[%s]}"
+            .formatted(String.join(",", Collections.nCopies(11, "{'type':'ask','id':1}")));
+    try (var cluster =
+        new LocalServers(folder, Settings.DEFAULT.withLimits(limits))
+            .startAll()
+            .awaitFirstSeats()) {
+      assertThat(cluster.postToLeader("{'node':'a','epoch':0}").statusCode()).isEqualTo(200);
+
+      List<String> log = List.of("log-0", "log-1", "log-2");
+      cluster.stopAtOnce(log);
+      cluster.stop("a");
+      String few = "{'node':'a','epoch':1,'end':'more','events':[{'type':'ask','id':1}]}";
+      Await.until("a successor waits", () -> bodies(cluster, few).contains("the rules"));
+      assertThat(cluster.postToLeader(few).statusCode()).isEqualTo(200);
+      assertThat(bodies(cluster, tooMany)).contains("the rules").doesNotContain("gap");
+      log.forEach(cluster::start);
+
+      assertThat(cluster.postToLeader(tooMany).statusCode()).isEqualTo(413);
+    }
+  }
+
+  private static String bodies(LocalServers cluster, String batch) {
+    List<String> bodies =
+        Stream.of("b", "c").map(it -> cluster.post(it, batch)).map(HttpResponse::body).toList();
+    return bodies.toString();
+  }
+}
