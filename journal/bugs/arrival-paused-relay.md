@@ -1,24 +1,23 @@
-# arrival-paused-relay: by arrival, a post that hung at a paused process gave a false `broken`
+# arrival-paused-relay: by arrival, a post that hung or failed gave a false `broken`
 
-**Fixed for a replica that has just fallen silent, and otherwise open.** Found by a model that tested the sources' fixes at 23900b49.
+**Fixed for a failover and for a replica that has just fallen silent.** Found by a model that tested the sources' fixes at 23900b49. A model that tested the clients found the two cases of a failover.
 
-**How it showed.** A payment was posted 2 s after its sale, at a paused process that did not lead. It hung for 4 s, and the leader sealed that time as empty.
+**How it showed.** A payment was posted 2 s after its sale, at a paused follower. It hung for 4 s, and the leader sealed that time as empty. With the leader paused, 6 of 9 paid sales were `broken`. With the leader killed, a sale that was sent again after 8 s counted as prompt.
 
-**Cause.** `Outages` knew only the leader's own stalls.
+**Cause.** `Outages` knew only the leader's own stalls. After the first fix, a successor still ignored a replica that it had never heard. And a failover's gap was twice its length, which suits posts that hang, but not those that fail and wait.
 
-**Fix.** The first `retry` of a replica's silence counts as a stall, once the leader has seen it for a second.
+**Fix.** The first `retry` of a replica's silence counts as a stall, also if it began under the last leader. A failover's gap lasts for at least `retry`.
 
-**Cost.** To stop or pause a follower leaves a gap of up to twice `retry` at a source by arrival.
+**Cost.** At a source by arrival, each failover leaves a gap of over `retry`, and a replica that stops leaves one of up to twice `retry`.
 
-**Test.** `CoverageTest.byArrivalAReplicaThatFallsSilentLeavesAGapThatEnds`.
+**Test.** In `CoverageTest`: `byArrivalAReplicaThatFallsSilentLeavesAGapThatEnds`, `byArrivalPostsMayHangAtTheLastLeader` and `byArrivalEvenAShortFailoverGivesWritersTheirRetry`.
 
 ## What is open
 
-A post may hang at a process that has no replica of the node, or at a replica that has long been silent. Neither of these was built:
+A post may hang at a process that has no replica of the node, or at a replica that has long been silent. No design keeps both S13 and D7 there.
 
-| way | why not |
-| --- | --- |
-| a gap for as long as a replica is silent | one dead machine would make every verdict of the node `undecided` until it was replaced |
-| each leader watches every process | a process now hears only those with which it shares a group; and any dead machine would blind every source by arrival |
+Take two runs in which such a process is paused, and a sale must be paid within 5 s. In one there is no payment. In the other it is posted in time at the paused process, and its writer waits for 8 s. Until then every running process has the same disk, clocks and messages in both. In the first, D7 and V8 demand `broken` on time, since no node is missing. So the second gets it too.
+
+To leave a gap for as long as any process is silent would keep S13, but one dead machine would then make every such source's verdicts `undecided`. Records with times of their own do not have this fault.
 
 `CoverageTest.byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere` is expected to fail.

@@ -1,15 +1,13 @@
-# first-restatement: `backtest` forgot a restatement in a trace's first epoch
+# first-restatement: a restatement in a first epoch was forgotten
 
 Found by a model that tested the fixes of W110, W113 and W116.
 
 **How it showed.** A trace began with its restating record, 50 ms into an epoch. Sales 10 and 20 s later were `undecided`, which 0.2.0 had decided rightly.
 
-**Cause.** Since the fix of W110, that epoch is a gap, and a gap makes states unknown. A batch cannot say that only the start of its epoch is missing.
+**Cause.** Since the fix of W110, that epoch is a gap, and a gap made states unknown. For the same reason, a first epoch that changed a state which begins off was sealed, though it was watched only in part.
 
-**Fix.** The node's epoch is sealed if no rule can look for its events there, which `FirstEpochReaders` tells. Sealing it always would bring back W110's wrong verdicts, and restating again in the next epoch would make events up.
+**Fix.** A source's batch can say that it lacks no change of a state, though it is a gap. Both cores follow states through such an epoch. A first fix sealed the epoch if no rule could look for its events, which left all other cases, and is deleted.
 
-**Still open.** If a rule looks back for that node's events or aggregates them, or looks for them and may be triggered in that first epoch, the epoch stays a gap and the restatement is lost. A whole fix needs both cores to keep states through such a gap.
+**Cost.** Version 7 of the journal. Within that epoch itself, the default core knows only the keys that are on.
 
-**Test.** `ExportedFilesTest.aTraceMayBeginWithItsRestatement` and `aRestatementProvesNoEventAbsentBeforeIt`. `aFirstRestatementCountsBesideARuleThatLooksBackAtItsNode` is marked as a known bug.
-
-**Cost.** None seen.
+**Test.** `RestatementsTest`, `CoverageTest.historyCountsFromItsFirstRecord`, and the three tests of restatements in `ExportedFilesTest`.

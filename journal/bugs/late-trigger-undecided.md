@@ -1,19 +1,28 @@
 # late-trigger-undecided: instances that the saved events decide were `undecided`
 
-**Fixed, but for rules that need a window.** Found by a model that tested the sources' fixes at 23900b49. It came with a94f26a1.
+Found by a model that tested the sources' fixes at 23900b49. It came with a94f26a1.
 
-**How it showed.** By arrival, one writer kept sending a line that got status 400, and all 20 instances of another writer's prompt events were `undecided`. By time, a sale of 999 that was 4 s old was `undecided` under `s.amount <= 100`.
+**How it showed.** By arrival, one writer kept sending a line that got status 400, and all 20 instances of another writer's prompt events were `undecided`. By time, a sale that was 4 s old was `undecided` under `s.amount <= 100`, and under a day's deadline whose payment was saved.
 
-**Cause.** Any refusal marked all events of its gap as put off. `LateTriggers.giveUp` looked at no formula.
+**Cause.** Any refusal marked all events of its gap as put off. A batch did not say how late an event was, so `LateTriggers` gave up all its instances.
 
-**Fix.** A refusal whose writer is known still makes a gap, but marks only the epochs in which that writer posts within `retry`. `LateTriggers` judges the formula in three values, with all that reads an epoch unknown, and gives up only if the result is unknown.
+**Fix.** A refusal whose writer is known marks only the epochs in which that writer posts within `retry`. What a trigger's fields alone decide is decided.
 
-**Cost.** Other writers' events in a marked epoch are still late, since a batch can mark only its first events. After a failover, so are all in the rest of the gap.
+An owner cannot declare an instance in an epoch that it has reported. So any other is declared where its trigger is saved, and both cores count its windows from the trigger's own epoch. Checkpoints and stored rows keep the difference, and `explain` uses it.
 
-**Test.** `CoverageTest.byArrivalARefusalPutsOffOnlyItsOwnWritersEvents` and `LateTriggersTest.whatItsFieldsAloneDecideIsDecided`. The random cases of `LateTriggersTest` had wanted `undecided` of every late trigger. Where the fields decide, they now want the verdict that the core gives a prompt event.
+**A fault of the first fix.** A model that tested the clients found a late sale `broken` by a limit that was lowered after it happened. A rule now judges a late trigger only if it was in force then.
+
+**Test.** `CoverageTest.byArrivalARefusalPutsOffOnlyItsOwnWritersEvents`, `LateTriggersTest`, and the random cases of `LateMatchesTest`. `itsWindowsCountFromItsOwnEpochAcrossFailovers` replaces `aLongDeadlineIsMetByASavedPayment`, whose batch did not say when the sale happened.
+
+**Cost.** Version 12 of checkpoints and 4 of the state store. By arrival, other writers' events in a marked epoch count as late too.
 
 ## What is open
 
-A late trigger with a day's deadline is `undecided` though its payment is saved. A batch says which events are late, but not by how much, and an owner cannot declare an instance in an epoch that it has reported.
+These are still `undecided`, though a run over the sorted records would decide them:
 
-`LateTriggersTest.aLongDeadlineIsMetByASavedPayment` is expected to fail.
+- The rules have changed since the trigger happened, even if its own rule has not. A rule that was removed meanwhile gets no instance.
+- The rule tests `before` or `after` the trigger, whose place in its own epoch is not kept.
+- The epochs that it reads are trimmed. For states, and on the default core, that can be any epoch before the last checkpoint.
+- A [late event](late-event.md) has crossed an end of its windows. That includes the trigger, if the rule counts it.
+
+`LateTriggersTest.itCountsItselfInItsOwnEpoch` is expected to fail.

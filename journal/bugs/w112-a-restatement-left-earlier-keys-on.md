@@ -4,8 +4,8 @@
 
 **Cause.** A batch restates as its epoch begins, and the record became that flag.
 
-**Fix.** Posts keep the order of their changes of states. If the flag would leave a key on that is off, the epoch is a gap. A gap for any earlier change was rejected, since a busy node would never have known states.
+**Fix.** A restatement is sorted among its epoch's events, and the batch says how many come before it. States pass over those. A first fix ended the epoch as a gap if a key would be left on, which gave `undecided` where the records decide.
 
-**Cost and limits.** In that case states are unknown until the next restatement, though the records decide. An exact answer needs batches that restate in mid-epoch.
+**Cost.** Version 7 of the journal.
 
-**Test.** `CoverageTest`.
+**Test.** `RestatementsTest`, and `CoverageTest.aRestatementUndoesOnlyTheChangesBeforeIt`, which replaces a test that wanted the gap.

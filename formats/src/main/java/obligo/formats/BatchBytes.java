@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * batch = flags epoch offset (through - epoch) count (late | marks)? event*      all varints
  * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3 | has late &lt;&lt; 4 | has marks &lt;&lt; 5
- * marks = count (least (most - least))* (restatedAt + 1)     only if stored
+ * marks = count (least (most - least))* (firstTurn &lt;&lt; 1 | keepsStates)     only if stored
  * late  = count                       in their place, in version 6 of the journal
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  *       | 2^24 type form field*       one that has added fields: see {@link EventForms}
@@ -127,7 +127,7 @@ public final class BatchBytes {
       out.writeVarint(delay.least());
       out.writeVarint(delay.most() - delay.least());
     }
-    out.writeVarint(marks.restatedAt() + 1L);
+    out.writeVarint(2L * marks.firstTurn() + (marks.keepsStates() ? 1 : 0));
   }
 
   private static Batch.Marks readMarks(int flags, int events, ByteReader in) {
@@ -136,14 +136,15 @@ public final class BatchBytes {
     }
     int late = in.readBelow(events + 1);
     if ((flags & HAS_MARKS) == 0) {
-      return new Batch.Marks(Collections.nCopies(late, Batch.Delay.UNKNOWN), -1);
+      return new Batch.Marks(Collections.nCopies(late, Batch.Delay.UNKNOWN), 0, false);
     }
     List<Batch.Delay> delays = new ArrayList<>(late);
     for (int i = 0; i < late; i++) {
       long least = in.readVarint();
       delays.add(new Batch.Delay(least, least + in.readVarint()));
     }
-    return new Batch.Marks(delays, in.readBelow(events + 2) - 1);
+    long ofStates = in.readAtMost(2L * events + 1);
+    return new Batch.Marks(delays, (int) (ofStates / 2), ofStates % 2 == 1);
   }
 
   public Batch read(ByteReader in) {

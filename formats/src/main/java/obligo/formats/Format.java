@@ -54,8 +54,8 @@ public enum Format {
   /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
   CONTROL_LOG(Scope.STORED, 'K', 1, 5),
 
-  /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 11),
+  /** What a monitor saves for its successor. Version 12 says how late a trigger came. */
+  CHECKPOINT(Scope.STORED, 'C', 11, 12),
 
   /** The residuals that a hub of the new core logs. */
   HUB_CHECKPOINT(Scope.STORED, 'H', 1, 2),
@@ -64,9 +64,9 @@ public enum Format {
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
   /**
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
-   * have matches that its cursor does not cover yet.
+   * have matches that its cursor does not cover yet. Version 4 says how late a trigger came.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 3),
+  STATE_STORE(Scope.STORED, 'Q', 1, 4),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

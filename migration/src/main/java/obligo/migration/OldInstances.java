@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * instances = (true epoch version index trigger count (rule residual)...)... false
  * version   = false | true id        the id of its version of the rules, unless the last had it too
+ * index     = the trigger's, plus its delay &lt;&lt; 32
  * </pre>
  */
 public final class OldInstances {
   private record Position(long epoch, int index) {}
 
-  private record Group(Event trigger, int version, Map<Integer, OldFormula> residualsByRule) {}
+  private record Group(
+      Event trigger, int delay, int version, Map<Integer, OldFormula> residualsByRule) {}
 
   private record Remainder(int version, int rule, OldFormula residual) {}
 
@@ -60,6 +62,12 @@ public final class OldInstances {
   public @Nullable Event trigger(long epoch, int index) {
     Group group = groupAt(epoch, index);
     return group == null ? null : group.trigger;
+  }
+
+  /** By how many epochs that event came late, or 0. */
+  public int delay(long epoch, int index) {
+    Group group = groupAt(epoch, index);
+    return group == null ? 0 : group.delay;
   }
 
   /** If an instance is one of these, a plan of its rule that proves only what is left of it. */
@@ -115,11 +123,13 @@ public final class OldInstances {
         return; // A restore has changed the rules of this epoch, and so of all that follow.
       }
       end = Math.max(end, epoch + 1);
-      var position = new Position(epoch, in.readInt());
+      long place = in.readVarint();
+      int delay = (int) (place >> Integer.SIZE);
+      var position = new Position(epoch, (int) place);
       Event trigger = events.readEvent(in);
       Group group =
           groups.computeIfAbsent(
-              position, _ -> new Group(trigger, version.number(), new HashMap<>()));
+              position, _ -> new Group(trigger, delay, version.number(), new HashMap<>()));
       for (int left = in.readCount(); left > 0; left--) {
         int rule = in.readInt();
         OldFormula residual = residuals.numberingOf(version.number()).read(in);

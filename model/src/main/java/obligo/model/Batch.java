@@ -37,11 +37,12 @@ public record Batch(
    * What a source knows of the times of an epoch's records.
    *
    * @param delays one for each of its first events, which are late
-   * @param restatedAt the index of the event before which every key was turned off, or -1. No event
-   *     after that is missing, even if the epoch is a gap
+   * @param firstTurn the index of the first event that counts for states. Earlier ones came before
+   *     its restatement
+   * @param keepsStates whether it lacks no change of a state, though it is a gap
    */
-  public record Marks(List<Delay> delays, int restatedAt) {
-    public static final Marks NONE = new Marks(List.of(), -1);
+  public record Marks(List<Delay> delays, int firstTurn, boolean keepsStates) {
+    public static final Marks NONE = new Marks(List.of(), 0, false);
   }
 
   /** One whose events all happened in its epoch. */
@@ -77,6 +78,15 @@ public record Batch(
         .filter(i -> events.get(i).type() >= 0 && marks.delays.get(i).most > 0)
         .mapToObj(i -> new DelayedEvent(epoch - marks.delays.get(i).most, epoch, events.get(i)))
         .toList();
+  }
+
+  /** This batch as states see it. */
+  public Batch forStates() {
+    if (marks.firstTurn == 0 && !marks.keepsStates) {
+      return this;
+    }
+    List<Event> turns = events.subList(marks.firstTurn, events.size());
+    return new Batch(epoch, 0, turns, marks.keepsStates ? End.SEAL : end, through, restate, close);
   }
 
   public Position start() {

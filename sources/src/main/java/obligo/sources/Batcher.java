@@ -165,7 +165,9 @@ public final class Batcher {
       if (record.matters() && (isByArrival || epoch < nextEpoch)) {
         unplaced.add(record);
       } else if (epoch >= nextEpoch) {
-        add(record, writer, epoch, onTime.computeIfAbsent(epoch, _ -> new Content()));
+        onTime
+            .computeIfAbsent(epoch, _ -> new Content())
+            .add(record, writer, startNs(epoch), false);
       }
     }
     requireRoomForIds(freshIds.size(), repeated > 0);
@@ -180,14 +182,6 @@ public final class Batcher {
     }
     long saved = parts.stream().mapToLong(part -> part.usage().events()).sum();
     return take(parts, stampMs, freshIds, new RecordCounts(saved, late, repeated, passedOver));
-  }
-
-  /** For a record that is not late. */
-  private void add(SourceRecord record, int writer, long epoch, Content content) {
-    content.add(record, writer, startNs(epoch), false);
-    if (context.source().shape().restatingType() != null) {
-      content.addChangesOf(record, writer, startNs(epoch));
-    }
   }
 
   private Placed take(
@@ -245,7 +239,7 @@ public final class Batcher {
       long startNs = startNs(epoch);
       for (SourceRecord record : records) {
         if (context.source().isByArrival()) {
-          add(record.at(Math.max(startNs, record.timeNs())), writer, epoch, content);
+          content.add(record.at(Math.max(startNs, record.timeNs())), writer, startNs, false);
         } else {
           content.add(record, writer, startNs, true);
         }
@@ -293,7 +287,8 @@ public final class Batcher {
    */
   public List<Batch> batchesBefore(long before, long gapsBefore) {
     return batchesBefore(
-        before, new Coverage(context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0, 0));
+        before,
+        new Coverage(context.firstEpoch(), context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0, 0));
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -330,13 +325,13 @@ public final class Batcher {
         long epochs = epoch - times.epochAt(timeMs);
         lateInLastBatches.add(new LateEvent(epoch, delays.size(), timeMs));
         delays.add(new Batch.Delay(epochs, epochs));
-      } else if (epoch < seen.delayedBefore()) {
+      } else if (epoch < seen.delayedBefore() && !timed.restates()) {
         delays.add(new Batch.Delay(0, epoch - seen.delayedFrom()));
       }
     }
-    boolean isFlawed =
-        content.isGap || content.wouldMisstate() || mayRulesLookFor(content.passedOver, epoch);
+    boolean isFlawed = content.isGap || mayRulesLookFor(content.passedOver, epoch);
     boolean isGap = isFlawed || !seen.covers(epoch);
+    int restatedAt = content.eventsBeforeItRestates();
     long alikeBefore = isFlawed ? epoch + 1 : seen.nextChangeAfter(epoch);
     return new Batch(
         epoch,
@@ -344,9 +339,10 @@ public final class Batcher {
         content.bareEvents(),
         isGap ? Batch.End.GAP : Batch.End.SEAL,
         Math.min(Math.min(emptyBefore, alikeBefore) - 1, epoch + BatchLimits.MAX_THROUGH_EPOCHS),
-        content.restates || (epoch == seen.firstWatched() && context.source().statesBeginOff()),
+        restatedAt >= 0 || (epoch == seen.statesFrom() && context.source().statesBeginOff()),
         false,
-        new Batch.Marks(delays, -1));
+        new Batch.Marks(
+            delays, Math.max(0, restatedAt), isGap && !isFlawed && seen.coversStates(epoch)));
   }
 
   /** A seal would then prove the absence of events that were only passed over. */

@@ -1,7 +1,6 @@
 package obligo.sources;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,8 +17,9 @@ import obligo.sources.EpochLimits.Usage;
  * <pre>
  * part    = epoch events bytes instances length content
  * content = writer isGap flags changes? count passedOver* (time event)*
- * flags   = 1 if it restates, plus 2 if changes follow, as they may from version 6
- * changes = count (time kind key)*           see {@link StateChange}
+ * flags   = 0. Before version 7: 1 if it restates, plus 2 if changes follow
+ * changes = count (time kind key)*           kind 0 is a restatement
+ * event   = an undeclared one stands for a restatement
  * time    = nanoseconds since the epoch's start, zigzag
  * passedOver = {@link String#hashCode} of a type that was not declared, zigzag
  * </pre>
@@ -27,11 +27,16 @@ import obligo.sources.EpochLimits.Usage;
 @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
 record EpochPart(long epoch, Usage usage, byte[] content) {
   /** An event, with what orders it in its epoch. */
-  record Timed(long sinceStartNs, int writer, Event event) {}
+  record Timed(long sinceStartNs, int writer, Event event) {
+    static Timed restatement(long sinceStartNs, int writer) {
+      return new Timed(sinceStartNs, writer, Event.UNDECLARED);
+    }
 
-  private record TimedChange(long sinceStartNs, int writer, StateChange change) {}
+    boolean restates() {
+      return event.type() < 0;
+    }
+  }
 
-  private static final List<StateChange.Kind> KINDS = List.of(StateChange.Kind.values());
   private static final int RESTATES = 1;
   private static final int HAS_CHANGES = 2;
 
@@ -39,11 +44,12 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
   static final class Content {
     final List<Timed> events = new ArrayList<>();
     final Set<Integer> passedOver = new TreeSet<>();
-    private final List<TimedChange> changes = new ArrayList<>();
     boolean isGap;
-    boolean restates;
 
     void add(SourceRecord record, int writer, long startNs, boolean isLate) {
+      if (record.restates() && !isLate) {
+        events.add(Timed.restatement(record.timeNs() - startNs, writer));
+      }
       Event event = record.event();
       if (event != null) {
         events.add(new Timed(record.timeNs() - startNs, writer, event));
@@ -52,47 +58,31 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       }
       // Sealed epochs have the state wrong, and later events of its key may be saved already.
       isGap |= isLate && (record.changesState() || record.restates());
-      restates |= record.restates() && !isLate;
     }
 
-    /** Only a source that has restating records needs this. */
-    void addChangesOf(SourceRecord record, int writer, long startNs) {
-      long sinceStartNs = record.timeNs() - startNs;
-      if (record.restates()) {
-        changes.add(new TimedChange(sinceStartNs, writer, StateChange.RESTATEMENT));
+    /** How many events come before the last restatement, or -1 if there is none. */
+    int eventsBeforeItRestates() {
+      int before = -1;
+      int count = 0;
+      for (Timed each : events) {
+        if (each.restates()) {
+          before = count;
+        } else {
+          count++;
+        }
       }
-      record.changes().forEach(it -> changes.add(new TimedChange(sinceStartNs, writer, it)));
-    }
-
-    /** Whether a batch of these events that restates would leave a key on that is off. */
-    boolean wouldMisstate() {
-      return restates
-          && StateChange.dependOnWhenTheyAreRestated(
-              changes.stream()
-                  .sorted(
-                      Comparator.comparingLong(TimedChange::sinceStartNs)
-                          .thenComparingInt(TimedChange::writer))
-                  .map(TimedChange::change)
-                  .toList());
+      return before;
     }
 
     List<Event> bareEvents() {
-      return events.stream().map(Timed::event).toList();
+      return events.stream().filter(it -> !it.restates()).map(Timed::event).toList();
     }
 
     byte[] encode(int writer, BatchBytes codec) {
       var out = new ByteWriter(16 + 40 * events.size());
       out.writeVarint(writer);
       out.writeBool(isGap);
-      out.writeVarint((restates ? RESTATES : 0) | (changes.isEmpty() ? 0 : HAS_CHANGES));
-      if (!changes.isEmpty()) {
-        out.writeVarint(changes.size());
-      }
-      for (TimedChange timed : changes) {
-        out.writeZigzag(timed.sinceStartNs);
-        out.writeVarint(KINDS.indexOf(timed.change.kind()));
-        out.writeLong(timed.change.key());
-      }
+      out.writeVarint(0);
       out.writeVarint(passedOver.size());
       passedOver.forEach(out::writeZigzag);
       for (Timed timed : events) {
@@ -107,11 +97,15 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       int writer = in.readInt();
       isGap |= in.readBool();
       int flags = in.readInt();
-      restates |= (flags & RESTATES) != 0;
+      if (flags == RESTATES) {
+        events.add(Timed.restatement(0, -1));
+      }
       for (int count = (flags & HAS_CHANGES) == 0 ? 0 : in.readCount(); count > 0; count--) {
-        changes.add(
-            new TimedChange(
-                in.readZigzag(), writer, new StateChange(KINDS.get(in.readInt()), in.readLong())));
+        long sinceStartNs = in.readZigzag();
+        if (in.readInt() == 0) {
+          events.add(Timed.restatement(sinceStartNs, writer));
+        }
+        var _ = in.readLong();
       }
       for (int count = in.readCount(); count > 0; count--) {
         passedOver.add((int) in.readZigzag());

@@ -5,9 +5,9 @@ import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
 
 /**
- * When a source began to watch: when it first served, or at the earliest time that a writer has
- * stated since, if that is history. Its first epoch was fixed before that, perhaps by hours, and
- * the time in between is as unknown as the time before.
+ * When a source began to watch: when it first served, or at the earliest time that a named writer
+ * has stated since, for only those send their history in order. Its first epoch was fixed before
+ * that, perhaps by hours, and the time in between is as unknown as the time before.
  */
 public final class FirstWatch {
   static final int TAG = 0;
@@ -18,6 +18,9 @@ public final class FirstWatch {
   /** 0 if it has watched from its first epoch. */
   private long fromMs;
 
+  /** 0 if states begin with the first whole epoch. */
+  private long statesFromMs;
+
   FirstWatch(SourceContext context) {
     this.context = context;
     times = context.source().times();
@@ -27,33 +30,37 @@ public final class FirstWatch {
     fromMs = fromMs == 0 ? timeMs : Math.min(fromMs, timeMs);
   }
 
-  /** Only named writers send history in order, so another's late record vouches for no time. */
   void saw(SourceRecord record, long nextEpoch) {
-    Source source = context.source();
-    boolean isStray = source.isByClock() && record.timeMs() < times.startMs(nextEpoch);
-    if (!isStray || needsItsEpoch(record, source)) {
-      stated(shownBy(record, source), nextEpoch);
+    stated(record.timeMs(), nextEpoch);
+    long timeMs = Math.max(record.timeMs(), times.startMs(nextEpoch));
+    boolean counts =
+        context.source().statesBeginOff()
+            ? record.changesState()
+            : record.restates() && timeMs >= fromMs;
+    if (counts && times.epochAt(timeMs) < firstEpochOfStates()) {
+      statesFromMs = timeMs;
     }
   }
 
-  /** The time from which a source has watched, if this is its earliest record. */
+  /** The time from which a trace has watched, if this is its earliest record. */
   public static long shownBy(SourceRecord record, Source source) {
-    long timeMs = record.timeMs();
-    return needsItsEpoch(record, source)
-        ? source.times().startMs(source.times().epochAt(timeMs))
-        : timeMs;
+    return record.changesState() && source.statesBeginOff()
+        ? source.times().startMs(source.times().epochAt(record.timeMs()))
+        : record.timeMs();
   }
 
-  /** States begin off only with an epoch, which must not undo a change that came before it. */
-  private static boolean needsItsEpoch(SourceRecord record, Source source) {
-    return record.changesState() && source.statesBeginOff();
-  }
-
-  /** A writer has all its events from this time on. */
   void stated(long timeMs, long nextEpoch) {
-    if (fromMs > 0 && timeMs > 0) {
+    if (fromMs > 0 && timeMs > 0 && !context.source().timing().writers().isEmpty()) {
       beginsBy(Math.max(timeMs, times.startMs(nextEpoch)));
     }
+  }
+
+  /** A change or a restatement before the first whole epoch must not be undone there. */
+  long firstEpochOfStates() {
+    long whole = firstWholeEpoch();
+    return statesFromMs == 0
+        ? whole
+        : Math.clamp(times.epochAt(statesFromMs), context.firstEpoch(), whole);
   }
 
   long firstWholeEpoch() {
@@ -65,6 +72,20 @@ public final class FirstWatch {
       out.writeVarint(TAG);
       out.writeVarint(fromMs);
     }
+    if (statesFromMs > 0) {
+      out.writeVarint(TAG);
+      out.writeVarint(0);
+      out.writeVarint(statesFromMs);
+    }
+  }
+
+  void readAfterTag(ByteReader in) {
+    long timeMs = in.readVarint();
+    if (timeMs > 0) {
+      beginsBy(timeMs);
+    } else {
+      statesFromMs = Math.min(in.readVarint(), statesFromMs == 0 ? Long.MAX_VALUE : statesFromMs);
+    }
   }
 
   /** Reads the spans that end a position. The one from 0 is this, and the others are losses. */
@@ -72,7 +93,7 @@ public final class FirstWatch {
     while (in.hasMore()) {
       long startMs = in.readVarint();
       if (startMs == TAG) {
-        beginsBy(in.readVarint());
+        readAfterTag(in);
       } else {
         lost.add(startMs, in.readVarint());
       }

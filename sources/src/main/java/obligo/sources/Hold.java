@@ -115,7 +115,8 @@ final class Hold {
     return Math.min(2 * stoodStillMs, backoffMs(stoodStillMs));
   }
 
-  private long backoffMs(long outageMs) {
+  /** The same after an outage in which their posts have failed. */
+  long backoffMs(long outageMs) {
     return Math.max(retryMs, Math.min(outageMs, LONGEST_BACKOFF_MS));
   }
 

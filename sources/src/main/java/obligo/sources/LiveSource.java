@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * seal     = count (epoch index time)* position more writersClock unwatched? lost*   see {@link LateEvent}
  * position = count (writer greatest alive)* number clock stamp lateness counts lastLate lostUntil offsets?
  * more     = count (writer first last)* count (types epoch)*
- * unwatched = 0 until                                                        see {@link FirstWatch}
+ * unwatched = 0 until (0 0 statesFrom)?                                      see {@link FirstWatch}
  * </pre>
  */
 public final class LiveSource {
@@ -141,7 +141,7 @@ public final class LiveSource {
       while (in.hasMore()) {
         long tag = in.readVarint();
         if (tag == FirstWatch.TAG) {
-          firstWatch.beginsBy(in.readVarint());
+          firstWatch.readAfterTag(in);
         } else {
           steady.readChange(tag, in, number);
         }
@@ -479,6 +479,7 @@ public final class LiveSource {
     OptionalLong vouchedMs = steady.vouchedByAll();
     long lostBefore = times.epochAt(lostUntilMs - 1) + 1;
     return new Coverage(
+        firstWatch.firstEpochOfStates(),
         firstWatch.firstWholeEpoch(),
         lostBefore,
         vouchedMs.isEmpty() ? Long.MAX_VALUE : times.epochAt(vouchedMs.getAsLong() - lateness.ms()),

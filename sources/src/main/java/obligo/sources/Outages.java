@@ -19,7 +19,7 @@ final class Outages {
   private long servedMs;
   private long untilMs;
 
-  /** When this leader last heard all its replicas, or 0. */
+  /** When a leader last heard all its replicas, or 0. */
   private long allHeardMs;
 
   Outages(Hold hold) {
@@ -39,7 +39,8 @@ final class Outages {
   void begin(long lastServedMs, boolean hasWriters, long nowMs) {
     servedMs = nowMs;
     if (hasWriters) {
-      lasted(Math.abs(nowMs - lastServedMs), nowMs);
+      refused(nowMs + hold.backoffMs(Math.abs(nowMs - lastServedMs)));
+      allHeardMs = Math.min(lastServedMs, nowMs);
     } else if (lastServedMs > 0 && nowMs - lastServedMs > SLIGHT_MS) {
       lasted(0, nowMs);
     }
@@ -66,10 +67,7 @@ final class Outages {
     allHeardMs = nowMs;
   }
 
-  /**
-   * Posts may hang at a replica that has fallen silent, until their writers give up on it. One that
-   * this leader has never heard fell silent before the failover, which had its own gap.
-   */
+  /** Posts may hang at a replica that has fallen silent, until their writers give up on it. */
   void missedAReplica(long retryMs, long nowMs) {
     if (allHeardMs > 0 && nowMs - allHeardMs <= retryMs) {
       waited(nowMs - allHeardMs, nowMs);

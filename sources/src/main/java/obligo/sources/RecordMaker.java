@@ -1,6 +1,5 @@
 package obligo.sources;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.Instant;
@@ -23,8 +22,6 @@ import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.EventType;
-import obligo.model.Field;
-import obligo.model.FieldType;
 import obligo.model.Schema;
 import obligo.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +37,7 @@ public final class RecordMaker {
       @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
 
   private record Declared(
-      EventType type, List<UnaryOperator<Event>> inEachForm, List<State> states) {}
+      EventType type, List<UnaryOperator<Event>> inEachForm, boolean changesState) {}
 
   private final Source source;
   private final Topology topology;
@@ -87,8 +84,8 @@ public final class RecordMaker {
                   .mapToObj(form -> AddedTypes.storing(type.form(form), first))
                   .toList(),
               states.stream()
-                  .filter(it -> List.of(it.from().name(), it.to().name()).contains(type.name()))
-                  .toList()));
+                  .anyMatch(
+                      it -> List.of(it.from().name(), it.to().name()).contains(type.name()))));
       spellings.put(type.name(), type.name());
     }
     String restatingType = source.shape().restatingType();
@@ -123,7 +120,7 @@ public final class RecordMaker {
               null,
               id(parts, Event.UNDECLARED, 0),
               EarlierIds.NONE,
-              List.of(),
+              false,
               true,
               node(parts))
           : passedOver(type, parts, nowMs);
@@ -136,7 +133,7 @@ public final class RecordMaker {
         stored,
         id(parts, stored, known.inEachForm.size() - 1),
         earlierIds(parts, known, event),
-        changes(known, event),
+        known.changesState,
         restates,
         node(parts));
   }
@@ -153,25 +150,6 @@ public final class RecordMaker {
                         id(parts, known.inEachForm.get(form).apply(event), form)))
             .toList(),
         !areFieldsNoted);
-  }
-
-  private List<StateChange> changes(Declared known, Event event) {
-    return known.states.isEmpty()
-        ? List.of()
-        : known.states.stream().map(state -> change(state, known.type, event)).toList();
-  }
-
-  private StateChange change(State state, EventType type, Event event) {
-    boolean isOn = state.from().name().equals(type.name());
-    HashStream128 key = hasher.hashStream().putString(state.name());
-    for (Field field : isOn ? state.fromKey() : state.toKey()) {
-      if (field.type() == FieldType.TEXT) {
-        key.putString(event.texts()[field.slot()]);
-      } else {
-        key.putLongs(event.words(), field.slot(), field.type() == FieldType.UUID ? 2 : 1);
-      }
-    }
-    return new StateChange(isOn ? StateChange.Kind.ON : StateChange.Kind.OFF, key.getAsLong());
   }
 
   /** If it has a good time, it still shows how far its writer has come. */
@@ -193,7 +171,7 @@ public final class RecordMaker {
         parts.node == null || parts.node.isEmpty()
             ? SourceRecord.NO_NODE
             : memberCalled(parts.node);
-    return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, List.of(), false, node);
+    return new SourceRecord(timeNs, type, null, null, EarlierIds.NONE, false, false, node);
   }
 
   boolean isTime(String text) {

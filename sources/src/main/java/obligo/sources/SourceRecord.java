@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeNs since 1970, or {@link #NO_TIME}
  * @param event as a journal holds it. Null if its type is not declared, so that it is passed over
- * @param changes the keys of states that it turns on or off
+ * @param changesState whether it turns a key on or off
  * @param restates whether it first turns every key off
  * @param node the node that it names, {@link #NO_NODE} or {@link #NO_MEMBER}
  */
@@ -22,7 +22,7 @@ public record SourceRecord(
     @Nullable Event event,
     @Nullable Id id,
     EarlierIds earlierIds,
-    List<StateChange> changes,
+    boolean changesState,
     boolean restates,
     int node) {
   public static final long NO_TIME = 0;
@@ -50,7 +50,7 @@ public record SourceRecord(
 
   /** One that is passed over, whatever is declared later. */
   static SourceRecord nothingAt(long timeNs) {
-    return new SourceRecord(timeNs, "", null, null, EarlierIds.NONE, List.of(), false, NO_NODE);
+    return new SourceRecord(timeNs, "", null, null, EarlierIds.NONE, false, false, NO_NODE);
   }
 
   /** It is a repeat if any of these has been saved. */
@@ -68,16 +68,12 @@ public record SourceRecord(
     return Timestamps.toMs(timeNs);
   }
 
-  public boolean changesState() {
-    return !changes.isEmpty();
-  }
-
   /** Whether it makes any difference to its epoch. */
   boolean matters() {
     return event != null || restates;
   }
 
   SourceRecord at(long otherTimeNs) {
-    return new SourceRecord(otherTimeNs, type, event, id, earlierIds, changes, restates, node);
+    return new SourceRecord(otherTimeNs, type, event, id, earlierIds, changesState, restates, node);
   }
 }

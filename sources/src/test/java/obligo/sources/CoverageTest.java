@@ -35,6 +35,16 @@ class CoverageTest {
   }
 
   @Test
+  void byArrivalEvenAShortFailoverGivesWritersTheirRetry() {
+    var node = new TestNode(ARRIVAL);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.failOverFor(1_000);
+    node.runUntil(60_000);
+    assertThat(node.gaps()).hasSize(110).endsWith(30_900L);
+  }
+
+  @Test
   void byArrivalARefusalASlowSaveAndALeapBetweenLeadersAreGaps() {
     var node = new TestNode(ARRIVAL);
     node.runUntil(20_000);
@@ -215,7 +225,6 @@ class CoverageTest {
   }
 
   @Test
-  @KnownBug(value = "stale-first-record", fails = "Expected size: 600 but was: 10")
   void oneOldRecordIsNoHistory() {
     assertThat(gapsAfterAStaleRecord(1_000)).hasSize(600);
   }
@@ -256,7 +265,8 @@ class CoverageTest {
     node.runUntil(80_000);
     node.post("a", "");
     node.runUntil(81_000);
-    assertThat(node.gaps()).hasSize(601).endsWith(60_000L);
+    int retryMs = members.equals(ARRIVAL) ? 10_000 : 0;
+    assertThat(node.gaps()).hasSize(601 + retryMs / 100).endsWith(60_000L + retryMs);
     assertThat(node.startsOf(Batch::restate)).containsExactly(60_100L);
   }
 
@@ -268,20 +278,51 @@ class CoverageTest {
     node.failOverFor(0);
     node.post("a", "");
     node.runUntil(80_000);
-    assertThat(node.gaps()).hasSize(10);
+    assertThat(node.gaps()).hasSize(11);
+    assertThat(node.startsOf(it -> it.marks().keepsStates())).containsExactly(1_000L);
     assertThat(node.startsOf(Batch::restate)).containsExactly(1_000L);
   }
 
   @Test
-  void aRestatementIsAGapOnlyIfItWouldLeaveAnEarlierKeyOn() {
+  void aRestatementUndoesOnlyTheChangesBeforeIt() {
     var node = new TestNode(ANY + ", 'states': 'reset'");
     node.post("", record("reset", 9, 190));
     node.post("", record("opened", 1, 110) + record("opened", 2, 190));
-    node.post("", record("opened", 3, 210) + record("closed", 3, 220) + record("reset", 8, 290));
+    node.post("", record("opened", 3, 210) + record("opened", 5, 290) + record("reset", 8, 290));
     node.post("", record("opened", 4, 290));
     node.failOverFor(0);
     node.runUntil(20_000);
-    assertThat(node.gaps()).containsExactly(100L);
+    assertThat(node.gaps()).isEmpty();
+    assertThat(node.startsOf(it -> it.restate() && it.marks().firstTurn() == 1))
+        .containsExactly(100L);
+    assertThat(node.startsOf(it -> it.restate() && it.marks().firstTurn() == 2))
+        .containsExactly(200L);
+  }
+
+  @Test
+  void anOldChangeOfAStateIsKeptButVouchesForNoEvents() {
+    var node = new TestNode(ANY);
+    node.beginAt(60_000);
+    node.post("w", sale(1, 60_000) + record("opened", 1, 1_050));
+    node.failOverFor(0);
+    node.runUntil(200_000);
+    assertThat(node.startsOf(it -> it.end() == Batch.End.SEAL)).startsWith(60_000L);
+    assertThat(node.startsOf(Batch::restate)).containsExactly(1_000L);
+    assertThat(node.startsOf(it -> it.forStates().end() == Batch.End.GAP))
+        .allMatch(ms -> ms < 1_000);
+  }
+
+  @Test
+  void byArrivalPostsMayHangAtTheLastLeader() {
+    var node = new TestNode(ARRIVAL);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.failOverFor(1_000);
+    while (node.nowMs < 90_000) {
+      node.noteSilentReplica();
+      node.runUntil(node.nowMs + 100);
+    }
+    assertThat(node.gaps()).hasSize(200).endsWith(39_900L);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static obligo.sources.TestNode.sale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** All the nodes' clocks are wrong alike, so none of them can tell. */
@@ -53,6 +54,17 @@ class WrongClocksTest {
     node.runUntil(node.nowMs + 1_000);
     assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_000);
     assertThat(node.gaps()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "idle-any", fails = "but was: 98000L")
+  void anIdleSourceIsOnTimeAfterALongStop() {
+    var node = new TestNode(ANY);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.restartAll(HOUR_MS, 0);
+    node.runUntil(HOUR_MS + 100_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(node.nowMs - 2_000);
   }
 
   @Test

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import obligo.engine.late.LateTriggers;
 import obligo.engine.live.Chosen;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.InstanceRoom;
@@ -30,7 +32,6 @@ import obligo.protocol.Peers;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
-import obligo.verdicts.pending.LateTriggers;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import obligo.verdicts.shelf.ShelfSizes;
@@ -56,13 +57,13 @@ public final class EventOwner {
   /** The entries of an epoch that have yet to be opened. */
   private static final class Owed {
     final long epoch;
-    final List<Event> events;
+    final Batch saved;
     final int end;
     int next;
 
-    Owed(EpochInstances instances, List<Event> events, int first) {
+    Owed(EpochInstances instances, Batch saved, int first) {
       epoch = instances.epoch();
-      this.events = events;
+      this.saved = saved;
       next = first;
       end = instances.size();
     }
@@ -347,9 +348,10 @@ public final class EventOwner {
     EpochInstances earlier = pending.epochInstances(epoch.epoch());
     int firstEntry = earlier == null ? 0 : earlier.size();
     EpochInstances all = declaration.get();
-    int firstOpen = all == null ? 0 : LateTriggers.giveUp(pending, epoch, all, firstEntry);
-    declared =
-        all == null || firstOpen == all.size() ? null : new Owed(all, epoch.events(), firstOpen);
+    declared = all == null ? null : new Owed(all, epoch, firstEntry);
+    if (all != null) {
+      var _ = LateTriggers.giveUp(pending, epoch, all, firstEntry);
+    }
   }
 
   /** Reads only epochs that have something open, so it costs by what is owed. */
@@ -367,8 +369,8 @@ public final class EventOwner {
     if (instances != null && areAllDurable(instances)) {
       pending.pack(instances);
     } else if (instances != null) {
-      recovering = new Owed(instances, eventsIfKept(nextToRecover), 0);
-      work += recovering.events.size();
+      recovering = new Owed(instances, readIfKept(nextToRecover), 0);
+      work += recovering.saved.events().size();
     }
     nextToRecover = pending.firstPendingFrom(nextToRecover + 1);
     return work;
@@ -408,9 +410,9 @@ public final class EventOwner {
         chosen.add(entry, slot, rule);
       }
     }
-    chosen.events = chosen.size() == 0 ? List.of() : eventsIfKept(epoch);
+    Batch saved = chosen.size() == 0 ? Batch.sealed(epoch, List.of()) : readIfKept(epoch);
     chosen.isOverdue = true;
-    open(chosen, areAdmitted && (epoch >= firstOwnEpoch || fillsASlab(instances)));
+    open(chosen, saved, areAdmitted && (epoch >= firstOwnEpoch || fillsASlab(instances)));
     paths.openChosen();
     return 1L + chosen.events.size() + entriesAndRules.size() / 2;
   }
@@ -442,10 +444,10 @@ public final class EventOwner {
   }
 
   /** The old core let journals drop the epochs of the instances that it left. */
-  private List<Event> eventsIfKept(long epoch) {
+  private Batch readIfKept(long epoch) {
     return epoch < Math.min(journal.first(), plans.inherited().end())
-        ? List.of()
-        : read(epoch).events();
+        ? Batch.sealed(epoch, List.of())
+        : read(epoch);
   }
 
   /** Null if the epoch has been sent again with fewer events. */
@@ -483,12 +485,12 @@ public final class EventOwner {
     int version = versionAt(owed.epoch);
     boolean mayBeDurable = owed.epoch < durable.before();
     var chosen = new Chosen(instances, Math.min(budget, instances.instances()));
-    chosen.events = owed.events;
     long work = 1;
     for (; owed.next < owed.end && work < budget; owed.next++) {
       int entry = owed.next;
       int slots = instances.isOpen(entry) ? instances.slots(entry) : 0;
-      boolean isLost = checksTriggers && slots > 0 && !hasItsTrigger(instances, entry, owed.events);
+      boolean isLost =
+          checksTriggers && slots > 0 && !hasItsTrigger(instances, entry, owed.saved.events());
       for (int slot = 0; slot < slots; slot++, work++) {
         int rule = instances.rule(entry, slot);
         if (!instances.isOpen(entry, slot) || (mayBeDurable && isDurable(owed.epoch, rule))) {
@@ -507,7 +509,7 @@ public final class EventOwner {
       }
     }
     chosen.isOverdue = checksTriggers || owed.epoch < delayedBefore;
-    open(chosen, !checksTriggers || fillsASlab(instances));
+    open(chosen, owed.saved, !checksTriggers || fillsASlab(instances));
     return work;
   }
 
@@ -522,8 +524,13 @@ public final class EventOwner {
     return trigger != null && pending.triggers(instances, entry, trigger);
   }
 
-  private void open(Chosen chosen, boolean mayBeLive) {
-    if (mayBeLive && limits.opensLive()) {
+  private void open(Chosen chosen, Batch saved, boolean mayBeLive) {
+    chosen.events = saved.events();
+    boolean hasLate =
+        saved.lateEvents() > 0
+            && IntStream.range(0, chosen.size())
+                .anyMatch(at -> chosen.declared.index(chosen.entry(at)) < saved.lateEvents());
+    if (mayBeLive && !hasLate && limits.opensLive()) {
       paths.choose(chosen);
       return;
     }
@@ -531,7 +538,10 @@ public final class EventOwner {
     for (int at = 0; at < chosen.size(); at++) {
       int index = chosen.declared.index(chosen.entry(at));
       Event trigger = requireNonNull(triggerAt(epoch, index, chosen.events));
-      paths.jobs.add(new OpenInstance(epoch, chosen.entry(at), index, chosen.rule(at), trigger));
+      int delay =
+          Math.max(LateTriggers.delayOf(saved, index), plans.inherited().delay(epoch, index));
+      paths.jobs.add(
+          new OpenInstance(epoch, chosen.entry(at), index, chosen.rule(at), trigger, delay));
     }
   }
 }

@@ -12,6 +12,10 @@ final class InstanceRows {
   private static final int FIRST_CAPACITY = 8;
 
   long[] epoch = new long[FIRST_CAPACITY];
+
+  /** The epoch that its windows count from, which is an earlier one if its trigger came late. */
+  long[] anchor = new long[FIRST_CAPACITY];
+
   int[] index = new int[FIRST_CAPACITY];
   int[] entry = new int[FIRST_CAPACITY];
   Event[] trigger = new Event[FIRST_CAPACITY];
@@ -39,6 +43,7 @@ final class InstanceRows {
       grow(2 * size);
     }
     epoch[size] = instance.epoch();
+    anchor[size] = instance.epoch() - instance.delay();
     index[size] = instance.index();
     entry[size] = instance.entry();
     trigger[size] = instance.trigger();
@@ -58,11 +63,18 @@ final class InstanceRows {
   }
 
   OpenInstance instance(int row) {
-    return new OpenInstance(epoch[row], entry[row], index[row], rule[row].number(), trigger[row]);
+    return new OpenInstance(
+        epoch[row],
+        entry[row],
+        index[row],
+        rule[row].number(),
+        trigger[row],
+        (int) (epoch[row] - anchor[row]));
   }
 
   private void grow(int capacity) {
     epoch = Arrays.copyOf(epoch, capacity);
+    anchor = Arrays.copyOf(anchor, capacity);
     index = Arrays.copyOf(index, capacity);
     entry = Arrays.copyOf(entry, capacity);
     trigger = Arrays.copyOf(trigger, capacity);

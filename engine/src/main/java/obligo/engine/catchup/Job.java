@@ -347,7 +347,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   /** A sleeper has asked all that it can, so this asks nothing. */
   private boolean isProved(int row) {
     var _ = lookups.gatherFacts(row, Epochs.FOREVER, new Routes(this, owner));
-    return owner.evaluator().forecast(lookups.formulaOf(row), rows.epoch[row], facts).isProved();
+    return owner.evaluator().forecast(lookups.formulaOf(row), rows.anchor[row], facts).isProved();
   }
 
   private boolean isAbandoned(int row) {
@@ -367,7 +367,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     rows.judged[row]++;
     RulePlan rule =
         lookups.gatherFacts(row, lastAsked, patient.get(row) ? routes.patient(number) : routes);
-    long epoch = rows.epoch[row];
+    long epoch = rows.anchor[row];
     Forecast forecast = owner.evaluator().forecast(lookups.formulaOf(row), epoch, facts);
     Verdict verdict = forecast.verdict();
     if (forecast.isProved()
@@ -415,7 +415,7 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
     RulePlan rule = rows.rule[row];
     long[] epochs =
         lookups.isAnyNodePast(row, due)
-            ? owner.evaluator().wakeEpochs(lookups.formulaOf(row), rows.epoch[row], facts)
+            ? owner.evaluator().wakeEpochs(lookups.formulaOf(row), rows.anchor[row], facts)
             : new long[] {due};
     boolean waits = false;
     for (int slot = 0; slot < rows.readings[row]; slot++) {

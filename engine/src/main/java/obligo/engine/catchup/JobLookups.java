@@ -58,7 +58,7 @@ final class JobLookups {
   /** Fills the facts, and asks whatever the instance has not asked yet, later steps included. */
   RulePlan gatherFacts(int row, long lastChance, Routes routes) {
     RulePlan rule = rows.rule[row];
-    rule.begin(facts, rows.trigger[row], owner.node(), rows.epoch[row], rows.index[row]);
+    rule.begin(facts, rows.trigger[row], owner.node(), rows.anchor[row], rows.index[row]);
     int slot = 0;
     do {
       for (; slot < rule.lookups().size(); slot++) {
@@ -85,7 +85,7 @@ final class JobLookups {
     }
     lookup.key(trigger, owner.key());
     owner.key().finish();
-    Values arguments = lookup.arguments(trigger, owner.node(), rows.epoch[row], rows.index[row]);
+    Values arguments = lookup.arguments(trigger, owner.node(), rows.anchor[row], rows.index[row]);
     JobBatch batch = routes.batchFor(lookup.place(), trigger, owner.key());
     readings.add(batch, batch.add(row, lookup, owner.key(), arguments, from, to));
   }
@@ -114,7 +114,7 @@ final class JobLookups {
    */
   boolean fold(int row) {
     int before = facts.size();
-    Residual residual = Residual.of(formulaOf(row), rows.epoch[row], facts);
+    Residual residual = Residual.of(formulaOf(row), rows.anchor[row], facts);
     long[] keepFrom = residual.keepFrom(facts);
     residual.trim(facts);
     // Some facts come back with every asking, such as the gap before the cluster's first epoch.
@@ -175,7 +175,7 @@ final class JobLookups {
       JobBatch batch = awaited(row, slot);
       if (batch != null
           && batch.asked.coverage().least() < epoch
-          && Math.max(rows.epoch[row], firstRead(row, rows.rule[row].lookups().get(slot)))
+          && Math.max(rows.anchor[row], firstRead(row, rows.rule[row].lookups().get(slot)))
               <= epoch) {
         return true;
       }
@@ -204,17 +204,17 @@ final class JobLookups {
   long firstRead(int row) {
     return rows.rule[row].lookups().stream()
         .mapToLong(lookup -> firstRead(row, lookup))
-        .reduce(rows.epoch[row], Math::min);
+        .reduce(rows.anchor[row], Math::min);
   }
 
   private long firstRead(int row, Lookup lookup) {
     Folded rest = folded.get(row);
     long keepFrom = rest == null ? 0 : Math.max(0, rest.keepFrom().getLong(lookup.slot()));
-    return Math.max(keepFrom, rows.epoch[row] + lookup.first());
+    return Math.max(keepFrom, rows.anchor[row] + lookup.first());
   }
 
   long lastRead(int row, Lookup lookup) {
-    return Epochs.plus(rows.epoch[row], lookup.last());
+    return Epochs.plus(rows.anchor[row], lookup.last());
   }
 
   /** Forgets an instance that has left its job. */

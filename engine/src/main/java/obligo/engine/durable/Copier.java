@@ -1,8 +1,10 @@
 package obligo.engine.durable;
 
 import java.util.List;
+import obligo.engine.late.LateTriggers;
 import obligo.engine.store.Tables;
 import obligo.model.BadInput;
+import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
@@ -25,7 +27,7 @@ final class Copier {
   private long next;
   private int nextEntry;
   private boolean isWaiting;
-  private @Nullable List<Event> events;
+  private @Nullable Batch saved;
 
   Copier(DurableContext context, PendingInstances pending, Intake intake, DurableOwner owner) {
     this.owner = owner;
@@ -76,7 +78,7 @@ final class Copier {
         work += open == null ? 0 : 1;
         next = Math.min(end, pending.firstPendingFrom(next + 1));
         nextEntry = 0;
-        events = null;
+        saved = null;
       }
     }
     return work;
@@ -90,9 +92,13 @@ final class Copier {
         int rule = open.rule(entry, slot);
         Event trigger = context.plans().inherited().trigger(next, index);
         trigger = trigger == null && index < events().size() ? events().get(index) : trigger;
+        int delay =
+            Math.max(
+                context.plans().inherited().delay(next, index),
+                saved == null ? 0 : LateTriggers.delayOf(saved, index));
         // Only an earlier monitor can have seen another event there.
         if (trigger != null && (next >= firstOwnEpoch || pending.triggers(next, rule, trigger))) {
-          work += owner.adopt(new InstanceId(next, entry, rule), trigger, index);
+          work += owner.adopt(new InstanceId(next, entry, rule), trigger, index, delay);
         } else {
           pending.decide(
               open,
@@ -108,15 +114,15 @@ final class Copier {
   }
 
   private List<Event> events() {
-    events = events == null ? eventsOf(next, context.journal()) : events;
-    return events;
+    saved = saved == null ? read(next, context.journal()) : saved;
+    return saved.events();
   }
 
-  static List<Event> eventsOf(long epoch, SavedEpochs journal) {
+  static Batch read(long epoch, SavedEpochs journal) {
     if (epoch < journal.first()) {
       throw new BadInput(
           "neither the state store nor the journal has the open instances of epoch " + epoch);
     }
-    return epoch < journal.next() ? journal.read(epoch).events() : List.of();
+    return epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
   }
 }

@@ -114,13 +114,14 @@ final class DurableOwner {
   }
 
   /** Takes an open instance, for which it has had no answer. Returns the work done. */
-  int adopt(InstanceId id, Event trigger, int index) {
+  int adopt(InstanceId id, Event trigger, int index, int delay) {
     StoredInstance instance = instances.create(id, trigger, index);
+    instance.delay = delay;
     context
         .plans()
         .inherited()
         .remainderOf(id.epoch(), index, instance.rule)
-        .ifPresent(rest -> instance.residual = new Residual(rest.formula(), id.epoch()));
+        .ifPresent(rest -> instance.residual = new Residual(rest.formula(), instance.anchor()));
     sources.introduce(instance);
     instance.isChanged = true;
     return judge(instance);
@@ -365,16 +366,16 @@ final class DurableOwner {
     StoredInstance instance = row == null || row.step == null ? row : instances.get(row.instance());
     Judge.Decision decision = instance == null ? null : judge.judge(instance);
     if (instance != null && decision != null) {
-      decide(instance.id, unlessDoubted(instance.id, decision));
+      decide(instance.id, unlessDoubted(instance, decision));
     }
     return instance == null ? 1 : judge.lastWork();
   }
 
   /** A shelved instance's verdict does not pass through the pending set, which would do this. */
-  private Judge.Decision unlessDoubted(InstanceId id, Judge.Decision decision) {
+  private Judge.Decision unlessDoubted(StoredInstance row, Judge.Decision decision) {
     Event trigger = decision.evidence().trigger();
     return decision.verdict() != Verdict.UNDECIDED
-            && pending.doubts().includes(id.epoch(), id.rule(), trigger)
+            && pending.doubts().includes(row.id.epoch(), row.delay, row.id.rule(), trigger)
         ? new Judge.Decision(Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON))
         : decision;
   }

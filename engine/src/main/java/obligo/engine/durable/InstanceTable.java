@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A trigger that is among the {@link SharedValues} has empty texts here, and {@code IS_LARGE} in
- * its index. The ids are those of its steps, if the index has {@code HAS_STEPS}.
+ * its index. The ids are those of its steps, if the index has {@code HAS_STEPS}. From version 4,
+ * the bits above those say how late the trigger came.
  */
 final class InstanceTable {
   private static final int USUAL_BYTES = 64;
@@ -46,6 +47,7 @@ final class InstanceTable {
   private static final int BYTES_A_PAGE = 1 << 20;
   private static final long IS_LARGE = 1L << Integer.SIZE;
   private static final long HAS_STEPS = IS_LARGE << 1;
+  private static final long DELAY_UNIT = HAS_STEPS << 1;
 
   record Page(List<StoredInstance> rows, boolean isLast) {}
 
@@ -227,7 +229,8 @@ final class InstanceTable {
     out.writeVarint(
         instance.index
             + (instance.isLarge ? IS_LARGE : 0)
-            + (instance.steps.isEmpty() ? 0 : HAS_STEPS));
+            + (instance.steps.isEmpty() ? 0 : HAS_STEPS)
+            + instance.delay * DELAY_UNIT);
     if (!instance.steps.isEmpty()) {
       out.writeVarint(instance.steps.size());
       instance.steps.forEach(step -> InstanceKeys.write(out, step));
@@ -266,6 +269,7 @@ final class InstanceTable {
         isLarge ? () -> largeTriggers.get(nameOfTrigger(id), codec::readEvent) : head::small;
     var instance =
         new StoredInstance(key, step, versionOf(id), ruleOf(id), isLarge, trigger, head.index());
+    instance.delay = (int) (head.flagged / DELAY_UNIT);
     if ((head.flagged & HAS_STEPS) != 0) {
       instance.steps =
           IntStream.range(0, in.readCount()).mapToObj(_ -> InstanceKeys.read(in)).toList();

@@ -87,7 +87,7 @@ final class Judge {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return decision(instance, Verdict.UNDECIDED, Abandonments.REASON);
     }
-    long epoch = instance.id.epoch();
+    long epoch = instance.anchor();
     RulePlan rule =
         gatherFacts(
             instance,
@@ -126,7 +126,7 @@ final class Judge {
     if (plans.isAbandoned(instance.version, instance.id.rule(), owner, instance.id.epoch())) {
       return Optional.empty();
     }
-    long epoch = instance.id.epoch();
+    long epoch = instance.anchor();
     var _ = gatherFacts(instance, steps.of(instance)::get);
     return known.awaited.isEmpty()
             || evaluator.forecast(instance.formula(), epoch, facts).isProved()
@@ -160,7 +160,7 @@ final class Judge {
         known.hasNewSteps
                 || known.awaited.stream()
                     .anyMatch(each -> each.source().heard().through(each.row().id).most() >= due)
-            ? evaluator.wakeEpochs(instance.formula(), instance.id.epoch(), facts)
+            ? evaluator.wakeEpochs(instance.formula(), instance.anchor(), facts)
             : new long[] {due};
     for (StoredFacts.Awaited each : known.awaited) {
       long to = lastNeededOf(each.source());
@@ -192,7 +192,7 @@ final class Judge {
     if (matchesOf(instance) < Math.max(LEAST_MATCHES_TO_FOLD, 2 * instance.matchesAfterFolding)) {
       return;
     }
-    instance.residual = Residual.of(instance.formula(), instance.id.epoch(), facts);
+    instance.residual = Residual.of(instance.formula(), instance.anchor(), facts);
     long[] keepFrom = instance.residual.keepFrom(facts);
     instance.dropMatches(slot -> keepFrom[slot]);
     known.steps.forEach(step -> step.row().dropMatches(_ -> keepFrom[step.slot()]));

@@ -86,7 +86,7 @@ record Recall(DurableContext context, InstanceTable instances, AskedSources sour
         new Vocabulary(version.schema(), context.plans().rulebook().newest().topology()),
         instance.rule,
         context.node(),
-        instance.id.epoch(),
+        instance.anchor(),
         instance.index,
         instance.trigger(),
         left,

@@ -1,8 +1,10 @@
 package obligo.engine.durable;
 
 import java.util.List;
+import obligo.engine.late.LateTriggers;
 import obligo.engine.store.Tables;
 import obligo.migration.OldInstances;
+import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * open, a page at a time, and the journal has their triggers.
  */
 final class Recopier {
+  private static final Batch NOTHING = Batch.sealed(0, List.of());
+
   private final SavedEpochs journal;
   private final OldInstances inherited;
   private final Tables tables;
@@ -29,7 +33,7 @@ final class Recopier {
   private @Nullable InstanceList page;
   private int place;
   private long epochRead = -1;
-  private List<Event> events = List.of();
+  private Batch saved = NOTHING;
 
   /** The store has the open instances of the epochs before {@code copied}. */
   Recopier(DurableContext context, VerdictProducer producer, DurableOwner owner, long copied) {
@@ -57,7 +61,7 @@ final class Recopier {
       }
       if (page != null && page.size() == 0) {
         next = ShelfKey.firstOf(Epochs.FOREVER);
-        events = List.of();
+        saved = NOTHING;
       } else if (page != null && (journal.closed() || page.epoch(place) < journal.next())) {
         ShelfKey key = page.key(place);
         work += copy(key, page.index(place++));
@@ -74,7 +78,9 @@ final class Recopier {
     Event trigger = inherited.trigger(key.epoch(), index);
     trigger = trigger == null && index < all.size() ? all.get(index) : trigger;
     if (trigger != null && producer.pending().triggers(key.epoch(), key.rule(), trigger)) {
-      return owner.adopt(new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index);
+      int delay = Math.max(LateTriggers.delayOf(saved, index), inherited.delay(key.epoch(), index));
+      return owner.adopt(
+          new InstanceId(key.epoch(), key.entry(), key.rule()), trigger, index, delay);
     }
     producer
         .shelved()
@@ -85,9 +91,9 @@ final class Recopier {
   /** The journal has dropped an epoch only if an operator has accepted the loss of the store. */
   private List<Event> eventsOf(long epoch) {
     if (epoch != epochRead) {
-      events = epoch < journal.first() ? List.of() : Copier.eventsOf(epoch, journal);
+      saved = epoch < journal.first() ? NOTHING : Copier.read(epoch, journal);
       epochRead = epoch;
     }
-    return events;
+    return saved.events();
   }
 }

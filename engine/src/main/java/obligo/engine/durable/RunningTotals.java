@@ -33,7 +33,7 @@ final class RunningTotals {
       return;
     }
     Map<Integer, List<SlotUse>> uses =
-        SlotUse.of(instance.formula(), instance.id.epoch(), instance.id.epoch()).stream()
+        SlotUse.of(instance.formula(), instance.anchor(), instance.anchor()).stream()
             .collect(Collectors.groupingBy(SlotUse::slot));
     Matches all = instance.matches;
     Matches fewer = new Matches();

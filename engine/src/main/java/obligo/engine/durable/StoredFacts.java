@@ -65,7 +65,7 @@ final class StoredFacts {
   /** Forgets the last instance, and takes the facts in this one's own row, through an epoch. */
   void begin(StoredInstance instance, int owner, long lastEpoch) {
     lastChance = lastEpoch;
-    instance.rule.begin(facts, instance.trigger(), owner, instance.id.epoch(), instance.index);
+    instance.rule.begin(facts, instance.trigger(), owner, instance.anchor(), instance.index);
     awaited.clear();
     steps.clear();
     states.clear();
@@ -97,7 +97,7 @@ final class StoredFacts {
     }
     AskedRows.Row early = forerunners.of(row.id);
     addCursors(row, lookup, slot, early);
-    long first = Math.max(0, row.instance().epoch() + lookup.first());
+    long first = Math.max(0, row.anchor() + lookup.first());
     if (first < row.from(lookup) && lookup.query() instanceof Query.Events) {
       facts.unasked(slot, first, row.from(lookup) - 1);
     }

@@ -58,6 +58,9 @@ final class StoredInstance {
   /** The trigger's position in its epoch. */
   final int index;
 
+  /** By how many epochs its trigger came late. */
+  int delay;
+
   /** Each names its slot in place of an obligation. */
   Matches matches = new Matches();
 
@@ -115,6 +118,11 @@ final class StoredInstance {
     return step == null ? id : step.instance();
   }
 
+  /** The epoch that its windows count from. */
+  long anchor() {
+    return instance().epoch() - delay;
+  }
+
   List<Lookup> lookups() {
     return step == null ? rule.lookups() : List.of(step.lookup());
   }
@@ -137,7 +145,7 @@ final class StoredInstance {
   }
 
   Values argumentsOf(Lookup lookup, int owner) {
-    return lookup.arguments(trigger(), owner, instance().epoch(), index);
+    return lookup.arguments(trigger(), owner, anchor(), index);
   }
 
   Formula formula() {
@@ -145,11 +153,11 @@ final class StoredInstance {
   }
 
   long from(Lookup lookup) {
-    return Math.max(step == null ? 0 : step.floor(), instance().epoch() + lookup.first());
+    return Math.max(step == null ? 0 : step.floor(), anchor() + lookup.first());
   }
 
   long to(Lookup lookup) {
-    return Epochs.plus(instance().epoch(), lookup.last());
+    return Epochs.plus(anchor(), lookup.last());
   }
 
   /** The nodes that it asks for a lookup. There are none if nothing could match. */

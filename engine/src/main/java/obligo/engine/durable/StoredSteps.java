@@ -127,6 +127,7 @@ final class StoredSteps {
             instance.isLarge,
             instance::trigger,
             instance.index);
+    row.delay = instance.delay;
     row.isChanged = true;
     sources.introduce(row);
     forerunners.add(row, step);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import obligo.engine.late.LateTriggers;
 import obligo.formats.BatchBytes;
 import obligo.formats.BytePatterns;
 import obligo.formats.EventJson;
@@ -33,7 +34,12 @@ public final class Search {
   private static final int BYTES_OF_A_MEMBER = 64;
 
   /** An event, and where it is in its node's journal. */
-  public record Hit(long epoch, int index, Map<String, Object> event) {
+  public record Hit(long epoch, int index, Map<String, Object> event, int delay) {
+    /** Only {@link Search#at} says by how many epochs an event came late. */
+    public Hit(long epoch, int index, Map<String, Object> event) {
+      this(epoch, index, event, 0);
+    }
+
     /** About how much memory it takes. */
     public long bytes() {
       return event.entrySet().stream()
@@ -152,7 +158,12 @@ public final class Search {
         firstKept,
         -1,
         event.type() >= 0 && event.type() < known.schema().types().size()
-            ? List.of(new Hit(epoch, index, new EventJson(known).members(event)))
+            ? List.of(
+                new Hit(
+                    epoch,
+                    index,
+                    new EventJson(known).members(event),
+                    LateTriggers.delayOf(journal.read(epoch), index)))
             : List.of());
   }
 

@@ -51,6 +51,11 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
     return finder.found.stream().distinct().toList();
   }
 
+  /** Whether it has a test of {@code before} or {@code after} the trigger. */
+  static boolean readsTheTriggersPlace(Formula formula) {
+    return formula.atoms().flatMap(Boundary::orderedAgainst).anyMatch(Variable::isTrigger);
+  }
+
   private static boolean isOne(Window epochs) {
     return epochs.from() == epochs.to();
   }

@@ -15,7 +15,6 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.transport.Transport;
 import obligo.verdicts.pending.Doubts;
-import obligo.verdicts.pending.LateTriggers;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +53,7 @@ public final class LateMatches implements Doubts {
   }
 
   @Override
-  public boolean includes(long epoch, int number, @Nullable Event trigger) {
+  public boolean includes(long epoch, int delay, int number, @Nullable Event trigger) {
     if (!hasAny()) {
       return false;
     }
@@ -65,7 +64,7 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      if (isCrossed(each, epoch, trigger)) {
+      if (isCrossed(each, epoch - delay, trigger)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }

@@ -81,7 +81,8 @@ public final class InquiredStates implements StateReader {
   }
 
   @Override
-  public void follow(Batch epochs) {
+  public void follow(Batch whole) {
+    Batch epochs = whole.forStates();
     histories.forEach(
         (state, both) -> {
           List<Event> turns = epochs.events().stream().filter(it -> turns(it, state)).toList();

@@ -31,7 +31,8 @@ public final class JournalReader {
     eventsRead += whole.events().size();
     return whole.through() <= limit
         ? whole
-        : new Batch(epoch, 0, whole.events(), whole.end(), limit, whole.restate(), false);
+        : new Batch(
+            epoch, 0, whole.events(), whole.end(), limit, whole.restate(), false, whole.marks());
   }
 
   long eventsRead() {

@@ -210,10 +210,11 @@ final class NodeStates {
     }
   }
 
-  void follow(Batch epochs) {
+  void follow(Batch whole) {
     if (declared.isEmpty()) {
       return;
     }
+    Batch epochs = whole.forStates();
     List<Event> turns = new ArrayList<>();
     for (Event event : epochs.events()) {
       if (event.type() >= 0 && eventTypes.get(event.type())) {

@@ -90,7 +90,8 @@ final class StateHistory {
   }
 
   /** Takes what it lacks of these epochs, unless it lacks earlier ones too. */
-  void follow(Batch epochs, State state, KeyDigest digest) {
+  void follow(Batch whole, State state, KeyDigest digest) {
+    Batch epochs = whole.forStates();
     if (next < epochs.epoch() || next > epochs.through()) {
       return;
     }

@@ -205,7 +205,7 @@ public final class EndlessGroups {
   }
 
   private void takeOut(TriggerInstances group) {
-    add(group.anchor, group.entry, group.entry + 1);
+    add(group.epoch(), group.entry, group.entry + 1);
     long before = evaluator.bytes();
     evaluator.close(group);
     guessedBytes = before - evaluator.bytes();

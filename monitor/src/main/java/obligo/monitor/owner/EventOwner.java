@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.engine.CannotResume;
+import obligo.engine.late.LateTriggers;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -36,7 +37,6 @@ import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.FailureWindow;
 import obligo.verdicts.pending.EpochInstances;
-import obligo.verdicts.pending.LateTriggers;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
@@ -249,6 +249,11 @@ public final class EventOwner {
     if (epochInstances != null && firstOpen < epochInstances.size()) {
       openNew(epochInstances, firstOpen, epoch);
     }
+    if (epochInstances != null && firstEntry < firstOpen && epochInstances.isOpen()) {
+      var late = new BitSet();
+      late.set(firstEntry, firstOpen);
+      putOff(epochInstances, late);
+    }
     evaluator.advanceTo(through);
     return started;
   }
@@ -269,13 +274,12 @@ public final class EventOwner {
     int firstEntry = prepareForEntries(epoch);
     int most = LateTriggers.limitSlice(batch, pending.postponed().restFrom(), mostInstances);
     EpochInstances epochInstances = pending.resume(batch.events(), batch.through(), most);
-    int firstOpen =
-        epochInstances == null
-            ? 0
-            : LateTriggers.giveUp(pending, batch, epochInstances, firstEntry);
+    if (epochInstances != null) {
+      var _ = LateTriggers.giveUp(pending, batch, epochInstances, firstEntry);
+    }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
-    if (epochInstances != null && firstOpen < epochInstances.size()) {
-      endless.add(epoch, firstOpen, epochInstances.size());
+    if (epochInstances != null && epochInstances.isOpen()) {
+      endless.add(epoch, firstEntry, epochInstances.size());
       sweepIfAbandoned(epoch);
     }
     // Those had room, and their deadlines may be near, so they do not queue with the unopened.
@@ -544,7 +548,8 @@ public final class EventOwner {
       int entry,
       int slot,
       Verdict verdict,
-      @Nullable Evidence evidence) {
+      @Nullable Evidence evidence,
+      int delay) {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     if (policy.originMs() >= policy.endOf(policy.epoch())) {
       freshlyDecidedIn = policy.epoch();
@@ -552,7 +557,7 @@ public final class EventOwner {
     if (verdict != Verdict.MET) {
       evaluator.charge(InstanceEvaluator.WORK_OF_A_FAILURE * failures.add());
     }
-    pending.decide(epochInstances, entry, slot, verdict, evidence);
+    pending.decide(epochInstances, entry, slot, verdict, evidence, delay);
   }
 
   /** Adds a group that has been closed to one of these items, or to a new one. */
@@ -613,7 +618,7 @@ public final class EventOwner {
         epochInstances.epoch(), _ -> new LoadedEpoch(epochInstances));
   }
 
-  private TriggerInstances start(LoadedEpoch loadedEpoch, int entry, Event trigger) {
+  private TriggerInstances start(LoadedEpoch loadedEpoch, int entry, Event trigger, int delay) {
     EpochInstances epochInstances = loadedEpoch.epochInstances;
     @Nullable RulePlan[] rules = new RulePlan[epochInstances.slots(entry)];
     for (int slot = 0; slot < rules.length; slot++) {
@@ -622,7 +627,7 @@ public final class EventOwner {
               ? loadedEpoch.plan.rules().get(epochInstances.rule(entry, slot))
               : null;
     }
-    var started = new TriggerInstances(loadedEpoch, entry, trigger, rules);
+    var started = new TriggerInstances(loadedEpoch, entry, trigger, delay, rules);
 
     loadedEpoch.grow();
     loadedEpoch.entries[entry] = started;
@@ -637,7 +642,7 @@ public final class EventOwner {
     int entry = firstEntry;
     do {
       for (int end = Math.min(entry + BUNCH, epochInstances.size()); entry < end; entry++) {
-        bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry))));
+        bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry)), 0));
       }
       evaluator.openNew(bunch);
       bunch.clear();
@@ -700,7 +705,7 @@ public final class EventOwner {
   }
 
   private void openRead(TriggerInstances group) {
-    if (group.isRewritten()) {
+    if (group.isRewritten() || group.delay() > 0) {
       evaluator.open(group);
     } else {
       evaluator.openNew(List.of(group));
@@ -728,7 +733,8 @@ public final class EventOwner {
     if (group == null) {
       return null;
     }
-    TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, group.trigger());
+    TriggerInstances loaded =
+        start(loadedEpochOf(epochInstances), entry, group.trigger(), group.delay());
     loaded.isCheckpointed = true;
     loaded.resumeFrom(group.residuals());
     return loaded;
@@ -755,7 +761,9 @@ public final class EventOwner {
     int index = epochInstances.index(entry);
     Map<Integer, CoreFormula> residuals = kept.take(epoch, entry, plans.inForceAt(epoch));
     if (index < events.size() && pending.triggers(epochInstances, entry, events.get(index))) {
-      TriggerInstances group = start(loadedEpochOf(epochInstances), entry, events.get(index));
+      int delay = LateTriggers.delayOf(requireNonNull(inHand), index);
+      TriggerInstances group =
+          start(loadedEpochOf(epochInstances), entry, events.get(index), delay);
       group.resumeFrom(residuals);
       then.accept(group);
     } else {
@@ -769,7 +777,7 @@ public final class EventOwner {
   private void giveUp(EpochInstances epochInstances, int entry, String reason) {
     for (int slot = 0; slot < epochInstances.slots(entry); slot++) {
       if (epochInstances.isOpen(entry, slot)) {
-        decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(null, reason));
+        decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(null, reason), 0);
       }
     }
   }

@@ -65,7 +65,7 @@ final class KeptResiduals {
     last = Arrays.equals(residuals, last.bytes) ? last : new Shared(residuals);
     bytes += last.holders++ == 0 ? bytesOf(last) : 0;
 
-    OfEpoch ofEpoch = byEpoch.computeIfAbsent(group.anchor, _ -> new OfEpoch());
+    OfEpoch ofEpoch = byEpoch.computeIfAbsent(group.epoch(), _ -> new OfEpoch());
     bytes -= ofEpoch.size++ == 0 ? 0 : bytesOf(ofEpoch);
     if (group.entry >= ofEpoch.byEntry.length) {
       ofEpoch.byEntry = Arrays.copyOf(ofEpoch.byEntry, group.loadedEpoch.epochInstances.size());

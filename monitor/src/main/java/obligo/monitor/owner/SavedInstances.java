@@ -94,7 +94,7 @@ final class SavedInstances {
   private void write(TriggerInstances old) {
     old.isCheckpointed = true;
     lowWatermark = Math.min(lowWatermark, old.firstRead());
-    writeHead(old.anchor);
+    writeHead(old.epoch());
     stored.write(old, out);
   }
 

@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * group = index event count (rule residual)...
+ * index = the event's, and from version 12 plus its delay &lt;&lt; 32
  * </pre>
  */
 final class StoredGroups {
   /** A triggering event, its place in its epoch, and by rule the residuals that were open. */
-  record Group(int index, Event trigger, Map<Integer, CoreFormula> residuals) {}
+  record Group(int index, int delay, Event trigger, Map<Integer, CoreFormula> residuals) {}
 
   private final BatchBytes events;
   private final NavigableMap<Long, Int2ObjectMap<byte[]>> byEpochAndEntry = new TreeMap<>();
@@ -36,27 +37,32 @@ final class StoredGroups {
   }
 
   void write(TriggerInstances group, ByteWriter out) {
-    out.writeVarint(group.index());
+    out.writeVarint(group.index() + ((long) group.delay() << Integer.SIZE));
     events.writeEvent(group.trigger, out);
     Residuals.save(group, out);
   }
 
   byte[] bytesOf(Group group, Plan plan) {
     var out = new ByteWriter();
-    out.writeVarint(group.index);
+    out.writeVarint(group.index + ((long) group.delay << Integer.SIZE));
     events.writeEvent(group.trigger, out);
     Residuals.saveByRule(group.residuals, plan, out);
     return out.toByteArray();
   }
 
   Group read(Plan plan, ByteReader in) {
-    return new Group(in.readInt(), events.readEvent(in), Residuals.loadByRule(plan, in));
+    long place = in.readVarint();
+    return new Group(
+        (int) place,
+        (int) (place >> Integer.SIZE),
+        events.readEvent(in),
+        Residuals.loadByRule(plan, in));
   }
 
   void add(TriggerInstances group) {
     var out = new ByteWriter();
     write(group, out);
-    add(group.anchor, group.entry, out.toByteArray());
+    add(group.epoch(), group.entry, out.toByteArray());
   }
 
   void add(long epoch, int entry, byte[] group) {

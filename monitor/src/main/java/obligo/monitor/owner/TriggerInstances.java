@@ -29,15 +29,29 @@ final class TriggerInstances extends InstanceGroup {
   boolean hasTurn;
 
   TriggerInstances(
-      EventOwner.LoadedEpoch loadedEpoch, int entry, Event trigger, @Nullable RulePlan[] rules) {
+      EventOwner.LoadedEpoch loadedEpoch,
+      int entry,
+      Event trigger,
+      int delay,
+      @Nullable RulePlan[] rules) {
     super(
         loadedEpoch.plan,
-        loadedEpoch.epochInstances.epoch(),
+        loadedEpoch.epochInstances.epoch() - delay,
         loadedEpoch.plan.bindingsOf(trigger),
         rules);
     this.loadedEpoch = loadedEpoch;
     this.entry = entry;
     this.trigger = trigger;
+  }
+
+  /** The one that its event is saved in. */
+  long epoch() {
+    return loadedEpoch.epochInstances.epoch();
+  }
+
+  /** By how many epochs its event came late. */
+  int delay() {
+    return (int) (epoch() - anchor);
   }
 
   /** Its event's place in its epoch. */
@@ -61,7 +75,8 @@ final class TriggerInstances extends InstanceGroup {
             entry,
             slot,
             Reasons.verdictOf(truth),
-            new Evidence(trigger, reason == null ? "" : reason));
+            new Evidence(trigger, reason == null ? "" : reason),
+            delay());
   }
 
   @Override
@@ -76,7 +91,7 @@ final class TriggerInstances extends InstanceGroup {
 
   @Override
   boolean isAbandonedFor(int rule, Plans plans) {
-    return loadedEpoch.owner().isAbandoned(plan, rule, anchor);
+    return loadedEpoch.owner().isAbandoned(plan, rule, epoch());
   }
 
   int ruleNumber(int slot) {

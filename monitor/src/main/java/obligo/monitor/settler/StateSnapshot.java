@@ -54,8 +54,9 @@ final class StateSnapshot {
   }
 
   /** Takes the next epoch. If empty ones come with it, those from {@code wanted} on matter. */
-  void follow(Batch epoch, long wanted) {
-    keyless.follow(epoch);
+  void follow(Batch whole, long wanted) {
+    keyless.follow(whole);
+    Batch epoch = whole.forStates();
     if (epoch.end() != Batch.End.SEAL || epoch.restate()) {
       values.clear();
       values.trim();

@@ -173,6 +173,25 @@ public final class States {
 
   /** Takes the next epoch, and returns the keys whose values it changed. */
   List<Key> apply(EventsByType events) {
+    Batch whole = events.batch();
+    if (whole.marks().equals(Batch.Marks.NONE)) {
+      return turn(events);
+    }
+    List<Key> changed = turn(new EventsByType(whole.forStates(), digests));
+    if (whole.marks().keepsStates()) {
+      // Owners take any gap to make the default unknown, so it is restated as the gap ends.
+      long end = whole.through() + 1;
+      EpochSet restates = unknownByDefault ? EpochSet.NONE : EpochSet.of(end, end + 1);
+      gaps =
+          new Gaps(
+              gaps.declared().union(EpochSet.of(whole.epoch(), end)),
+              gaps.restates().union(restates),
+              gaps.firstReadable());
+    }
+    return changed;
+  }
+
+  private List<Key> turn(EventsByType events) {
     Batch epoch = events.batch();
     if (epoch.end() != Batch.End.SEAL) {
       return addGap(epoch.epoch(), epoch.through() + 1);

@@ -17,6 +17,7 @@ import obligo.engine.explain.PlannedRule;
 import obligo.engine.explain.Recollection;
 import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
+import obligo.engine.late.LateTriggers;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Json;
@@ -34,7 +35,6 @@ import obligo.model.Layout;
 import obligo.model.Verdict;
 import obligo.monitor.explain.SingleRulePlan;
 import obligo.verdicts.pending.Doubts;
-import obligo.verdicts.pending.LateTriggers;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the explanation of one instance. */
@@ -56,6 +56,9 @@ public final class Investigation {
   private final Version version;
   private final ExplainedRule rule;
   private final long epoch;
+
+  /** By how many epochs the trigger came late, if its journal has said so. */
+  private int delay;
 
   public Investigation(Sources sources, Wanted wanted) {
     this.sources = sources;
@@ -138,6 +141,7 @@ public final class Investigation {
     if (!Search.triggers(trigger, wanted.node, rule.rule())) {
       throw new NoSuchInstance("the event with " + where + " does not trigger " + wanted.rule);
     }
+    delay = saved.get().hits().getFirst().delay();
     return tell(trigger);
   }
 
@@ -179,7 +183,7 @@ public final class Investigation {
         new ExplainedInstance(
             rule,
             wanted.node,
-            sources.offset().internal(epoch),
+            Math.max(0, sources.offset().internal(epoch) - delay),
             wanted.index,
             trigger,
             sources.offset());
@@ -221,7 +225,7 @@ public final class Investigation {
       notes.add(
           "The steps count a late event in the epoch that it is saved in, and so prove nothing.");
     } else if (isLate) {
-      notes.add("It was not judged. The steps count from the epoch in which its trigger is saved.");
+      notes.add("It was not judged, so the steps prove nothing.");
     } else if (logged == null && mayNotExist(story)) {
       notes.add("No node that it reads has ended this epoch, so the instance may not exist.");
     } else if (logged == null && !story.outcome().equals("open")) {

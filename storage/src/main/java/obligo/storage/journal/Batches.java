@@ -47,7 +47,7 @@ public final class Batches {
     }
     List<Event> events = new ArrayList<>();
     boolean restate = false;
-    Batch.Marks marks = Batch.Marks.NONE;
+    Batch.Marks marks = new Batch.Marks(List.of(), 0, last.marks().keepsStates());
     for (Batch batch : batches) {
       if (batch.epoch() == epoch) {
         events.addAll(batch.events());

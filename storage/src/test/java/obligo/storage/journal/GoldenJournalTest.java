@@ -137,7 +137,7 @@ class GoldenJournalTest {
 
   @Test
   void lateEventsOutlastTheirEpochs() {
-    var marks = new Batch.Marks(List.of(new Batch.Delay(5, 5)), -1);
+    var marks = new Batch.Marks(List.of(new Batch.Delay(5, 5)), 0, false);
     var batch = new Batch(0, 0, List.of(EVENT, EVENT), Batch.End.SEAL, 40, false, false, marks);
     commands = new ArrayList<>(commands);
     commands.set(2, JournalCommand.seal(0, 0, new byte[0], List.of(batch), CODEC));
@@ -159,7 +159,7 @@ class GoldenJournalTest {
 
   @Test
   void onlyAStoredBatchMayHaveLateEvents() {
-    var marks = new Batch.Marks(List.of(new Batch.Delay(1, 2)), 1);
+    var marks = new Batch.Marks(List.of(new Batch.Delay(1, 2)), 1, true);
     var batch = new Batch(3, 0, List.of(Event.UNDECLARED), Batch.End.SEAL, 3, false, false, marks);
     byte[] bytes = CODEC.encode(batch);
     GOLDEN.pin("batch-with-late-events", bytes);

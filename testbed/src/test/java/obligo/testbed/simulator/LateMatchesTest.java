@@ -110,7 +110,7 @@ class LateMatchesTest {
     Map<Instance, Verdict> got =
         LateTriggersTest.verdicts(core, rules, replaced(given.batches(), node, to, marked));
     int withheld = 0;
-    for (Instance each : missing.keySet()) {
+    for (Instance each : asSaved.keySet()) {
       if (rules
           .rules()
           .get(each.rule())
@@ -119,7 +119,13 @@ class LateMatchesTest {
           .anyMatch(Formula.StateAtom.class::isInstance)) {
         continue; // A source leaves a gap if a late event changes a state.
       }
-      var right = List.of(truth.get(each), missing.get(each), UNDECIDED);
+      var inItsEpoch =
+          new Instance(
+              each.rule(), node, own.get(from).epoch(), own.get(from).offset() + joined.size() - 1);
+      var right =
+          missing.containsKey(each)
+              ? List.of(truth.get(each), missing.get(each), UNDECIDED)
+              : List.of(truth.get(inItsEpoch), UNDECIDED);
       assertThat(got.get(each)).as("seed %d, %s", seed, each).isIn(right);
       withheld += right.contains(asSaved.get(each)) ? 0 : 1;
     }
@@ -150,7 +156,7 @@ class LateMatchesTest {
   /** Its first events happened so many epochs before it. */
   static Batch late(Batch batch, int events, long epochs) {
     var delays = Collections.nCopies(events, new Batch.Delay(epochs, epochs));
-    return with(batch, batch.events(), new Batch.Marks(delays, -1));
+    return with(batch, batch.events(), new Batch.Marks(delays, 0, false));
   }
 
   static Batch with(Batch b, List<Event> events, Batch.Marks marks) {

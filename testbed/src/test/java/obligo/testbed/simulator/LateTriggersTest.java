@@ -1,5 +1,14 @@
 package obligo.testbed.simulator;
 
+import static obligo.model.Verdict.BROKEN;
+import static obligo.model.Verdict.MET;
+import static obligo.testbed.simulator.StoringCluster.A;
+import static obligo.testbed.simulator.StoringCluster.AUTH;
+import static obligo.testbed.simulator.StoringCluster.B;
+import static obligo.testbed.simulator.StoringCluster.C;
+import static obligo.testbed.simulator.StoringCluster.CAPTURE;
+import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -7,9 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Backtest;
 import obligo.engine.Core;
+import obligo.engine.late.LateTriggers;
 import obligo.golden.KnownBug;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
@@ -21,7 +32,6 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.RandomCase;
-import obligo.verdicts.pending.LateTriggers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,11 +97,49 @@ class LateTriggersTest {
     assertThat(ofALateSale(formula)).containsExactly(wanted);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void itsWindowsCountFromItsOwnEpochAcrossFailovers(Core core) {
+    StoringCluster nodes =
+        LateMatchesTest.cluster(core, "eventually[0,4000] capture(id == x.id) at b");
+    IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.seal(B, events(CAPTURE, 2, 3));
+    nodes.idle(49);
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(51, events(AUTH, 1, 5)), 4, 50));
+    nodes.idle(3900);
+    assertThat(nodes.verdicts).containsExactly(MET);
+    assertThat(nodes.cluster.journal(A).first()).isGreaterThan(51);
+    IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
+    nodes.idle(49);
+    nodes.end(B, Batch.sealed(4001, events(CAPTURE, 3, 4)));
+    nodes.seal(B, events(CAPTURE, 4, 5));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, MET, BROKEN, BROKEN);
+  }
+
   @Test
-  @KnownBug(value = "late-trigger-undecided", fails = "UNDECIDED")
-  void aLongDeadlineIsMetByASavedPayment() {
-    String formula = "once[0,1h] paid(n == s.n) at till or eventually[0,1d] paid(n == s.n) at till";
-    assertThat(ofALateSale(formula)).containsExactly(Verdict.MET);
+  @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
+  void itCountsItselfInItsOwnEpoch() {
+    StoringCluster nodes =
+        LateMatchesTest.cluster(Core.NEW, "count[-10,0](auth(id == x.id) at a) <= 1");
+    nodes.cluster.journal(A).retain(100);
+    nodes.idle(50);
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(50, events(AUTH, 1, 2)), 1, 30));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactly(MET);
+  }
+
+  @Test
+  void noRuleJudgesWhatHappenedBeforeItWasMade() {
+    String kept = "rule kept on x: auth at a expect x.id <= 1000\n";
+    var nodes = new StoringCluster(kept + "rule r on x: auth at a expect x.id <= 1000");
+    nodes.change(kept + "rule r on x: auth at a expect x.id <= 100");
+    nodes.idle(200);
+    Batch saved = Batch.sealed(nodes.epoch, events(AUTH, 500, 501));
+    nodes.end(A, LateMatchesTest.late(saved, 1, 200));
+    nodes.idle(10);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(Verdict.MET, Verdict.UNDECIDED);
   }
 
   /** Only the new core takes conditions. */
@@ -155,6 +203,6 @@ class LateTriggersTest {
         batch.through(),
         batch.restate(),
         batch.close(),
-        new Batch.Marks(Collections.nCopies(late, WITHIN_ITS_EPOCH), -1));
+        new Batch.Marks(Collections.nCopies(late, WITHIN_ITS_EPOCH), 0, false));
   }
 }

@@ -15,7 +15,7 @@ public interface Doubts {
         }
 
         @Override
-        public boolean includes(long epoch, int rule, @Nullable Event trigger) {
+        public boolean includes(long epoch, int delay, int rule, @Nullable Event trigger) {
           return false;
         }
       };
@@ -23,6 +23,9 @@ public interface Doubts {
   /** False if no instance is among them, whatever its trigger. */
   boolean hasAny();
 
-  /** A trigger that is not given may have had any fields. */
-  boolean includes(long epoch, int rule, @Nullable Event trigger);
+  /**
+   * It is judged {@code delay} epochs before its own. A trigger that is not given may have had any
+   * fields.
+   */
+  boolean includes(long epoch, int delay, int rule, @Nullable Event trigger);
 }

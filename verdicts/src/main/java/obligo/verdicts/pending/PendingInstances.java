@@ -360,6 +360,17 @@ public final class PendingInstances {
       int slot,
       Verdict verdict,
       @Nullable Evidence evidence) {
+    decide(epochInstances, entry, slot, verdict, evidence, 0);
+  }
+
+  /** The same for one that was judged from so many epochs earlier, since its trigger came late. */
+  public void decide(
+      EpochInstances epochInstances,
+      int entry,
+      int slot,
+      Verdict verdict,
+      @Nullable Evidence evidence,
+      int delay) {
     int instance = epochInstances.instance(entry, slot);
     if (!Bits.get(epochInstances.open(), instance)) {
       throw new IllegalStateException(
@@ -368,7 +379,8 @@ public final class PendingInstances {
     Event trigger = evidence == null ? null : evidence.trigger();
     if (verdict != Verdict.UNDECIDED
         && doubts.hasAny()
-        && doubts.includes(epochInstances.epoch(), epochInstances.rule(entry, slot), trigger)) {
+        && doubts.includes(
+            epochInstances.epoch(), delay, epochInstances.rule(entry, slot), trigger)) {
       decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON));
       return;
     }

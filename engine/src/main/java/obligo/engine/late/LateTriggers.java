@@ -1,21 +1,23 @@
-package obligo.verdicts.pending;
+package obligo.engine.late;
 
-import java.util.List;
+import java.util.stream.IntStream;
 import obligo.language.Conditions;
 import obligo.language.Formula;
 import obligo.language.Rule;
+import obligo.language.Rulebook;
 import obligo.language.Truth;
 import obligo.language.Value;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 
 /**
- * Ends the instances of {@linkplain Batch#lateEvents late events} as they are declared. Their
- * windows would count from an epoch that is not the event's own, so those that need a window are
- * undecided. One report has both the declaration and the verdict, so no successor finds such an
- * instance open.
+ * Ends those instances of {@linkplain Batch#lateEvents late events} that cannot be judged from the
+ * event's own epoch, as they are declared. One report has both the declaration and the verdict, so
+ * whatever a successor finds open is to be judged {@linkplain #delayOf so many} epochs earlier.
  */
 public final class LateTriggers {
   public static final String REASON = "the triggering event came late";
@@ -23,31 +25,60 @@ public final class LateTriggers {
   /** Each keeps its evidence in the heap until it is reported. */
   private static final int MOST_A_SLICE = 1 << 14;
 
+  /** Checkpoints and stored rows have room for this, which is most of a year. */
+  private static final int LONGEST_DELAY = 1 << 28;
+
   private LateTriggers() {}
+
+  /** By how many epochs an event happened before it was saved, or 0 if that is not known. */
+  public static int delayOf(Batch epoch, int index) {
+    Batch.Delay delay = index < epoch.lateEvents() ? epoch.marks().delays().get(index) : null;
+    return delay != null && delay.least() == delay.most() && delay.most() < LONGEST_DELAY
+        ? (int) delay.most()
+        : 0;
+  }
 
   /** How many of so many instances may be in a slice that begins with this event. */
   public static int limitSlice(Batch epoch, int firstEvent, int mostInstances) {
     return firstEvent < epoch.lateEvents() ? Math.min(MOST_A_SLICE, mostInstances) : mostInstances;
   }
 
-  /** For a slice that has just been declared. Returns the first of its entries that stays open. */
+  /** For a slice that has just been declared. Returns the first of its entries that is not late. */
   public static int giveUp(
       PendingInstances pending, Batch epoch, EpochInstances instances, int firstEntry) {
     int entry = firstEntry;
     for (; entry < instances.size() && instances.index(entry) < epoch.lateEvents(); entry++) {
       Event trigger = epoch.events().get(instances.index(entry));
-      List<Rule> rules = pending.rulebook().inForceAt(instances.epoch()).ruleSet().rules();
+      Rulebook.Version version = pending.rulebook().inForceAt(instances.epoch());
+      long earliest = epoch.epoch() - epoch.marks().delays().get(instances.index(entry)).most();
       var late = new Evidence(trigger, REASON);
       var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++) {
-        switch (truthInAnyEpoch(rules.get(instances.rule(entry, slot)).formula(), trigger)) {
+        Rule rule = version.ruleSet().rules().get(instances.rule(entry, slot));
+        boolean isItsRule = isInForce(rule, earliest, epoch.epoch(), pending.rulebook());
+        switch (isItsRule ? truthInAnyEpoch(rule.formula(), trigger) : Truth.UNKNOWN) {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
-          case UNKNOWN -> pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
+          case UNKNOWN -> {
+            // Nobody knows its place among the events of its own epoch.
+            if (delayOf(epoch, instances.index(entry)) == 0
+                || earliest < version.starts().of(instances.rule(entry, slot))
+                || Boundary.readsTheTriggersPlace(rule.formula())) {
+              pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
+            }
+          }
         }
       }
     }
     return entry;
+  }
+
+  /** Whether the versions of earlier epochs, back to the first, have a rule of the last one's. */
+  private static boolean isInForce(Rule rule, long first, long last, Rulebook rulebook) {
+    return IntStream.range(
+            rulebook.inForceAt(Math.max(0, first)).number(), rulebook.inForceAt(last).number())
+        .allMatch(
+            it -> rulebook.version(it).ruleSet().rules().stream().anyMatch(rule::meansTheSameAs));
   }
 
   /** What the trigger's fields alone prove. */

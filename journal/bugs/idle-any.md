@@ -1,0 +1,9 @@
+# idle-any: after a long stop, an idle source of `"any"` stays as far behind
+
+**Open.** The model that made sources distrust their clocks noted it.
+
+**How it shows.** All of a node's replicas stop for an hour. Its verdicts are then an hour late until a writer posts a record or `until`. `status` says so.
+
+**Why it stays.** An hour's stop looks to every process just like a short one after which [all clocks are an hour ahead](../seals-that-were-guesses.md). To seal up to the clocks, or to end that hour as a gap, would then make the next hour's events late. `WrongClocksTest.aRestartWithWrongClocksSealsNothingEarly` is that run.
+
+`WrongClocksTest.anIdleSourceIsOnTimeAfterALongStop` is expected to fail.
