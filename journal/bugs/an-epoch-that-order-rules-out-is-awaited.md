@@ -1,8 +1,14 @@
-# An epoch that order rules out is awaited from a silent node
+# An epoch that order rules out was awaited from a silent node
 
-**Still open.** Under the new core, `not once[0,3] ack(before p) at all` waits for every member to end the epoch of `p`, if the node of `p` is a member. No other node's event of that epoch can be before `p`, so the wait is needless. The same goes for `after`.
-If a member falls silent in just that epoch, the verdict waits until it is back, or its silence is ended as a gap. The verdict is right.
+Found by a model's review, with `./obligo simulate --core new --mode language_silent --seed 660173`.
 
-A model's review found it with `./obligo simulate --core new --mode language_silent --seed 660173`. `WholeLanguageTest` shows it, marked `order`.
+**How it showed.** Under the new core, `not once[0,3] ack(before p) at all` waited for every member to end the epoch of `p`, though no other node's event of that epoch can be before `p`. The same went for `after`.
+If a member fell silent in just that epoch, the verdict waited until it was back. It was right.
 
-`Scope` knows that only one node matters in that epoch. But `MatchCounts`, `Aggregates`, `Binder` and `NodeCounts` take the last epoch that matters at any node, and ask that of all. A fix would compare each node with its own last epoch.
+**Cause.** `Scope` knew that only one node matters in that epoch. But counts, aggregates and binders took the last epoch that matters at any node, and asked that of all.
+
+**Fix.** `Assumptions` compares each stretch that matters with the watermark of its own node.
+
+**Test.** `WholeLanguageTest.anEpochThatOrderRulesOutIsNotAwaitedFromASilentNode`.
+
+**Cost.** None.

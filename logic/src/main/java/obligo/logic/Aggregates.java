@@ -28,7 +28,7 @@ final class Aggregates {
     long to = epoch + span.to();
     BigDecimal value = soFar(aggregate, facts, from, to);
     Estimate now = new Estimate(TRUE, whileOpen(aggregate, value));
-    long complete = assumed.answered(facts.heardFromAll(), facts.lastRelevant(from, to));
+    long complete = assumed.answeredByAll(facts, from, to);
     return facts.hasGap(from, to)
         ? List.of(now)
         : List.of(now, new Estimate(complete, NumberRange.exactly(value)));

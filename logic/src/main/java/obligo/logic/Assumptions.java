@@ -40,7 +40,24 @@ record Assumptions(long gap, long[] barriers) {
     return trueAt(epoch >= barrierAfter(heard) ? HORIZON : epoch);
   }
 
-  /** The same for all of a window that matters, at each epoch from first to last. */
+  /** The certainty that each node answers for the last epoch of a window that matters there. */
+  long answeredByAll(SlotFacts facts, long from, long to) {
+    if (!facts.isNarrowed()) {
+      return answered(facts.heardFromAll(), to);
+    }
+    long all = TRUE;
+    for (Stretch each : facts.relevant()) {
+      if (each.meets(from, to)) {
+        all = Math.min(all, answered(facts.heardFrom(each.node()), Math.min(to, each.to())));
+      }
+    }
+    return all;
+  }
+
+  /**
+   * The same at each epoch from first to last, for the nodes that are at least as far as {@code
+   * heard}.
+   */
   Signal answered(SlotFacts facts, long heard, long from, long to, long first, long last) {
     Signal whole = answered(heard, to, first, last);
     if (!facts.isNarrowed()) {
@@ -49,7 +66,10 @@ record Assumptions(long gap, long[] barriers) {
     Signal result = Signal.constant(first, last, TRUE);
     for (Stretch stretch : facts.relevant()) {
       Signal part = Signal.constant(first, last, TRUE);
-      part.set(stretch.from() - to, answered(heard, stretch.to()), 0);
+      part.set(
+          stretch.from() - to,
+          answered(Math.max(heard, facts.heardFrom(stretch.node())), stretch.to()),
+          0);
       part.set(stretch.to() - from + 1, TRUE, 0);
       result = result.and(part);
     }

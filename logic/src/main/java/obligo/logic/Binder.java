@@ -35,7 +35,7 @@ final class Binder {
         return best;
       }
     }
-    long ceiling = -assumed.answered(facts.heardFromAll(), facts.lastRelevant(first, last));
+    long ceiling = -assumed.answeredByAll(facts, first, last);
     ceiling = facts.hasGap(first, last) ? Math.max(ceiling, assumed.gap()) : ceiling;
     if (best >= ceiling) {
       return best;

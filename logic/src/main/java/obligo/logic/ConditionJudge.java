@@ -71,8 +71,7 @@ final class ConditionJudge {
     long ended = TRUE;
     for (Span span : spans) {
       SlotFacts facts = scope.slot(span.slot());
-      long last = facts.lastRelevant(epoch + span.from(), epoch + span.to());
-      ended = Math.min(ended, assumed.answered(facts.heardFromAll(), last));
+      ended = Math.min(ended, assumed.answeredByAll(facts, epoch + span.from(), epoch + span.to()));
     }
     return ended;
   }

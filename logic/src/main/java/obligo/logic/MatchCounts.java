@@ -20,7 +20,7 @@ final class MatchCounts {
     if (facts.rows().total(from, to) >= count.atLeast()) {
       return TRUE;
     }
-    long silent = -assumed.answered(facts.heardFromAll(), facts.lastRelevant(from, to));
+    long silent = -assumed.answeredByAll(facts, from, to);
     return facts.hasGap(from, to) ? Math.max(silent, assumed.gap()) : silent;
   }
 

@@ -113,7 +113,8 @@ public final class Reasons {
                   : "count of " + name)
               + " is "
               + Aggregates.soFar(aggregates.get(i), facts, from, to).toPlainString()
-              + (facts.hasGap(from, to) || facts.lastRelevant(from, to) > facts.heardFromAll()
+              + (facts.hasGap(from, to)
+                      || Assumptions.NONE.answeredByAll(facts, from, to) != Certainty.TRUE
                   ? " so far"
                   : ""));
     }

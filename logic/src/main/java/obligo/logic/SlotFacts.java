@@ -114,7 +114,7 @@ final class SlotFacts {
         return each.through();
       }
     }
-    return node == Facts.ANY_NODE ? heardFromAll : heard;
+    return node == Facts.ANY_NODE || node == EVERY_NODE ? heardFromAll : heard;
   }
 
   void late(int node, long through) {

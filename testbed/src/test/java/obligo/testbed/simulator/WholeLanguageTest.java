@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
-import obligo.golden.KnownBug;
 import obligo.golden.NewCoreOnly;
 import obligo.model.Topology;
 import obligo.model.Verdict;
@@ -37,7 +36,6 @@ class WholeLanguageTest {
         "nodes(ack(after p) at all) < 1"
       })
   @NewCoreOnly
-  @KnownBug(value = "order", fails = "actual: .. to contain exactly")
   void anEpochThatOrderRulesOutIsNotAwaitedFromASilentNode(String formula) {
     var cluster =
         new ScriptedCluster(
