@@ -6,7 +6,6 @@ from collections import defaultdict
 from math import inf
 
 from .attack_checks import check_attacks
-from .branches import ADDED_BY
 from .delay_checks import check_delays
 from .kafka import PASSWORD
 from .ledger import TRY_AGAIN
@@ -178,7 +177,7 @@ def declared_fields(event, declared):
 
 
 def check_evidence(business, record, trace, violations):
-    """A verdict that is not `met` shows its trigger, unless that may have been lost with a disk, or names a node that its version lacks."""
+    """A verdict that is not `met` shows its trigger, unless that may have been lost with a disk."""
     events = {(node, batch["epoch"], index): event for node, batches in trace.batches.items() for batch in batches
               for index, event in enumerate(batch["events"], batch["offset"])}
     may_lack_trigger, declared = bool(record.read("gaps")), declarations(business.text(max(version_starts(record), default=1)))
@@ -187,8 +186,7 @@ def check_evidence(business, record, trace, violations):
             sent = events.get((line.get("node"), line.get("epoch"), line.get("index")))
             if not sent or line["verdict"] == "met" or any(isinstance(value, str) and len(value) > LONGEST_WHOLE_TEXT for value in sent.values()):
                 continue
-            is_excused = may_lack_trigger or (business.grows and ADDED_BY.get(sent.get("to"), 0) > line["version"])
-            if line.get("trigger") != declared_fields(sent, declared) and ("trigger" in line or not is_excused):
+            if line.get("trigger") != declared_fields(sent, declared) and ("trigger" in line or not may_lack_trigger):
                 violations.add("evidence-is-true", f"{line}, but the event was {sent}")
 
 
