@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
 import obligo.cli.operate.RulesCommand;
+import obligo.cli.operate.SkipCommand;
 import obligo.client.Operator;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
@@ -26,6 +27,7 @@ import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,11 +55,8 @@ class RetiringTest {
   @TempDir Path folder;
   private @Nullable Operator operator;
 
-  @Test
-  void retiredNodesThatAreSilentCloseAndAllThatTheyAcknowledgedIsJudged() throws Exception {
-    write(
-        "rules.obl",
-        "event ask(id: int) event reply(id: int) rule r on q: ask at all expect eventually[0,1s] reply(id == q.id) at all");
+  @BeforeEach
+  void writeNodes() throws IOException {
     write("topology.json", "{'nodes': ['bank', 'till', 'depot']}");
     write(
         "sources.json",
@@ -65,11 +64,43 @@ class RetiringTest {
         {'sources': [{'from': 'http', 'at': 'bank', 'time': 'arrival'},
           {'from': 'http', 'at': 'till', 'time': '/ts', 'unit': 'ms', 'lateness': '1s', 'retry': '1s', 'writers': ['a', 'b']}]}
         """);
+  }
+
+  @Test
+  void retiredNodesThatAreSilentCloseOnceNoRuleNeedsThem() throws Exception {
+    write(
+        "rules.obl",
+        "event ask(id: int) event reply(id: int) rule r on q: ask at bank expect reply at here");
+    try (var _ = up(LITTLE_RETENTION)) {
+      ask(1);
+      write("topology.json", "{'nodes': ['bank']}");
+      assertThat(apply()).isEmpty();
+
+      await(() -> closed().size() == 2);
+      assertThat(closed()).containsExactly("till", "depot");
+    }
+  }
+
+  @Test
+  void retiredNodesThatAnOperatorClosesStayClosedAndAllThatTheyAcknowledgedIsJudged()
+      throws Exception {
+    write(
+        "rules.obl",
+        "event ask(id: int) event reply(id: int) rule r on q: ask at all expect eventually[0,1s] reply(id == q.id) at all");
     try (var _ = up(LITTLE_RETENTION)) {
       ask(1);
       ask(2);
+      assertThat(closeTheTill()).isNotZero();
       write("topology.json", "{'nodes': ['bank']}");
       assertThat(apply()).isEmpty();
+      await(() -> closeTheTill() == 0);
+      var _ =
+          operator()
+              .post(
+                  "/v1/batches",
+                  "{\"node\": \"depot\", \"epoch\": %d, \"end\": \"gap\", \"close\": true}"
+                      .formatted(
+                          Objects.requireNonNull(status().nodes().getLast().position()).epoch()));
 
       await(() -> closed().size() == 2 && verdicts().size() == 2);
 
@@ -83,6 +114,13 @@ class RetiringTest {
     try (var _ = up(new DataFolder(folder.resolve("data")).settingsOrDefault())) {
       assertThatThrownBy(() -> ask(3)).hasMessageContaining("retired, and has closed");
     }
+  }
+
+  private int closeTheTill() {
+    return new CommandLine(new SkipCommand())
+        .setErr(new PrintWriter(new StringWriter()))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .execute("till", "--as", "closed", "--data", folder + "/data");
   }
 
   /** Gives its errors. */

@@ -16,4 +16,14 @@ public record Rule(
         && trigger.equals(other.trigger)
         && formula.equals(other.formula);
   }
+
+  /** Whether one of its places can be this node. In doubt, it can. */
+  public boolean mayMean(Place place, int node) {
+    return switch (place) {
+      case Place.Named named -> named.members().contains(node);
+      case Place.Here _ when trigger instanceof Trigger.OnEvent on ->
+          on.place().members().contains(node);
+      default -> true;
+    };
+  }
 }

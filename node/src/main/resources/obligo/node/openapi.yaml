@@ -586,7 +586,7 @@ paths:
               type: object
               required: [as]
               properties:
-                as: {enum: [irrelevant, gap]}
+                as: {enum: [irrelevant, gap, closed], description: "`closed` closes a retired node for good, and is answered with 503 until that is saved."}
                 partition: {type: integer}
                 offset: {type: integer, format: int64}
             example: {as: gap}

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.engine.Core;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
@@ -93,7 +92,6 @@ class NewNodesTest {
   }
 
   @Test
-  @KnownBug(value = "retired-closes", fails = "the late reply")
   void aRetiredNodeThatWasLongSilentStillTakesWhatAnInstanceAwaits(@TempDir Path folder)
       throws IOException {
     String events = "event ask() event reply() event later()";

@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Let a source that is waiting or has halted go on.",
       "With --partition and --offset, pass over the record of Kafka that status names.",
-      "With only --as gap, stop waiting for idle partitions or writers, and end the epochs up to now as gaps."
+      "With only --as gap, stop waiting for idle partitions or writers, and end the epochs up to now as gaps.",
+      "With --as closed, close a retired node for good."
     },
     footer = {
       "",
@@ -32,7 +33,8 @@ import picocli.CommandLine.Parameters;
 public final class SkipCommand implements Subcommand {
   enum Meaning {
     IRRELEVANT,
-    GAP
+    GAP,
+    CLOSED
   }
 
   @Parameters(paramLabel = "NODE", description = "The node that has the source.")
@@ -48,15 +50,18 @@ public final class SkipCommand implements Subcommand {
       names = "--as",
       required = true,
       paramLabel = "WHAT",
-      description = "irrelevant, if no rule needs it; or gap, to leave undecided those that may.")
+      description =
+          "irrelevant, if no rule needs it; gap, to leave undecided those that may; or closed.")
   Meaning meaning = Meaning.GAP;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException {
-    if ((partition == null) != (offset == null) || (offset == null && meaning != Meaning.GAP)) {
-      throw new BadInput("give both --partition and --offset; or neither, with --as gap");
+    if ((partition == null) != (offset == null)
+        || meaning == (offset == null ? Meaning.IRRELEVANT : Meaning.CLOSED)) {
+      throw new BadInput(
+          "give both --partition and --offset; or neither, with --as gap or --as closed");
     }
     String body =
         Json.write(
@@ -71,7 +76,7 @@ public final class SkipCommand implements Subcommand {
             });
     new Operator(connection.endpoints())
         .post("/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/skip", body);
-    System.err.println(node + " goes on");
+    System.err.println(node + (meaning == Meaning.CLOSED ? " has closed" : " goes on"));
     return 0;
   }
 }

@@ -3,7 +3,6 @@ package obligo.cli.trace;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.language.Formula;
-import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Trigger;
 import obligo.sources.Sources;
@@ -19,7 +18,7 @@ record FirstEpochReaders(List<Rule> rules, Sources sources, List<RecordFile> fil
         mayFire(rule.trigger(), beforeMs) ? rule.formula().atoms() : pastAtoms(rule.formula());
     return atoms
         .filter(Formula.EventAtom.class::isInstance)
-        .anyMatch(atom -> mayInclude(atom.place(), rule.trigger(), node));
+        .anyMatch(atom -> rule.mayMean(atom.place(), node));
   }
 
   private boolean mayFire(Trigger trigger, long beforeMs) {
@@ -42,14 +41,5 @@ record FirstEpochReaders(List<Rule> rules, Sources sources, List<RecordFile> fil
     return mayLookBack
         ? formula.atoms()
         : formula.operands().stream().flatMap(FirstEpochReaders::pastAtoms);
-  }
-
-  private static boolean mayInclude(Place place, Trigger trigger, int node) {
-    return switch (place) {
-      case Place.Named named -> named.members().contains(node);
-      case Place.Here _ when trigger instanceof Trigger.OnEvent on ->
-          on.place().members().contains(node);
-      default -> true;
-    };
   }
 }

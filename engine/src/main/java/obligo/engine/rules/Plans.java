@@ -13,8 +13,10 @@ import obligo.language.Abandonments;
 import obligo.language.Amendment;
 import obligo.language.LookBacks;
 import obligo.language.Rulebook;
+import obligo.language.Trigger;
 import obligo.migration.OldInstances;
 import obligo.model.Epochs;
+import obligo.model.Topology;
 import obligo.planner.Lookup;
 import obligo.planner.Plan;
 import obligo.planner.RulePlan;
@@ -61,6 +63,41 @@ public final class Plans {
     return plan.rules().stream()
         .mapToLong(rule -> allLookups(rule).mapToLong(each -> -each.first()).reduce(0, Math::max))
         .toArray();
+  }
+
+  /**
+   * The last epoch of a retired node that can start or decide an instance of the versions before
+   * its retirement, or -1. This plans each of them, so it can take long.
+   */
+  public static long lastEpochNeededOf(int node, Rulebook rulebook) {
+    var endings = new Abandonments(rulebook);
+    long needed = -1;
+    boolean isBeforeRetirement = false;
+    for (int number = rulebook.version() - 1; number >= 1; number--) {
+      Rulebook.Version version = rulebook.version(number);
+      Topology topology = version.ruleSet().topology();
+      isBeforeRetirement |= topology.members(topology.name(node)).isPresent();
+      if (!isBeforeRetirement) {
+        continue;
+      }
+      long end = rulebook.version(number + 1).start() - 1;
+      for (RulePlan rule : PlanCache.compile(version.ruleSet()).rules()) {
+        if (rule.source().trigger() instanceof Trigger.OnEvent on
+            && rule.source().mayMean(on.place(), node)) {
+          needed = Math.max(needed, end);
+        }
+        needed =
+            allLookups(rule)
+                .filter(each -> rule.source().mayMean(each.place(), node))
+                .mapToLong(
+                    each ->
+                        each.last() == Epochs.FOREVER
+                            ? endings.lastEpochOf(version, rule.number())
+                            : end + each.last())
+                .reduce(needed, Math::max);
+      }
+    }
+    return needed;
   }
 
   /** Learns of the versions that the log has added. */

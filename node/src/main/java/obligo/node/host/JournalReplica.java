@@ -317,17 +317,24 @@ public final class JournalReplica extends Replica {
     }
   }
 
+  public boolean isRetired() {
+    return rulebook().hasRetired(name());
+  }
+
   /** The journal refuses the close if a batch has overtaken it. */
   private void closeIfRetiredAndSilent() {
     Frontier saved = savedHere();
+    Rulebook rules = rulebook();
     boolean silenceCounts =
         !saved.closed()
             && leading()
-            && rulebook().hasRetired(name())
+            && rules.hasRetired(name())
             && whyUnsound().isEmpty()
             && !refusals.takeAskedToRetry()
             && (source.isEmpty() || sourceStatus().filter(SourceStatus::stalled).isPresent());
-    if (retirement.isDue(silenceCounts, saved.next(), System.nanoTime())) {
+    if (retirement.isDue(silenceCounts, saved.next(), System.nanoTime())
+        && !retirement.mayBeNeeded(
+            address.participant(), cluster.offset().internal(saved.next().epoch()), rules)) {
       LOG.info("{} is retired and has fallen silent, so it closes", name());
       source.ifPresentOrElse(
           NodeSource::closeNode,
@@ -513,7 +520,7 @@ public final class JournalReplica extends Replica {
   }
 
   private Optional<String> busy(String why) {
-    return Optional.of(name() + " is overloaded: " + why);
+    return Optional.of(name() + Trouble.IS_OVERLOADED + why);
   }
 
   /** An earlier leader has counted all that was saved before this one's first request. */

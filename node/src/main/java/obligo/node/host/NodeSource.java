@@ -96,7 +96,7 @@ public final class NodeSource implements AutoCloseable {
   }
 
   /** Takes no more events, ends the epochs of those that it has as gaps, and closes the node. */
-  void closeNode() {
+  public void closeNode() {
     inTerm(SourceTerm::beginClosing, () -> {});
   }
 

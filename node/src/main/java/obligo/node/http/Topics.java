@@ -64,13 +64,18 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
             .filter(it -> host.cluster().sources().at(it).isPresent())
             .findAny()
             .orElseThrow(() -> Problem.notFound("no node with a source is called " + name));
-    requireOpen(node);
     String text = text(request);
     Json body = Json.parse(text);
     String as = body.get("as").text();
+    boolean closes = as.equals("closed");
+    if (!closes) {
+      requireOpen(node);
+    }
     boolean isOfARecord = body.find("partition").or(() -> body.find("offset")).isPresent();
-    if (!as.equals("gap") && !(as.equals("irrelevant") && isOfARecord)) {
-      throw body.get("as").bad("must be \"gap\", or \"irrelevant\" with a partition and an offset");
+    if (!as.equals("gap") && !(isOfARecord ? as.equals("irrelevant") : closes)) {
+      throw body.get("as")
+          .bad(
+              "must be \"gap\", or \"irrelevant\" with a partition and an offset, or \"closed\" without");
     }
     int partition =
         isOfARecord ? Math.clamp(body.get("partition").integer(), -1, Integer.MAX_VALUE) : 0;
@@ -78,6 +83,9 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
     var source = host.journal(node).filter(JournalReplica::leading).flatMap(JournalReplica::source);
     if (source.isEmpty()) {
       leaders.passOn(request, node, text, SKIP_MS);
+    } else if (closes) {
+      close(host.journal(node).orElseThrow(), source.get());
+      request.json("{}");
     } else if (!source.get().source().isOfATopic()) {
       if (isOfARecord) {
         throw Problem.badRequest(name + " reads no topic, so give no partition or offset");
@@ -92,6 +100,21 @@ record Topics(Host host, Leaders leaders, RecordFormats formats) {
     } else {
       answer(request, source.get().change((topic, nowMs) -> topic.declareGap(nowMs)));
     }
+  }
+
+  /** Throws until the close is saved, so that the operator's client asks again. */
+  private static void close(JournalReplica journal, NodeSource source) {
+    if (journal.savedHere().closed()) {
+      return;
+    } else if (!journal.knowsTheRules()) {
+      throw Problem.unavailable(journal.name() + " has yet to hear whether it is retired");
+    } else if (!journal.isRetired()) {
+      throw Problem.badRequest(
+          journal.name()
+              + " has not heard that it is retired. Take it out of topology.json, and apply");
+    }
+    source.closeNode();
+    throw Problem.unavailable(journal.name() + " is closing");
   }
 
   private void requireOpen(int node) {
