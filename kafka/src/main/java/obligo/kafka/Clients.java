@@ -22,6 +22,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -49,16 +51,21 @@ record Clients(Topic topic, Path folder) {
   }
 
   Consumer<byte[], byte[]> consumer() {
-    return consumerWith("read_committed");
+    return consumer(new ByteArrayDeserializer());
   }
 
-  /** One that no open transaction holds up. */
-  Consumer<byte[], byte[]> consumerOfUncommitted() {
-    return consumerWith("read_uncommitted");
+  Consumer<byte[], byte[]> consumer(Deserializer<byte[]> values) {
+    return consumerWith(Map.of(), values);
+  }
+
+  /** For a source's messages, which may be large, it unpacks one at a time. */
+  Consumer<byte[], byte[]> searcher(IsolationLevel isolation) {
+    return consumerWith(
+        Map.of("isolation.level", isolation.toString(), "max.poll.records", "1"), new ByteArrayDeserializer());
   }
 
   /** A poll unpacks all the records that it returns, whatever their size, so it returns few. */
-  private Consumer<byte[], byte[]> consumerWith(String isolation) {
+  private Consumer<byte[], byte[]> consumerWith(Map<String, String> own, Deserializer<byte[]> values) {
     Properties settings =
         settings(
             Map.of(
@@ -67,13 +74,14 @@ record Clients(Topic topic, Path folder) {
                 "fetch.max.bytes", "8388608",
                 "receive.buffer.bytes", "-1"),
             Map.of(
-                "isolation.level", isolation,
+                "isolation.level", "read_committed",
                 "auto.offset.reset", "none",
                 "enable.auto.commit", "false",
                 "allow.auto.create.topics", "false"));
     IMPATIENT.forEach(settings::putIfAbsent);
     settings.remove("group.id");
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    settings.putAll(own);
+    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), values);
   }
 
   /** {@code sinks} are the topics of all the cluster's sinks. */

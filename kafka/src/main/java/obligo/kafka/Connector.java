@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import obligo.client.Endpoints;
@@ -66,14 +69,18 @@ public final class Connector {
     Sources sources = Sources.of(workload);
     var duties = new KafkaDuties(deployment, sources);
     List<Thread> threads = new ArrayList<>();
+    Map<Clients, BrokerWatch> watches = new HashMap<>();
     for (int node : duties.nodesOf(local)) {
       String name = workload.topology().nodes().get(node);
       Source source = sources.at(node).orElseThrow();
       Endpoints any = endpoints(duties.tokenOf(node));
       var leader = new LocalLeader(any, localSeatsOf(node), "/v1/nodes/" + name + "/topic");
+      var clients = new Clients(Objects.requireNonNull(source.kafka()).topic(), folder);
+      BrokerWatch watch = watches.computeIfAbsent(clients, BrokerWatch::new);
       threads.add(
-          new Thread(new TopicReader(name, source, beginningMs(source), folder, leader), name));
+          new Thread(new TopicReader(name, source, beginningMs(source), watch, leader), name));
     }
+    watches.forEach((of, watch) -> threads.add(new Thread(watch, "watch " + of.topic().name())));
     for (Sink sink : duties.sinksOf(local)) {
       Endpoints any = endpoints(duties.sinksToken());
       Path scratch =

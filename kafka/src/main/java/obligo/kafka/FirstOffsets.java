@@ -16,6 +16,7 @@ import obligo.sources.TopicPost;
 import obligo.sources.TopicPost.Part;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import tools.jackson.core.JsonPointer;
 
@@ -53,7 +54,7 @@ final class FirstOffsets {
     Map<Integer, Long> oldest = facts.offsets(partitions, OffsetSpec.earliest());
     long beganNanos = System.nanoTime();
     List<Part> parts = new ArrayList<>();
-    try (var consumer = clients.consumerOfUncommitted()) {
+    try (var consumer = clients.searcher(IsolationLevel.READ_UNCOMMITTED)) {
       for (int number : partitions) {
         long guess = Objects.requireNonNull(guesses.get(number));
         long kept = Objects.requireNonNull(oldest.get(number));

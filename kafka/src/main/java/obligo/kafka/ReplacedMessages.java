@@ -16,6 +16,7 @@ import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost.Part;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** Looks whether the brokers still hold, before the saved offsets, the messages that were read. */
@@ -106,7 +107,7 @@ record ReplacedMessages(Clients clients, TopicFacts facts, TopicPosition saved) 
   private void search(
       List<OffsetRange> ranges, Predicate<ConsumerRecord<byte[], byte[]>> endsTheSearch) {
     if (ranges.stream().anyMatch(it -> it.from() < it.end())) {
-      try (var consumer = clients.consumer()) {
+      try (var consumer = clients.searcher(IsolationLevel.READ_COMMITTED)) {
         OffsetRange.search(consumer, ranges, endsTheSearch);
       }
     }

@@ -25,15 +25,17 @@ final class TopicReader implements Runnable {
   private final Source source;
   private final long beginningMs;
   private final Clients clients;
+  private final BrokerWatch watch;
   private final LocalLeader leader;
   private String problem = "";
 
   /** {@code beginningMs} is when the cluster's first epoch began. */
-  TopicReader(String node, Source source, long beginningMs, Path folder, LocalLeader leader) {
+  TopicReader(String node, Source source, long beginningMs, BrokerWatch watch, LocalLeader leader) {
     this.node = node;
     this.source = source;
     this.beginningMs = beginningMs;
-    this.clients = new Clients(Objects.requireNonNull(source.kafka()).topic(), folder);
+    this.clients = watch.clients();
+    this.watch = watch;
     this.leader = leader;
   }
 
@@ -58,7 +60,7 @@ final class TopicReader implements Runnable {
   }
 
   private void readWhileLedHere(TopicPosition first) throws InterruptedException {
-    try (var reading = new TopicReading(clients, source, beginningMs)) {
+    try (var reading = new TopicReading(clients, source, beginningMs, watch)) {
       var at = Optional.of(first);
       for (long posts = 0; at.isPresent(); posts++) {
         note(posts < POSTS_TO_PROVE_IT_WORKS ? problem : "");

@@ -2,6 +2,7 @@ package obligo.kafka;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +32,10 @@ final class TopicReading implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicReading.class);
   private static final long POST_BYTES = 3 << 20;
   private static final long BUFFER_BYTES = 8 << 20;
+
+  /** Of all buffers together, though each may exceed its share by a large message. */
+  private static final long MOST_BYTES = 32 << 20;
+
   private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
   private static final int MOST_SHARES_IN_A_BUFFER = 3;
   private static final Duration POLL = Duration.ofMillis(50);
@@ -50,7 +55,9 @@ final class TopicReading implements AutoCloseable {
   private final String topic;
   private final boolean cutsIdle;
   private final TopicFacts facts;
+  private final BrokerWatch watch;
   private final FirstOffsets firstOffsets;
+  private final RationedValues values = new RationedValues();
   private final Consumer<byte[], byte[]> consumer;
   private final Map<Integer, PartitionBuffer> buffers = new TreeMap<>();
 
@@ -69,11 +76,12 @@ final class TopicReading implements AutoCloseable {
   private int turn;
   private boolean isSpent;
 
-  TopicReading(Clients clients, Source source, long beginningMs) {
+  TopicReading(Clients clients, Source source, long beginningMs, BrokerWatch watch) {
+    this.watch = watch;
     this.clients = clients;
     topic = clients.topic().name();
     cutsIdle = Objects.requireNonNull(source.kafka()).cutsIdle();
-    consumer = clients.consumer();
+    consumer = clients.consumer(values);
     connections =
         consumer.metrics().values().stream()
             .filter(it -> it.metricName().name().equals("connection-creation-total"))
@@ -127,10 +135,12 @@ final class TopicReading implements AutoCloseable {
         saved.id(),
         new TopicPost.Description(topic, id, partitions, isCompacted),
         fetched.hasAnswers && isWritable ? saved.nowMs() : 0,
+        watch.watchedForMs(),
         fetched.parts);
   }
 
   private List<Part> fetch(TopicPosition saved) throws InterruptedException {
+    makeRoom(saved);
     follow(saved);
     boolean offersAll = System.nanoTime() - offeredAllNanos > OFFER_AGAIN_NANOS;
     offeredAllNanos = offersAll ? System.nanoTime() : offeredAllNanos;
@@ -143,7 +153,7 @@ final class TopicReading implements AutoCloseable {
     Map<Integer, ListOffsetsResultInfo> ends = facts.ends(buffers.keySet());
     List<Part> losses = setBack(saved, ends);
     try {
-      poll(wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL);
+      poll(wanted);
     } catch (OffsetOutOfRangeException gone) {
       losses = losses.isEmpty() ? losses(gone, saved) : losses;
     }
@@ -213,8 +223,18 @@ final class TopicReading implements AutoCloseable {
     return bufferedBytes(partitions) > POST_BYTES / 4;
   }
 
-  long bufferedBytes(List<Integer> partitions) {
-    return partitions.stream().mapToLong(number -> buffer(number).bytes()).sum();
+  long bufferedBytes(Collection<Integer> partitions) {
+    return partitions.stream().filter(buffers::containsKey).mapToLong(number -> buffer(number).bytes()).sum();
+  }
+
+  /** Partitions that wait must not keep out the messages that they wait for. */
+  private void makeRoom(TopicPosition saved) {
+    List<Integer> waiting =
+        buffers.keySet().stream().filter(number -> saved.partitions().get(number).waits()).toList();
+    if (bufferedBytes(waiting) > MOST_BYTES - POST_BYTES) {
+      buffers.clear();
+      consumer.unsubscribe();
+    }
   }
 
   private void follow(TopicPosition saved) {
@@ -237,13 +257,16 @@ final class TopicReading implements AutoCloseable {
   }
 
   /** What is fetched for a partition stays packed in the consumer while that is paused. */
-  private void poll(Duration wait) {
+  private void poll(List<Integer> wanted) {
+    Duration wait = wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL;
     long share = Math.max(LEAST_BYTES_OF_A_PART, BUFFER_BYTES / buffers.size());
-    consumer.resume(consumer.assignment());
-    Set<TopicPartition> grown = consumer.assignment();
-    for (int count = -1; count != 0; ) {
+    Collection<TopicPartition> grown = wanted.stream().map(number -> new TopicPartition(topic, number)).toList();
+    consumer.pause(consumer.assignment());
+    consumer.resume(grown);
+    for (int count = -1; count != 0 && bufferedBytes(buffers.keySet()) < MOST_BYTES; ) {
       consumer.pause(
           grown.stream().filter(it -> !buffer(it.partition()).takesMore(share)).toList());
+      values.renew();
       var records = consumer.poll(count < 0 ? wait : Duration.ZERO);
       records.nextOffsets().forEach((of, next) -> keep(of, records.records(of), next, share));
       grown = records.partitions();

@@ -10,7 +10,7 @@ import java.util.List;
  * had its time, neither the end of a partition nor a newer record shows the outage to be complete.
  */
 final class BrokerOutages {
-  private static final long SHORTEST_MS = 1000;
+  private static final long SHORTEST_MS = TopicPost.MOST_MS_BETWEEN_ANSWERS;
 
   /** After one so long, the producers of earlier ones may have failed to connect once more. */
   private static final long RENEWS_EARLIER_ONES_MS = 5000;
@@ -45,9 +45,11 @@ final class BrokerOutages {
         new Outage(timeMs, servedMs + retryMs, servedMs + Math.max(retryMs, LONGEST_WAIT_MS)));
   }
 
-  /** The brokers have answered at some moment between the two times. */
-  void noteAnswer(long afterMs, long nowMs) {
-    long unseenMs = nowMs - lastSeenMs;
+  /**
+   * The brokers have answered with no outage between, first by one time, and last after another.
+   */
+  void noteAnswers(long byMs, long afterMs) {
+    long unseenMs = byMs - lastSeenMs;
     if (unseenMs <= SHORTEST_MS) {
       servedMs += Math.max(0, afterMs - lastSeenMs);
     } else {
@@ -58,6 +60,7 @@ final class BrokerOutages {
         awaited.replaceAll(it -> it.renewedUntil(endsMs));
       }
       awaited.add(new Outage(lastSeenMs, endsMs, servedMs + LONGEST_WAIT_MS));
+      servedMs += Math.max(0, afterMs - byMs);
     }
     awaited.removeIf(it -> it.endsAtServedMs <= servedMs);
     lastSeenMs = afterMs;

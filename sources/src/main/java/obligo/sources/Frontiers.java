@@ -109,6 +109,11 @@ final class Frontiers {
         : Math.min(clockMs, Math.max(progress.greatestMs, progress.aliveMs));
   }
 
+  /** The greatest time in a writer's records. */
+  long writtenBy(String writer) {
+    return writers.getOrDefault(writer, Progress.NONE).greatestMs;
+  }
+
   /** The named writers that have not reached a time. */
   List<String> before(long timeMs) {
     return writers.keySet().stream().filter(name -> claimedBy(name, timeMs) < timeMs).toList();

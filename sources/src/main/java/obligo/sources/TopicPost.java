@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId name id partitions isCompacted answeredAfter count part*
+ * post    = problem knownId name id partitions isCompacted answeredAfter watchedFor count part*
  * part    = partition from next leaderEpoch followsLoss idleAt count message*
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  *     earlier messages is unknown
  * @param answeredAfterMs a time of the node's after which every partition was open to producers, or
  *     0
+ * @param watchedForMs for how long they have been seen to be so, with no outage, up to this post
  */
 public record TopicPost(
-    String problem, String knownId, Description topic, long answeredAfterMs, List<Part> parts) {
+    String problem, String knownId, Description topic, long answeredAfterMs, long watchedForMs, List<Part> parts) {
   public static final String CONTENT_TYPE = "application/vnd.obligo.topic";
 
   /** The offset of a partition whose reading has not begun. */
@@ -34,6 +35,9 @@ public record TopicPost(
 
   /** Stands for Kafka's number of the leadership under which a message was written. */
   public static final int NO_LEADER_EPOCH = -1;
+
+  /** A longer time in which nobody saw the brokers answer is an outage. */
+  public static final long MOST_MS_BETWEEN_ANSWERS = 1000;
 
   public static final int MOST_PARTITIONS = 10_000;
   public static final int MOST_BYTES_OF_A_VALUE = 15 << 20;
@@ -73,7 +77,7 @@ public record TopicPost(
 
   /** One that only asks for the position. */
   public static TopicPost saying(String problem) {
-    return new TopicPost(problem, "", new Description("", "", 0, false), 0, List.of());
+    return new TopicPost(problem, "", new Description("", "", 0, false), 0, 0, List.of());
   }
 
   public byte[] toBytes() {
@@ -82,6 +86,7 @@ public record TopicPost(
     out.writeVarint(topic.partitions);
     out.writeBool(topic.isCompacted);
     out.writeVarint(answeredAfterMs);
+    out.writeVarint(watchedForMs);
     out.writeVarint(parts.size());
     for (Part part : parts) {
       out.writeVarint(part.partition);
@@ -117,6 +122,7 @@ public record TopicPost(
     int partitions = in.readBelow(MOST_PARTITIONS + 1);
     var topic = new Description(name, id, partitions, in.readBool());
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
+    long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
     memory.accept(bytes.length);
     List<Part> parts = new ArrayList<>();
     for (int count = in.readBelow(partitions + 1); count > 0; count--) {
@@ -131,7 +137,7 @@ public record TopicPost(
               readMessages(in, memory)));
     }
     in.expectEnd();
-    return new TopicPost(problem, knownId, topic, answeredAfterMs, parts);
+    return new TopicPost(problem, knownId, topic, answeredAfterMs, watchedForMs, parts);
   }
 
   private static List<Message> readMessages(ByteReader in, LongConsumer memory) {

@@ -59,7 +59,7 @@ public final class TopicSource {
   private String problem = "";
   private long heardMs;
   private long refusedMs;
-  private long firstEpoch;
+  private SecondReading second;
 
   /** Every message that is known to be lost was written before this time. */
   private long lastLossMs;
@@ -72,7 +72,7 @@ public final class TopicSource {
     this.offsets = live.offsets();
     this.frontiers = live.frontiers();
     this.journal = journal;
-    firstEpoch = context.firstEpoch();
+    second = new SecondReading(context, frontiers, context.firstEpoch());
     heardMs = nowMs;
     lastLossMs = nowMs;
     outages =
@@ -85,7 +85,7 @@ public final class TopicSource {
 
   /** For a topic that is read again, because its offsets were lost with the journal. */
   public void passOverEpochsBefore(long epoch) {
-    firstEpoch = Math.max(firstEpoch, epoch);
+    second = new SecondReading(context, frontiers, epoch);
   }
 
   /** Takes as much of a post as it can. */
@@ -98,7 +98,7 @@ public final class TopicSource {
     boolean isReadable = post.topic().id().equals(offsets.id()) && !post.topic().isCompacted();
     describe(post.topic(), nowMs);
     if (isReadable && post.answeredAfterMs() > 0) {
-      outages.noteAnswer(Math.min(post.answeredAfterMs(), nowMs), nowMs);
+      outages.noteAnswers(nowMs - post.watchedForMs(), Math.min(post.answeredAfterMs(), nowMs));
       offsets.setWatchedUntil(outages.watchedUntilMs());
     }
     List<Progress> all = new ArrayList<>();
@@ -159,7 +159,7 @@ public final class TopicSource {
                         offsets.of(number).leaderEpoch(),
                         offsets.of(number).read(),
                         allWait
-                            || flaws.containsKey(number)
+                            || flaws.containsKey(number) || second.holdsUp(Integer.toString(number))
                             || (withMore.contains(number) && greatestMs(number) > horizonMs)))
             .toList());
   }
@@ -186,7 +186,7 @@ public final class TopicSource {
     outages.giveUpUntil(nowMs);
     offsets.setWatchedUntil(outages.watchedUntilMs());
     for (int partition = 0; partition < offsets.partitions(); partition++) {
-      if (!withMore.contains(partition)) {
+      if (!withMore.contains(partition) && !second.needsItReadOn(Integer.toString(partition))) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
       }
     }
@@ -259,7 +259,7 @@ public final class TopicSource {
   /** A record of another node, or from before the cluster, shows only how far its partition is. */
   private SourceRecord forThisNode(SourceRecord record) {
     boolean isAnothers = record.node() != SourceRecord.NO_NODE && record.node() != node;
-    return isAnothers || record.timeMs() < context.source().times().startMs(firstEpoch)
+    return isAnothers || record.timeMs() < context.source().times().startMs(context.firstEpoch())
         ? SourceRecord.nothingAt(record.timeNs())
         : record;
   }
@@ -282,20 +282,15 @@ public final class TopicSource {
 
     /** Returns whether it got any further. */
     boolean advance(long nowMs) {
-      List<SourceRecord> records = read.records();
       if (offsets.of(part.partition()).offset() != offset) {
         return false;
       }
-      int end = taken;
-      for (long horizonMs = horizonMs(); end < records.size(); end++) {
-        if (records.get(end).timeMs() > horizonMs) {
-          break;
-        }
-      }
+      List<SourceRecord> records = takeable();
+      int end = taken + records.size();
       if (hasBegun && end == taken) {
         return false;
       }
-      save(end, nowMs);
+      save(records, end, nowMs);
       hasBegun = true;
       taken = end;
       offset = read.offsetAfter(end);
@@ -303,10 +298,25 @@ public final class TopicSource {
       return true;
     }
 
-    private void save(int end, long nowMs) {
+    /** The next records, up to one that must wait. */
+    private List<SourceRecord> takeable() {
+      List<SourceRecord> records = new ArrayList<>();
+      long horizonMs = horizonMs();
+      long unsavedMs = 0;
+      for (int i = taken; i < read.records().size(); i++) {
+        SourceRecord record = forThisNode(read.records().get(i));
+        var sorted = second.sort(record, part.messages().get(i).timestampMs(), writer, unsavedMs);
+        if (record.timeMs() > horizonMs || sorted.isEmpty()) {
+          break;
+        }
+        records.add(sorted.get());
+        unsavedMs = Math.max(unsavedMs, record.timeMs());
+      }
+      return records;
+    }
+
+    private void save(List<SourceRecord> records, int end, long nowMs) {
       List<SourceRecord> all = read.records();
-      List<SourceRecord> records =
-          all.subList(taken, end).stream().map(TopicSource.this::forThisNode).toList();
       long nextMs = end < all.size() ? all.get(end).timeMs() : 0;
       long idleAtMs =
           end == part.messages().size()

@@ -9,6 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.function.Predicate;
 import obligo.formats.Folders;
@@ -215,14 +220,64 @@ class TopicReadingTest {
     }
   }
 
+  /** The node wants nothing more of a partition once it has seen one message. */
+  @Test
+  void aBacklogOfLargeMessagesTakesBoundedRoomAndStarvesNoPartition() throws Exception {
+    List<Integer> all = IntStream.range(0, 16).boxed().toList();
+    broker.create("bulky", all.size());
+    for (int number : all) {
+      write(new ProducerRecord<>("bulky", number, bornMs, null, "x".repeat(5 << 20)), number == 0 ? 60 : 1);
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    List<Partition> saved = new ArrayList<>(Collections.nCopies(all.size(), position(0, 0)));
+    var waiting = new Partition(0, 0, ReadMessages.unknownBefore(0), true);
+    try (TopicReading reading = reading("bulky")) {
+      for (String id = ""; !saved.stream().allMatch(Partition::waits); ) {
+        long allocated = threads.getCurrentThreadAllocatedBytes();
+        TopicPost post = reading.next(new TopicPosition(1, id, saved), "");
+        assertThat(threads.getCurrentThreadAllocatedBytes() - allocated).isLessThan(200 << 20);
+        assertThat(reading.bufferedBytes(all)).isLessThan(45 << 20);
+        post.parts().forEach(part -> saved.set(part.partition(), waiting));
+        id = post.topic().id();
+      }
+    }
+  }
+
+  @Test
+  void aWatchVouchesOnlyForTheTimeSinceTheBrokersLastOutage() throws Exception {
+    broker.create("watched", 1);
+    var watch = new BrokerWatch(clients("watched"));
+    Thread thread = Thread.ofPlatform().start(watch);
+    try {
+      await(() -> watch.watchedForMs() > 1200);
+      broker.kill();
+      await(() -> watch.watchedForMs() == 0);
+      long downMs = System.currentTimeMillis();
+      broker.start();
+      await(() -> watch.watchedForMs() > 0);
+      assertThat(watch.watchedForMs()).isLessThan(System.currentTimeMillis() - downMs);
+    } finally {
+      thread.interrupt();
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+  }
+
   private static String at(long timeMs) {
     return "{\"type\": \"tick\", \"meta\": {\"ts\": " + timeMs + "}}";
   }
 
   private void write(String topic, long timestampMs, int copies, String value) throws Exception {
+    write(new ProducerRecord<>(topic, 0, timestampMs, null, value), copies);
+  }
+
+  private void write(ProducerRecord<String, String> message, int copies) throws Exception {
     try (var producer =
         broker.producer(Map.of("compression.type", "gzip", "max.request.size", 30_000_000))) {
-      var message = new ProducerRecord<String, String>(topic, 0, timestampMs, null, value);
       for (var sent : Collections.nCopies(copies, message).stream().map(producer::send).toList()) {
         sent.get();
       }
@@ -234,8 +289,11 @@ class TopicReadingTest {
   }
 
   private TopicReading reading(String topic, long beginningMs) {
-    return new TopicReading(
-        new Clients(new Topic(topic, "k.properties"), folder), source(topic), beginningMs);
+    return new TopicReading(clients(topic), source(topic), beginningMs, new BrokerWatch(clients(topic)));
+  }
+
+  private Clients clients(String topic) {
+    return new Clients(new Topic(topic, "k.properties"), folder);
   }
 
   private static Source source(String topic) {

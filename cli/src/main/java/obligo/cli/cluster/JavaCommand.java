@@ -65,6 +65,10 @@ public final class JavaCommand {
    */
   private static final String QUIET_KAFKA = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=error";
 
+  /** It would log an error whenever the connector cuts a poll short. */
+  private static final String QUIET_FETCHES =
+      "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch=off";
+
   private final Path deploymentFile;
   private final List<ProcessSpec> onMachine;
   private final boolean crowded;
@@ -137,7 +141,7 @@ public final class JavaCommand {
             List.of(
                 "-XX:+UseSerialGC",
                 "-Xms64m",
-                QUIET_KAFKA,
+                QUIET_KAFKA, QUIET_FETCHES,
                 "-Dobligo.starter=" + ProcessHandle.current().pid()),
             classPath,
             main);

@@ -1,0 +1,77 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.record;
+import static obligo.sources.TestNode.sale;
+import static obligo.sources.TopicSourceTest.TOPIC;
+import static obligo.sources.TopicSourceTest.part;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.sources.TopicPost.Message;
+import obligo.sources.TopicPost.Part;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A journal that is lost had judged the first 5 seconds, with a lateness of 2. */
+class SecondReadingTest {
+  private static final String CUT = TOPIC + ", 'idle': 'cut'";
+  private static final String TICK = record("tick", 0, 7_000);
+
+  @Test
+  void aLateMessageBeyondWhatMustHaveBeenReadIsSaved() {
+    TestNode node = readingAgain(TOPIC, 1);
+    node.feed(1, List.of(part(0, 0, List.of(record("tick", 0, 6_900), sale(1, 4_900), TICK, sale(2, 4_000)))));
+    assertThat(saved(node)).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatOfAJudgedMessageIsNotSavedThoughItsPartitionIsReadFirst() {
+    TestNode node = readingAgain(TOPIC, 2);
+    List<String> rest = List.of(sale(1, 4_000), sale(2, 4_000));
+    assertThat(node.feed(2, List.of(part(0, 0, List.of(TICK, rest.getFirst())))).partitions())
+        .map(TopicPosition.Partition::waits)
+        .containsExactly(true, false);
+    node.feed(2, List.of(part(1, 0, List.of(sale(1, 4_000), TICK))));
+    node.failOverFor(0);
+    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50);
+    node.feed(2, List.of(part(0, 1, rest)));
+    assertThat(saved(node)).isEqualTo(1);
+    assertThat(node.status().records().repeated()).isEqualTo(1);
+  }
+
+  @Test
+  void whatWasWrittenToIdlePartitionsAfterTheirCutIsSaved() {
+    TestNode node = readingAgain(CUT, 2);
+    node.feed(2, List.of(written(0, 0, sale(1, 4_000), 6_900)));
+    node.feed(2, List.of(written(0, 1, sale(2, 4_000), 9_000)));
+    node.feed(2, List.of(written(1, 0, sale(3, 4_000), 9_000)));
+    node.feed(2, List.of(written(0, 1, sale(2, 4_000), 9_000)));
+    assertThat(saved(node)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TOPIC, CUT})
+  void anOperatorsGapMakesNoJudgedMessageCountAgain(String members) {
+    TestNode node = readingAgain(members, 1);
+    node.topic().declareGap(node.clock());
+    node.feed(1, List.of(part(0, 0, List.of(sale(1, 4_000)))));
+    assertThat(saved(node)).isZero();
+  }
+
+  private static Part written(int partition, long offset, String line, long writtenMs) {
+    byte[] value = part(partition, offset, List.of(line)).messages().getFirst().value();
+    var message = new Message(offset, 0, Shop.NOON_MS + writtenMs, false, value);
+    return new Part(partition, offset, offset + 1, 0, false, 0, List.of(message));
+  }
+
+  private static long saved(TestNode node) {
+    return node.status().records().saved();
+  }
+
+  private static TestNode readingAgain(String members, int partitions) {
+    TestNode node = TopicSourceTest.begun(members, partitions);
+    node.topic().passOverEpochsBefore(TestNode.FIRST_EPOCH + 50);
+    return node;
+  }
+}
