@@ -12,9 +12,14 @@ Both cases were recorded when [restores](../backups.md) were built.
 
 **Cost.** Once a cluster has been restored, its sinks need disk space and RocksDB's buffers, and look each verdict up once or twice. The effect on their highest rate was not measured.
 
-## The topic has dropped verdicts from after the backup: still open
+## The topic has dropped verdicts from after the backup: fixed
 
-The sink then stops and pages. Those messages were the only record of which instances had been written: the log that held them is undone, and the restored one decides them in another order.
-To go on would repeat some or lose some, so the operator decides. A cure would have to write each instance to the compacted history too, for as long as any backup is kept. That was not tried.
+**Cause.** Those messages were the only record of which instances had been written. The log that held them is undone, and the restored one decides them in another order.
 
-`SinkHistoryTest` shows it. A way round: keep the topic for longer than the age of any backup.
+**Fix.** Each transaction also writes its instances' names to `TOPIC.names`, which keeps 1 GiB whatever their age. They hold a digest of each trigger, and none of its values. Each mark says where that topic ended, and since which mark it has got every name. If names are missing, the sink reads the verdicts back as before.
+
+**Test.** `SinkHistoryTest.aSinkGoesOnThoughItsTopicHasDroppedVerdictsFromAfterTheBackup`. It used to put a text into the topic past the sink, and to expect only that nothing is thrown. It now writes through the sink, and checks what the topic gets.
+
+**Cost.** A fourth topic, and the rights to it. The sink now parses each verdict; the effect on its highest rate was not measured. It still stops, as it must, if both topics have dropped what it needs.
+
+**Also considered.** Names in the compacted history would grow for ever, since a sink does not know which backups are kept, and would be read at each failover.

@@ -8,11 +8,10 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 - With `"states": "off"`, a first epoch that was watched only in part counts as watched if it changes a state.
 - A line with no type stalls its node for as long as its writer sends it.
 - A record that differs only in an added field, from one saved before that was declared, is a repeat ([W133](w133-a-record-that-differed-in-an-added-field.md)).
-- A backlog of messages of several MiB each can fill the connector's heap ([H106](h106-a-compressed-backlog.md)).
 
 ## Lost sites and restores
 
-- After `lose-site`, unread Kafka messages whose times lie before the loss are passed over.
+- After `lose-site`, a Kafka message that was later than the lateness, and judged just before the loss, [can count again as late](a-lost-site-passed-over-unread-messages.md).
 - A second restore of one backup learns of revoked tokens from the first cluster's folder. Give it the newer cluster's file with `--tokens`.
 - `restore` looks for the old cluster only at the backup's addresses.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TopicReadingTest.aCompressedBacklogIsNotUnpackedAllAtOnce`.
 
-**Cost.** More polls; their effect on the highest rate was not measured. One poll still holds 100 messages, so a topic whose messages have several MiB each needs a lower `max.poll.records`.
+**Cost.** More polls; their effect on the highest rate was not measured. [Large messages](large-messages-filled-the-connector.md) needed a further fix.

@@ -1,14 +1,26 @@
 # sink-repeat: an event whose index moved in a restore gets a second verdict in a sink
 
-**Still open.** It was recorded when restores were built. `InstancesTest.anEventWhoseIndexHasMovedGetsNoSecondVerdict` shows it.
+It was recorded when restores were built. An epoch that an HTTP source had open at the backup is sealed again with other events, so their indexes move. So do a topic's, if its second reading has other late events, or other declared types.
 
-An epoch that an HTTP source had open at the backup is sealed again with other events, so their indexes move.
+## Both verdicts have a trigger: fixed
 
-No sink can mend that alone. Suppose that the topic has `broken` at index 1 with the trigger x, and the restored log has a verdict at index 0 with the trigger x.
-Either the event has moved, and the verdict is a repeat. Or the first event was lost with the restore, and this is another with equal fields, which has had no verdict.
-The topic and the log are the same in both cases, so a sink that never repeats will sometimes lose an alarm. A `met` verdict does not even have a trigger.
+**Fix.** `EqualTriggers` pairs each verdict of the restored log with one that the topic has for the same rule, node, epoch and trigger. Each of the topic's stands for only one. The pairs are saved in `TOPIC.history`, in the transaction of the cursor.
 
-A fix needs a name for each event that survives a restore, such as its source's id, in the journal, the verdict log and each verdict. That has not been tried.
+This was rejected before, since the topic's verdict may be that of an equal event which the restore lost. But then the topic still has as many verdicts with that trigger and epoch as the log, and nothing else tells such events apart. The sink already made that choice when their indexes were equal.
+
+**Test.** `InstancesTest.anEventWhoseIndexHasMovedGetsNoSecondVerdict`, and `SinkHistoryTest.aVerdictStandsForOnlyOneMovedEventThoughTheSinkRestarts`. A row of `aVerdictIsLeftOutOnlyIfItsEventHadOne` had expected the repeat.
+
+**Cost.** One more entry in `TOPIC.history` for each alarm that is left out.
+
+## One of them is `met`, or the event has another epoch: still open
+
+`InstancesTest.aMetEventWhoseIndexHasMovedGetsNoSecondVerdict` shows it.
+
+No sink can mend that. Suppose that the topic has `met` at index 1, and the restored log has `undecided` at index 0 with the trigger x.
+Either x was that met event, and this is a repeat. Or the met event was lost with the restore, and x was still open.
+A `met` verdict has no trigger, so the topic and the log are the same in both cases, and a sink that never repeats would sometimes lose an alarm. Likewise, a late event that is on time in the second reading looks like an equal event of another epoch.
+
+A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been tried.
 
 The log itself still judges the time after the backup by the backup's rules, until a later change is applied again (restore-rules). The backup does not hold that change. A sink with `only` has not written
 the earlier `met`, and so writes the `broken` that the older rules give.

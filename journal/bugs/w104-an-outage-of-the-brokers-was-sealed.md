@@ -10,6 +10,6 @@
 
 **Test.** `UnseenTopicTimeTest`: with a cut, with a failover during the wait, and with two producers. `KafkaTest` now also expects the wait after its wrong password is mended.
 
-**Cost.** Verdicts come back later after a failover or an outage, by the wait. The fault check's `kafka`, seed 579586, failed `back-in-time` with 10.9 s, on busy cores. We take the wait for the cause, and have no marked test. A new source waits 10 s once. Every post asks the brokers for the ends of the partitions, which only `"cut"` did. The journal's format is 6.
+**Cost.** Verdicts come back later after an outage, by the wait. At first [a failover counted as one](a-failover-was-taken-for-an-outage-of-kafka.md). A new source waits 10 s once. Every post asks the brokers for the ends of the partitions, which only `"cut"` did. The journal's format is 6.
 
 **Also considered.** Holding back only the idle cut leaves the case of two producers. `Hold` stops all seals, so a reader whose every round takes over a second would never seal; here each outage ends on its own. Holding back the reading too would put a late producer's records behind a newer one, which seals them out. The first version cut idle partitions with `"wait"` too, since it now knew their ends. The reproductions passed all the same, and `KafkaTest` caught it.

@@ -12,4 +12,4 @@ That alone was tried for Kafka and taken back: the offsets went with the journal
 
 **Tests.** `LostSiteTest.aRecordWithATimeInTheStandInsGapIsJudged`, and `aTopicThatIsReadAgainGivesEachMessageOneVerdict`, which has no real broker.
 
-**Cost.** Writers get 503 until the loss is accepted. The format `control-log` has a new record. A message that the lost journal had not read, with a time that it had sealed, cannot be told from a judged one, and is passed over too.
+**Cost.** Writers get 503 until the loss is accepted. The format `control-log` has a new record. Unread messages with a sealed time [were passed over](a-lost-site-passed-over-unread-messages.md) too.

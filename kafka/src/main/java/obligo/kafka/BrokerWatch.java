@@ -18,7 +18,8 @@ final class BrokerWatch implements Runnable {
   /** By both clocks, since the steady one may stand still while a machine is suspended. */
   private record Moment(long steadyMs, long wallMs) {
     static Moment now() {
-      return new Moment(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System.currentTimeMillis());
+      return new Moment(
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System.currentTimeMillis());
     }
 
     boolean isSoonAfter(Moment earlier) {

@@ -23,12 +23,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Deserializer;
 
 /**
  * Makes Kafka's clients from a topic's file, which is read anew for each. The file's settings
@@ -61,11 +61,13 @@ record Clients(Topic topic, Path folder) {
   /** For a source's messages, which may be large, it unpacks one at a time. */
   Consumer<byte[], byte[]> searcher(IsolationLevel isolation) {
     return consumerWith(
-        Map.of("isolation.level", isolation.toString(), "max.poll.records", "1"), new ByteArrayDeserializer());
+        Map.of("isolation.level", isolation.toString(), "max.poll.records", "1"),
+        new ByteArrayDeserializer());
   }
 
   /** A poll unpacks all the records that it returns, whatever their size, so it returns few. */
-  private Consumer<byte[], byte[]> consumerWith(Map<String, String> own, Deserializer<byte[]> values) {
+  private Consumer<byte[], byte[]> consumerWith(
+      Map<String, String> own, Deserializer<byte[]> values) {
     Properties settings =
         settings(
             Map.of(

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,13 +101,14 @@ public final class Connector {
         HexFormat.of().formatHex(Sha256.of("sink " + deployment.digestSecret()), 0, Long.BYTES),
         deployment.settings().incarnation(),
         deployment.partitions().size(),
-        Set.copyOf(
-            sources.all().stream()
-                .flatMap(it -> it.nodes().stream())
-                .map(workload.topology().nodes()::get)
-                .toList()),
+        namesOf(sources.nodes(), workload),
+        namesOf(sources.nodesWithTopics(), workload),
         sources.sinks().stream().map(Sink::topic).toList(),
         workload.ruleSet().schema());
+  }
+
+  private static Set<String> namesOf(List<Integer> nodes, WorkloadFolder workload) {
+    return Set.copyOf(nodes.stream().map(workload.topology().nodes()::get).toList());
   }
 
   private long beginningMs(Source source) {

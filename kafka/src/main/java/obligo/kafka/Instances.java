@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import obligo.formats.Sha256;
+import obligo.kafka.RuleBases.Basis;
 import obligo.model.EventType;
 import obligo.model.Schema;
 import obligo.storage.state.ScratchMap;
@@ -18,11 +20,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The instances whose verdicts a topic got before a restore. A restore can give an event's index to
- * another, so they are known by their triggers too. Met verdicts have none. A trigger alone never
- * names one, since two events can be equal.
+ * another, so they are known by their triggers too. Met verdicts have none. Two events can be
+ * equal, so a trigger names one only through {@link EqualTriggers}.
  */
 final class Instances {
   private static final String NOT_MET = "not met";
+  private static final String TYPES = " types";
+  private static final String MEANING = " meaning";
   private static final String HAD_MORE_FIELDS = " and added fields";
   private static final long NO_TRIGGER = 0;
   private static final ObjectReader READER =
@@ -33,6 +37,7 @@ final class Instances {
    *
    * @param digest of its epoch and its trigger
    * @param version of the rules that judged it. Format levels before 5 did not save it
+   * @param basis known only for a topic's event, and only if it was noted when it was written
    */
   record Instance(
       String rule,
@@ -40,12 +45,13 @@ final class Instances {
       long epoch,
       int index,
       long digest,
-      @Nullable Integer version) {
+      @Nullable Integer version,
+      @Nullable Basis basis) {
     static Instance of(byte[] verdict) {
-      return of(READER.readTree(verdict));
+      return of(READER.readTree(verdict), null);
     }
 
-    private static Instance of(JsonNode verdict) {
+    private static Instance of(JsonNode verdict, @Nullable Basis basis) {
       long epoch = verdict.required("epoch").asLong();
       return new Instance(
           verdict.required("rule").asString(),
@@ -53,7 +59,8 @@ final class Instances {
           epoch,
           verdict.path("index").asInt(0),
           verdict.has("trigger") ? digestOf(epoch, verdict.get("trigger").toString()) : NO_TRIGGER,
-          verdict.path("version").asInt(0));
+          verdict.path("version").asInt(0),
+          basis);
     }
 
     private static long digestOf(long epoch, String trigger) {
@@ -72,6 +79,10 @@ final class Instances {
       return rule + " " + node + " " + epoch + " " + index + " " + kind;
     }
 
+    private String keyOfKind(boolean isMet) {
+      return isMet ? keyWithTrigger(NO_TRIGGER) : key(NOT_MET);
+    }
+
     private String keyWithTrigger(long itsDigest) {
       return key(Long.toHexString(itsDigest));
     }
@@ -80,26 +91,41 @@ final class Instances {
   /** Each has a key with its trigger, and one more unless it was met. */
   private final ScratchMap versions;
 
+  private final EqualTriggers equalTriggers;
   private final ResealedEpochs resealed;
+  private final RuleBases bases;
   private final Schema first;
 
   /** {@code first} has the events that the cluster began with. */
-  Instances(ScratchMap empty, ResealedEpochs resealed, Schema first) {
+  Instances(ScratchMap empty, ResealedEpochs resealed, RuleBases bases, Schema first) {
+    this.bases = bases;
     this.versions = empty;
+    this.equalTriggers = new EqualTriggers(empty);
     this.resealed = resealed;
     this.first = first;
   }
 
-  /** A trigger with added fields gets a second name without them, since a restore may undo them. */
+  /** For a verdict that is read back from the topic, whose rules may have been undone. */
   List<Instance> namesOf(byte[] line) {
+    return namesOf(READER.readTree(line), null);
+  }
+
+  /** For a verdict that the log has now. */
+  List<Instance> namesOfLogged(byte[] line) {
     JsonNode verdict = READER.readTree(line);
-    Instance it = Instance.of(verdict);
+    return namesOf(verdict, isReadAgain(verdict) ? basisOf(verdict) : null);
+  }
+
+  /** A trigger with added fields gets a second name without them, since a restore may undo them. */
+  private List<Instance> namesOf(JsonNode verdict, @Nullable Basis basis) {
+    Instance it = Instance.of(verdict, basis);
     JsonNode bare = withoutAddedFields(verdict.path("trigger"));
     if (bare.equals(verdict.path("trigger"))) {
       return List.of(it);
     }
     long digest = Instance.digestOf(it.epoch, bare + HAD_MORE_FIELDS);
-    return List.of(it, new Instance(it.rule, it.node, it.epoch, it.index, digest, it.version));
+    return List.of(
+        it, new Instance(it.rule, it.node, it.epoch, it.index, digest, it.version, basis));
   }
 
   private JsonNode withoutAddedFields(JsonNode trigger) {
@@ -127,10 +153,22 @@ final class Instances {
 
   /** Returns whether it is new. */
   boolean add(Instance instance) {
-    if (instance.digest != NO_TRIGGER) {
+    boolean isNew =
+        versions.add(instance.keyWithTrigger(instance.digest), instance.versionOrZero());
+    if (isNew && instance.digest != NO_TRIGGER) {
       versions.add(instance.key(NOT_MET), instance.versionOrZero());
+      equalTriggers.addWritten(instance);
     }
-    return versions.add(instance.keyWithTrigger(instance.digest), instance.versionOrZero());
+    if (isNew && instance.basis != null) {
+      String kind = instance.keyOfKind(instance.digest == NO_TRIGGER);
+      versions.add(kind + TYPES, instance.basis.types());
+      versions.add(kind + MEANING, instance.basis.meaning());
+    }
+    return isNew;
+  }
+
+  EqualTriggers equalTriggers() {
+    return equalTriggers;
   }
 
   /**
@@ -142,24 +180,51 @@ final class Instances {
       return false;
     }
     JsonNode verdict = READER.readTree(line);
-    Instance instance = Instance.of(verdict);
-    if (versions.get(instance.keyWithTrigger(instance.digest)).isPresent()) {
-      return true;
-    }
+    Instance instance = Instance.of(verdict, null);
+    boolean isAtItsIndex = versions.get(instance.keyWithTrigger(instance.digest)).isPresent();
     boolean isMet = instance.digest == NO_TRIGGER;
+    BooleanSupplier mayHaveAnotherIndex = () -> isReadAgain(verdict) || mayHaveMoved(verdict);
+    if (!isMet && equalTriggers.pairOff(instance, isAtItsIndex, mayHaveAnotherIndex)) {
+      return true;
+    } else if (isAtItsIndex) {
+      return isMet;
+    }
     if (!isMet && differsOnlyInAddedFields(instance, verdict.get("trigger"))) {
       return !mayHaveMoved(verdict);
     }
-    OptionalInt otherVerdict =
-        versions.get(isMet ? instance.key(NOT_MET) : instance.keyWithTrigger(NO_TRIGGER));
-    if (otherVerdict.isEmpty() || mayHaveMoved(verdict)) {
+    return hadTheOtherKind(instance, verdict);
+  }
+
+  /**
+   * One of the two is met and has no trigger, so only the index says that the event is the same.
+   * Indexes can move unnoticed. So unless a change of the rule explains that a met instance is
+   * broken, it may be another event.
+   */
+  private boolean hadTheOtherKind(Instance instance, JsonNode verdict) {
+    String other = instance.keyOfKind(instance.digest != NO_TRIGGER);
+    OptionalInt version = versions.get(other);
+    if (version.isEmpty() || mayHaveMoved(verdict)) {
       return false;
     }
-    // Indexes can also move unnoticed, as when a topic's late events are on time in its second
-    // reading. So unless other rules explain that a met instance is broken, it may be another
-    // event.
-    return !verdict.required("verdict").asString().equals("broken")
-        || instance.isOfOtherRulesThan(otherVerdict.getAsInt());
+    boolean isBroken = verdict.required("verdict").asString().equals("broken");
+    boolean isOfOtherRules = instance.isOfOtherRulesThan(version.getAsInt());
+    OptionalInt types = versions.get(other + TYPES);
+    if (!isReadAgain(verdict)) {
+      return !isBroken || isOfOtherRules;
+    } else if (types.isEmpty()) {
+      return !isBroken && !isOfOtherRules;
+    }
+    var then = new Basis(types.getAsInt(), versions.get(other + MEANING).orElseThrow());
+    Basis now = basisOf(verdict);
+    return now.givesTheIndexesOf(then) && (!isBroken || now.meaning() != then.meaning());
+  }
+
+  private boolean isReadAgain(JsonNode verdict) {
+    return resealed.isReadAgain(verdict.path("node").asString(""));
+  }
+
+  private Basis basisOf(JsonNode verdict) {
+    return bases.of(verdict.required("rule").asString(), verdict.required("version").asInt());
   }
 
   private boolean differsOnlyInAddedFields(Instance instance, JsonNode trigger) {

@@ -37,6 +37,11 @@ final class LocalLeader {
     return Optional.empty();
   }
 
+  /** For questions that any process answers. */
+  Operator seats() {
+    return seats;
+  }
+
   /** Why the last seat did not take a post. */
   String trouble() {
     return trouble;

@@ -12,13 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** Knows the epochs that a source may have sealed twice, with other indexes the second time. */
 final class ResealedEpochs {
   private final Set<String> sourceNodes;
+  private final Set<String> topicNodes;
   private final Supplier<String> status;
   private final Map<String, Json> sources = new HashMap<>();
 
   /** {@code status} gives the answer to {@code GET /v1/status}, and is asked only when needed. */
-  ResealedEpochs(Set<String> sourceNodes, Supplier<String> status) {
+  ResealedEpochs(Set<String> sourceNodes, Set<String> topicNodes, Supplier<String> status) {
     this.sourceNodes = sourceNodes;
+    this.topicNodes = topicNodes;
     this.status = status;
+  }
+
+  /** Its indexes can move unnoticed, as when a late event is on time in the second reading. */
+  boolean isReadAgain(String node) {
+    return topicNodes.contains(node);
   }
 
   /** Of a sealed epoch that begins at that time. Throws if its source cannot say just now. */

@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import obligo.formats.Cursor;
+import obligo.kafka.EqualTriggers.Pair;
 import obligo.kafka.Instances.Instance;
 import obligo.model.BadInput;
 import obligo.model.Schema;
@@ -19,6 +21,7 @@ import obligo.sources.Topic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -29,11 +32,15 @@ import tools.jackson.databind.json.JsonMapper;
  * <pre>
  * lineage " mark " level " " slot    a {@link Mark} as JSON
  * lineage " written " uuid           a JSON list of {@link Instance}
+ * lineage " paired " uuid            a JSON list of {@link Pair}
  * </pre>
+ *
+ * <p>The {@link NamesTopic} has messages of the second kind, for all that the sink writes.
  */
 final class SinkHistory {
   private static final String MARK = " mark ";
   private static final String WRITTEN = " written ";
+  private static final String PAIRED = " paired ";
   private static final int SLOTS_OF_A_LEVEL = 32;
   private static final int INSTANCES_IN_A_MESSAGE = 1000;
 
@@ -42,6 +49,7 @@ final class SinkHistory {
    *
    * @param lineage is the same for a cluster and for all that are restored from it
    * @param sourceNodes those that have a source
+   * @param topicNodes those whose source is a topic
    * @param sinks the topics of all its sinks
    * @param first the events that it began with
    */
@@ -50,10 +58,15 @@ final class SinkHistory {
       String incarnation,
       int partitions,
       Set<String> sourceNodes,
+      Set<String> topicNodes,
       List<Topic> sinks,
       Schema first) {}
 
-  record Mark(long number, String incarnation, String cursor, List<Long> ends) {
+  /** Where a {@link NamesTopic} ended, which has got every name since the mark of that number. */
+  record NamesEnd(String id, long sinceMark, long end) {}
+
+  record Mark(
+      long number, String incarnation, String cursor, List<Long> ends, @Nullable NamesEnd names) {
     /** Each level is written half as often as the last, so compaction thins marks out with age. */
     private String slot() {
       int level = Long.numberOfTrailingZeros(number);
@@ -71,11 +84,18 @@ final class SinkHistory {
   private final Producer<byte[], byte[]> producer;
   private final Map<String, Mark> marks = new HashMap<>();
   private final Instances written;
+  private final Optional<NamesTopic> names;
+  private final List<Instance> unnamed = new ArrayList<>();
 
   SinkHistory(
-      WrittenTopic verdicts, Origin origin, Instances written, Producer<byte[], byte[]> producer)
+      WrittenTopic verdicts,
+      Optional<NamesTopic> names,
+      Origin origin,
+      Instances written,
+      Producer<byte[], byte[]> producer)
       throws InterruptedException {
     this.verdicts = verdicts;
+    this.names = names;
     this.origin = origin;
     this.written = written;
     this.producer = producer;
@@ -93,9 +113,15 @@ final class SinkHistory {
       Mark mark = JsonMapper.shared().readValue(message.value(), Mark.class);
       marks.put(mark.slot(), mark);
     } else if (key.startsWith(origin.lineage + WRITTEN)) {
-      List.of(JsonMapper.shared().readValue(message.value(), Instance[].class))
-          .forEach(written::add);
+      instancesIn(message).forEach(written::add);
+    } else if (key.startsWith(origin.lineage + PAIRED)) {
+      List.of(JsonMapper.shared().readValue(message.value(), Pair[].class))
+          .forEach(written.equalTriggers()::add);
     }
+  }
+
+  private static List<Instance> instancesIn(ConsumerRecord<byte[], byte[]> message) {
+    return List.of(JsonMapper.shared().readValue(message.value(), Instance[].class));
   }
 
   /** Whether another incarnation of this cluster has taken the topic over from this one. */
@@ -103,21 +129,68 @@ final class SinkHistory {
     return newestFirst().stream().map(Mark::incarnation).toList().indexOf(origin.incarnation) > 0;
   }
 
-  /** Whether the topic got a verdict for the same instance before a restore. */
-  boolean hasWritten(byte[] verdict) {
-    return written.hasThatOf(verdict);
+  /**
+   * Sends a verdict, unless the topic got one for its instance before a restore. The transaction
+   * must end with {@link #commit}.
+   */
+  void write(byte[] verdict) {
+    if (!written.hasThatOf(verdict)) {
+      var _ = producer.send(new ProducerRecord<>(verdicts.name(), verdict));
+      names.ifPresent(_ -> unnamed.addAll(written.namesOf(verdict)));
+    }
+    if (unnamed.size() + written.equalTriggers().unsaved().size() >= INSTANCES_IN_A_MESSAGE) {
+      sendNamesAndPairs();
+    }
+  }
+
+  /** A send that has failed makes this fail. */
+  void commit() {
+    sendNamesAndPairs();
+    producer.commitTransaction();
+  }
+
+  private void sendNamesAndPairs() {
+    if (!unnamed.isEmpty()) {
+      send(names.orElseThrow().topic(), WRITTEN, unnamed);
+      unnamed.clear();
+    }
+    List<Pair> pairs = written.equalTriggers().unsaved();
+    if (!pairs.isEmpty()) {
+      send(topic, PAIRED + UUID.randomUUID(), pairs);
+      pairs.clear();
+    }
   }
 
   /** All up to the cursor must be committed, and no transaction be open. */
   void mark(Cursor cursor) throws InterruptedException {
     Optional<Mark> last = newestFirst().stream().findFirst();
     long number = last.map(Mark::number).orElse(0L);
-    var same = new Mark(number, origin.incarnation, cursor.toString(), verdicts.ends());
+    var same =
+        new Mark(
+            number,
+            origin.incarnation,
+            cursor.toString(),
+            verdicts.ends(),
+            namesEnd(last, number + 1));
     if (!last.equals(Optional.of(same))) {
-      var mark = new Mark(number + 1, same.incarnation, same.cursor, same.ends);
+      var mark = new Mark(number + 1, same.incarnation, same.cursor, same.ends, same.names);
       save(MARK + mark.slot(), mark);
       marks.put(mark.slot(), mark);
     }
+  }
+
+  private @Nullable NamesEnd namesEnd(Optional<Mark> last, long nextNumber)
+      throws InterruptedException {
+    if (names.isEmpty()) {
+      return null;
+    }
+    String id = names.get().id();
+    long since =
+        last.map(Mark::names)
+            .filter(it -> it.id.equals(id))
+            .map(NamesEnd::sinceMark)
+            .orElse(nextNumber);
+    return new NamesEnd(id, since, names.get().topic().ends().getFirst());
   }
 
   /** Gives the cursor of the newest mark that the log has, once all that followed it is noted. */
@@ -133,23 +206,50 @@ final class SinkHistory {
   }
 
   private void noteWrittenSince(Mark mark) throws InterruptedException {
-    List<Long> firsts = verdicts.firsts();
-    List<Long> ends = verdicts.ends();
     List<Instance> unsaved = new ArrayList<>();
-    for (int partition = 0; partition < firsts.size(); partition++) {
-      long from = mark.endOf(partition);
-      if (from < firsts.get(partition) || from > ends.get(partition)) {
-        throw new BadInput(
-            "the log was restored, and the topic no longer has all that it got since the backup, so verdicts could be written twice. To begin again with all that the log keeps, delete the topic "
-                + CursorTopic.nameFor(verdicts.name()));
-      }
-      verdicts.read(partition, from, ends.get(partition), it -> note(it.value(), unsaved));
+    if (!readNamesSince(mark, unsaved) && !readVerdictsSince(mark, unsaved)) {
+      throw new BadInput(
+          "the log was restored, and the topic no longer has all that it got since the backup, so verdicts could be written twice. To begin again with all that the log keeps, delete the topic "
+              + CursorTopic.nameFor(verdicts.name()));
     }
     saveWritten(unsaved);
   }
 
-  private void note(byte[] verdict, List<Instance> unsaved) {
-    for (Instance instance : written.namesOf(verdict)) {
+  /** Returns false, and reads nothing, if some are gone. */
+  private boolean readVerdictsSince(Mark mark, List<Instance> unsaved) throws InterruptedException {
+    List<Long> firsts = verdicts.firsts();
+    List<Long> ends = verdicts.ends();
+    if (IntStream.range(0, firsts.size())
+        .anyMatch(it -> mark.endOf(it) < firsts.get(it) || mark.endOf(it) > ends.get(it))) {
+      return false;
+    }
+    for (int number = 0; number < firsts.size(); number++) {
+      verdicts.read(
+          number,
+          mark.endOf(number),
+          ends.get(number),
+          it -> note(written.namesOf(it.value()), unsaved));
+    }
+    return true;
+  }
+
+  /** Returns false, and reads nothing, if some are gone or were never kept. */
+  private boolean readNamesSince(Mark mark, List<Instance> unsaved) throws InterruptedException {
+    NamesEnd then = mark.names;
+    NamesEnd now = namesEnd(newestFirst().stream().findFirst(), Long.MAX_VALUE);
+    if (then == null || now == null || then.sinceMark != now.sinceMark) {
+      return false;
+    }
+    WrittenTopic kept = names.orElseThrow().topic();
+    if (then.end < kept.firsts().getFirst() || then.end > now.end) {
+      return false;
+    }
+    kept.read(0, then.end, now.end, it -> note(instancesIn(it), unsaved));
+    return true;
+  }
+
+  private void note(List<Instance> instances, List<Instance> unsaved) {
+    for (Instance instance : instances) {
       if (written.add(instance)) {
         unsaved.add(instance);
       }
@@ -167,12 +267,16 @@ final class SinkHistory {
   }
 
   private void save(String key, Object value) {
-    byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     producer.beginTransaction();
+    send(topic, key, value);
+    producer.commitTransaction();
+  }
+
+  private void send(WrittenTopic to, String key, Object value) {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     var _ =
         producer.send(
-            new ProducerRecord<>(topic.name(), 0, (origin.lineage + key).getBytes(UTF_8), json));
-    producer.commitTransaction();
+            new ProducerRecord<>(to.name(), 0, (origin.lineage + key).getBytes(UTF_8), json));
   }
 
   private List<Mark> newestFirst() {

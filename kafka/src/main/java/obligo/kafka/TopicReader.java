@@ -1,7 +1,6 @@
 package obligo.kafka;
 
-import java.nio.file.Path;
-import java.util.Objects;
+import java.util.List;
 import java.util.Optional;
 import obligo.model.BadInput;
 import obligo.node.report.ReportJson;
@@ -28,6 +27,7 @@ final class TopicReader implements Runnable {
   private final BrokerWatch watch;
   private final LocalLeader leader;
   private String problem = "";
+  private boolean isRehearsed;
 
   /** {@code beginningMs} is when the cluster's first epoch began. */
   TopicReader(String node, Source source, long beginningMs, BrokerWatch watch, LocalLeader leader) {
@@ -47,6 +47,8 @@ final class TopicReader implements Runnable {
           Optional<TopicPosition> position = post(TopicPost.saying(problem));
           if (position.isPresent()) {
             readWhileLedHere(position.get());
+          } else if (!isRehearsed && watch.watchedForMs() > 0) {
+            rehearse();
           }
           Thread.sleep(STAND_BY_MS);
         } catch (KafkaException | BadInput e) {
@@ -57,6 +59,15 @@ final class TopicReader implements Runnable {
     } catch (InterruptedException _) {
       // That is how it is stopped.
     }
+  }
+
+  private void rehearse() throws InterruptedException {
+    isRehearsed = true;
+    try (var reading = new TopicReading(clients, source, beginningMs, watch)) {
+      reading.rehearse();
+    }
+    var _ =
+        ReportJson.read(ReportJson.write(new TopicPosition(0, "", List.of())), TopicPosition.class);
   }
 
   private void readWhileLedHere(TopicPosition first) throws InterruptedException {

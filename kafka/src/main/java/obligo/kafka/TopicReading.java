@@ -9,9 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import obligo.sources.ReadMessages;
 import obligo.sources.Source;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
@@ -38,6 +39,7 @@ final class TopicReading implements AutoCloseable {
 
   private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
   private static final int MOST_SHARES_IN_A_BUFFER = 3;
+  private static final int POSTS_OF_A_REHEARSAL = 10;
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** A post costs the node a sync, so a few messages wait this long for more. */
@@ -122,6 +124,7 @@ final class TopicReading implements AutoCloseable {
     if (!now.id().equals(id)) {
       id = now.id();
       forgetWhatIsFetched();
+      connect(now.partitions());
       fetched = Fetched.NOTHING;
     }
     int partitions =
@@ -137,6 +140,25 @@ final class TopicReading implements AutoCloseable {
         fetched.hasAnswers && isWritable ? saved.nowMs() : 0,
         watch.watchedForMs(),
         fetched.parts);
+  }
+
+  /** Reads the topic's end for nobody, so that a takeover need not wait for classes to load. */
+  void rehearse() throws InterruptedException {
+    int partitions = next(new TopicPosition(0, "", List.of()), "").topic().partitions();
+    List<TopicPosition.Partition> ends =
+        facts
+            .firstsAfter(
+                IntStream.range(0, partitions).boxed().toList(), System.currentTimeMillis())
+            .values()
+            .stream()
+            .map(
+                end ->
+                    new TopicPosition.Partition(
+                        end, TopicPost.NO_LEADER_EPOCH, ReadMessages.unknownBefore(end), false))
+            .toList();
+    for (int post = 0; post < POSTS_OF_A_REHEARSAL; post++) {
+      var _ = next(new TopicPosition(0, id, ends), "").toBytes();
+    }
   }
 
   private List<Part> fetch(TopicPosition saved) throws InterruptedException {
@@ -168,6 +190,16 @@ final class TopicReading implements AutoCloseable {
       return noted(replaced.backToTheUnread(losses));
     }
     return isChecked ? partsOf(wanted, ends, cutsIdle ? saved.nowMs() : 0) : List.of();
+  }
+
+  /** Else the first fetches would be dropped, for the connections that they make. */
+  private void connect(int partitions) {
+    var _ = consumer.endOffsets(partitionsUpTo(partitions));
+    knownConnections = connections.metricValue();
+  }
+
+  private List<TopicPartition> partitionsUpTo(int count) {
+    return IntStream.range(0, count).mapToObj(number -> new TopicPartition(topic, number)).toList();
   }
 
   private boolean hasConnected() {
@@ -224,7 +256,10 @@ final class TopicReading implements AutoCloseable {
   }
 
   long bufferedBytes(Collection<Integer> partitions) {
-    return partitions.stream().filter(buffers::containsKey).mapToLong(number -> buffer(number).bytes()).sum();
+    return partitions.stream()
+        .filter(buffers::containsKey)
+        .mapToLong(number -> buffer(number).bytes())
+        .sum();
   }
 
   /** Partitions that wait must not keep out the messages that they wait for. */
@@ -240,11 +275,7 @@ final class TopicReading implements AutoCloseable {
   private void follow(TopicPosition saved) {
     if (buffers.size() != saved.partitions().size()) {
       buffers.clear();
-      List<TopicPartition> all = new ArrayList<>();
-      for (int number = 0; number < saved.partitions().size(); number++) {
-        all.add(new TopicPartition(topic, number));
-      }
-      consumer.assign(all);
+      consumer.assign(partitionsUpTo(saved.partitions().size()));
     }
     for (int number = 0; number < saved.partitions().size(); number++) {
       TopicPosition.Partition at = saved.partitions().get(number);
@@ -258,9 +289,11 @@ final class TopicReading implements AutoCloseable {
 
   /** What is fetched for a partition stays packed in the consumer while that is paused. */
   private void poll(List<Integer> wanted) {
-    Duration wait = wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL;
+    Duration wait =
+        wanted.stream().anyMatch(number -> buffer(number).hasNews()) ? Duration.ZERO : POLL;
     long share = Math.max(LEAST_BYTES_OF_A_PART, BUFFER_BYTES / buffers.size());
-    Collection<TopicPartition> grown = wanted.stream().map(number -> new TopicPartition(topic, number)).toList();
+    Collection<TopicPartition> grown =
+        wanted.stream().map(number -> new TopicPartition(topic, number)).toList();
     consumer.pause(consumer.assignment());
     consumer.resume(grown);
     for (int count = -1; count != 0 && bufferedBytes(buffers.keySet()) < MOST_BYTES; ) {

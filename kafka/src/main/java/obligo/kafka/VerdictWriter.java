@@ -22,7 +22,6 @@ import obligo.sources.Sink;
 import obligo.storage.state.ScratchMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,10 +95,12 @@ final class VerdictWriter implements Runnable {
     Admin admin = clients.admin();
     try {
       cursors.createAll(admin);
+      var topic = new WrittenTopic(clients, admin, sink.topic().name());
+      Optional<NamesTopic> names = NamesTopic.beside(topic);
       Producer<byte[], byte[]> producer = clients.producer(origin.sinks());
       try (var scratch = new ScratchMap(scratchFolder)) {
         producer.initTransactions();
-        resume(admin, producer, scratch);
+        resume(topic, names, producer, scratch);
       } finally {
         producer.close(Clients.TIME_TO_CLOSE);
       }
@@ -108,22 +109,31 @@ final class VerdictWriter implements Runnable {
     }
   }
 
-  private void resume(Admin admin, Producer<byte[], byte[]> producer, ScratchMap scratch)
+  private void resume(
+      WrittenTopic topic,
+      Optional<NamesTopic> names,
+      Producer<byte[], byte[]> producer,
+      ScratchMap scratch)
       throws InterruptedException {
     var resealed =
-        new ResealedEpochs(origin.sourceNodes(), () -> new Operator(cluster).get("/v1/status"));
+        new ResealedEpochs(
+            origin.sourceNodes(),
+            origin.topicNodes(),
+            () -> new Operator(cluster).get("/v1/status"));
+    var bases = RuleBases.of(watcher.seats());
     var history =
         new SinkHistory(
-            new WrittenTopic(clients, admin, sink.topic().name()),
+            topic,
+            names,
             origin,
-            new Instances(scratch, resealed, origin.first()),
+            new Instances(scratch, resealed, bases, origin.first()),
             producer);
     isSuperseded = history.isSuperseded();
     if (isSuperseded) {
       throw new BadInput(
           "a cluster that was restored from a backup has taken this one's topic over. Stop this one, since what it acknowledges is not in the other");
     }
-    Cursor from = cursors.read(admin).orElse(Cursor.notBegun(origin.partitions()));
+    Cursor from = cursors.read(topic.admin()).orElse(Cursor.notBegun(origin.partitions()));
     history.mark(from);
     while (true) {
       try (var blocks = new VerdictBlocks(cluster, sink.query().after(from))) {
@@ -196,24 +206,20 @@ final class VerdictWriter implements Runnable {
     producer.beginTransaction();
     Cursor after = first.after();
     for (Optional<Block> block = Optional.of(first); block.isPresent(); ) {
-      send(block.get().lines(), producer, history);
+      send(block.get().lines(), history);
       after = block.get().after();
       block =
           hasPassed(LONGEST_TRANSACTION, beganNanos) ? Optional.empty() : more.next(Duration.ZERO);
     }
     var _ = producer.send(cursors.recordOf(after));
-    producer.commitTransaction();
+    history.commit();
     return after;
   }
 
-  /** A send that fails makes the commit fail. */
-  private void send(byte[] lines, Producer<byte[], byte[]> producer, SinkHistory history) {
+  private static void send(byte[] lines, SinkHistory history) {
     for (int from = 0, at = 0; at < lines.length; at++) {
       if (lines[at] == '\n') {
-        byte[] verdict = Arrays.copyOfRange(lines, from, at);
-        if (!history.hasWritten(verdict)) {
-          var _ = producer.send(new ProducerRecord<>(sink.topic().name(), verdict));
-        }
+        history.write(Arrays.copyOfRange(lines, from, at));
         from = at + 1;
       }
     }

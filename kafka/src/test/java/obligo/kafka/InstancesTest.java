@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.golden.KnownBug;
+import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Topology;
 import obligo.storage.state.ScratchMap;
@@ -36,13 +38,33 @@ class InstancesTest {
         {"sealed_until": "1970-01-01T00:00:09Z", "lost": [{"from_ms": 5000, "until_ms": 8000}]}}]}
       """;
 
+  private static final String RULES =
+      "event ask(id: text) %s rule r on x: ask at t expect eventually[0, %ds] ask at a";
+
+  /** The later versions widen the window, declare an event, do both, and do neither. */
+  private static final List<RuleSet> VERSIONS =
+      Stream.of(
+              RULES.formatted("", 1),
+              RULES.formatted("", 9),
+              RULES.formatted("event scan()", 1),
+              RULES.formatted("event scan()", 9),
+              RULES.formatted("", 1))
+          .map(text -> Rules.compile(text, new Topology(List.of("a", "t"), Map.of())))
+          .toList();
+
+  private int declaredTypes = 1;
   private final ScratchMap scratch;
   private final Instances written;
 
   InstancesTest(@TempDir Path folder) {
     scratch = new ScratchMap(folder.resolve("scratch"));
-    var first = Rules.compile("event ask(id: text)", new Topology(List.of("a"), Map.of())).schema();
-    written = new Instances(scratch, new ResealedEpochs(Set.of("a", "t"), () -> STATUS), first);
+    var bases = new RuleBases(version -> VERSIONS.get(version - 1), () -> declaredTypes);
+    written =
+        new Instances(
+            scratch,
+            new ResealedEpochs(Set.of("a", "t"), Set.of("t"), () -> STATUS),
+            bases,
+            VERSIONS.getFirst().schema());
   }
 
   @AfterEach
@@ -55,7 +77,7 @@ class InstancesTest {
     "5, 0 broken x, 0 undecided y, false",
     "5, 0 met, 0 undecided y, false",
     "5, 0 broken x, 0 met, false",
-    "5, 1 broken x, 0 undecided x, false",
+    "5, 1 broken x, 0 undecided y, false",
     "5, 0 broken x, 0 undecided x, true",
     "5, 0 met, 0 met, true",
     "4, 0 met, 0 undecided x, true",
@@ -74,8 +96,30 @@ class InstancesTest {
   @CsvSource({"4, 1, true", "4, 2, false", "5, 1, false"})
   void rulesThatARestoreHasUndoneGiveAMetInstanceNoSecondVerdict(
       long epoch, int version, boolean leftOut) {
-    written.add(Instances.Instance.of(line("t", 2, epoch, "0 met")));
+    written.namesOfLogged(line("t", 2, epoch, "0 met")).forEach(written::add);
     assertThat(written.hasThatOf(line("t", version, epoch, "0 broken x"))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest(name = "after met by version {0}, {1} with {2} types")
+  @CsvSource({
+    "3, 0 broken x, 1",
+    "3, 0 undecided x, 1",
+    "4, 0 broken x, 1",
+    "5, 0 broken x, 1",
+    "2, 0 broken x, 2",
+    "1, 0 undecided x, 2"
+  })
+  void anAlarmIsWrittenIfATopicsSecondReadingMayHaveGivenItsEventTheIndexOfAMetOne(
+      int oldVersion, String now, int types) {
+    declaredTypes = types;
+    written.namesOfLogged(line("t", oldVersion, 4, "0 met")).forEach(written::add);
+    assertThat(written.hasThatOf(line("t", 1, 4, now))).isFalse();
+  }
+
+  @Test
+  void anAlarmIsWrittenIfTheUndoneRulesOfAMetVerdictAreUnknown() {
+    written.namesOf(line("t", 3, 4, "0 met")).forEach(written::add);
+    assertThat(written.hasThatOf(line("t", 1, 4, "0 broken x"))).isFalse();
   }
 
   @ParameterizedTest(name = "in epoch {0}, after {1} by version 2, {3} by version {2}: {4}")
@@ -121,9 +165,28 @@ class InstancesTest {
   }
 
   @Test
-  @KnownBug(value = "sink-repeat", fails = "Expecting value to be true")
   void anEventWhoseIndexHasMovedGetsNoSecondVerdict() {
     written.add(Instances.Instance.of(line(5, "1 broken x")));
+    assertThat(written.hasThatOf(line(5, "0 undecided x"))).isTrue();
+
+    written.add(Instances.Instance.of(line("t", 1, 4, "1 broken x")));
+    assertThat(written.hasThatOf(line("t", 1, 4, "0 broken x"))).isTrue();
+  }
+
+  @Test
+  void aVerdictThatStandsForAMovedEventDoesNotAlsoStandForAnEqualOneAtItsIndex() {
+    written.add(Instances.Instance.of(line(5, "1 broken x")));
+    written.add(Instances.Instance.of(line(5, "2 broken x")));
+
+    assertThat(List.of("0 broken x", "2 broken x", "1 broken x"))
+        .filteredOn(now -> !written.hasThatOf(line(5, now)))
+        .containsExactly("1 broken x");
+  }
+
+  @Test
+  @KnownBug(value = "sink-repeat", fails = "Expecting value to be true")
+  void aMetEventWhoseIndexHasMovedGetsNoSecondVerdict() {
+    written.add(Instances.Instance.of(line(5, "1 met")));
     assertThat(written.hasThatOf(line(5, "0 undecided x"))).isTrue();
   }
 

@@ -1,16 +1,15 @@
 package obligo.sources;
 
-import java.util.List;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Sorts the records of a topic that is read again, because its offsets were lost with the journal.
- * That journal had judged the epochs before some first one. To seal those, it must have read
- * each partition until that had passed them by the lateness. Of what follows there, nothing shows
- * that it was read, so a record with a judged time is then late, and is not passed over.
+ * That journal had judged the epochs before some first one. To seal those, it must have read each
+ * partition until that had passed them by the lateness. Of what follows there, nothing shows that
+ * it was read, so a record with a judged time is then late, and is not passed over.
  */
 final class SecondReading {
   private final Source source;
@@ -40,7 +39,8 @@ final class SecondReading {
    *
    * @param unsavedMs the greatest time in the records before it that are not saved yet
    */
-  Optional<SourceRecord> sort(SourceRecord record, long writtenMs, String partition, long unsavedMs) {
+  Optional<SourceRecord> sort(
+      SourceRecord record, long writtenMs, String partition, long unsavedMs) {
     if (record.timeMs() >= lostFromMs || !record.matters()) {
       return Optional.of(record);
     }
@@ -55,7 +55,8 @@ final class SecondReading {
   }
 
   boolean holdsUp(String partition) {
-    return withALateOne.contains(partition) && !withALateOne.containsAll(frontiers.before(readUntilMs));
+    return withALateOne.contains(partition)
+        && !withALateOne.containsAll(frontiers.before(readUntilMs));
   }
 
   /** Whether judged records could count again if the partition were taken for idle now. */
@@ -69,10 +70,18 @@ final class SecondReading {
 
   /** It keeps its id if a repeat could still follow. */
   private SourceRecord judged(SourceRecord record) {
-    if (record.timeMs() < lostFromMs - source.timing().repeatsWithinMs() - TopicSource.MOST_LEAD_MS) {
+    if (record.timeMs()
+        < lostFromMs - source.timing().repeatsWithinMs() - TopicSource.MOST_LEAD_MS) {
       return SourceRecord.nothingAt(record.timeNs());
     }
     return new SourceRecord(
-        record.timeNs(), "", null, record.id(), record.earlierIds(), List.of(), false, SourceRecord.NO_NODE);
+        record.timeNs(),
+        "",
+        null,
+        record.id(),
+        record.earlierIds(),
+        false,
+        false,
+        SourceRecord.NO_NODE);
   }
 }

@@ -27,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param watchedForMs for how long they have been seen to be so, with no outage, up to this post
  */
 public record TopicPost(
-    String problem, String knownId, Description topic, long answeredAfterMs, long watchedForMs, List<Part> parts) {
+    String problem,
+    String knownId,
+    Description topic,
+    long answeredAfterMs,
+    long watchedForMs,
+    List<Part> parts) {
   public static final String CONTENT_TYPE = "application/vnd.obligo.topic";
 
   /** The offset of a partition whose reading has not begun. */

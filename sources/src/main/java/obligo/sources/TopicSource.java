@@ -159,7 +159,8 @@ public final class TopicSource {
                         offsets.of(number).leaderEpoch(),
                         offsets.of(number).read(),
                         allWait
-                            || flaws.containsKey(number) || second.holdsUp(Integer.toString(number))
+                            || flaws.containsKey(number)
+                            || second.holdsUp(Integer.toString(number))
                             || (withMore.contains(number) && greatestMs(number) > horizonMs)))
             .toList());
   }

@@ -21,7 +21,10 @@ class SecondReadingTest {
   @Test
   void aLateMessageBeyondWhatMustHaveBeenReadIsSaved() {
     TestNode node = readingAgain(TOPIC, 1);
-    node.feed(1, List.of(part(0, 0, List.of(record("tick", 0, 6_900), sale(1, 4_900), TICK, sale(2, 4_000)))));
+    node.feed(
+        1,
+        List.of(
+            part(0, 0, List.of(record("tick", 0, 6_900), sale(1, 4_900), TICK, sale(2, 4_000)))));
     assertThat(saved(node)).isEqualTo(1);
   }
 

@@ -131,8 +131,14 @@ final class TestNode {
     return feed(described, answeredAfterMs, 0, parts);
   }
 
-  TopicPosition feed(TopicPost.Description described, long answeredAfterMs, long watchedForMs, List<TopicPost.Part> parts) {
-    var post = new TopicPost("", topic().position(clock()).id(), described, answeredAfterMs, watchedForMs, parts);
+  TopicPosition feed(
+      TopicPost.Description described,
+      long answeredAfterMs,
+      long watchedForMs,
+      List<TopicPost.Part> parts) {
+    var post =
+        new TopicPost(
+            "", topic().position(clock()).id(), described, answeredAfterMs, watchedForMs, parts);
     TopicPost sent = TopicPost.parse(post.toBytes(), _ -> {});
     RecordJson json = Shop.json(context.source());
     topic()

@@ -60,12 +60,24 @@ class UnseenTopicTimeTest {
   }
 
   @ParameterizedTest(name = "watched for {0} ms of {1}")
-  @CsvSource({"60000, 3000, true", "2500, 3000, true", "1500, 3000, false", "0, 3000, false", "9000, 12000, true", "7000, 12000, false"})
-  void aFailoverIsNoOutageAsFarAsTheNextReaderWatchedTheBrokers(long watchedForMs, long failoverMs, boolean sealsAtOnce) {
+  @CsvSource({
+    "60000, 3000, true",
+    "2500, 3000, true",
+    "1500, 3000, false",
+    "0, 3000, false",
+    "9000, 12000, true",
+    "7000, 12000, false"
+  })
+  void aFailoverIsNoOutageAsFarAsTheNextReaderWatchedTheBrokers(
+      long watchedForMs, long failoverMs, boolean sealsAtOnce) {
     TestNode node = begun(CUT, 1);
     idleUntil(node, 0, 130_000);
     node.failOverFor(failoverMs);
-    node.feed(ONE, node.clock(), watchedForMs, List.of(part(0, 0, List.of(record("tick", 0, node.nowMs)))));
+    node.feed(
+        ONE,
+        node.clock(),
+        watchedForMs,
+        List.of(part(0, 0, List.of(record("tick", 0, node.nowMs)))));
     node.runUntil(node.nowMs + 100);
     assertThat(node.sealedUntilMs() > 130_000).isEqualTo(sealsAtOnce);
   }

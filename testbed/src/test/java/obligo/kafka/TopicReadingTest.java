@@ -2,20 +2,20 @@ package obligo.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import obligo.formats.Folders;
 import obligo.language.Rules;
 import obligo.model.Topology;
@@ -226,7 +226,9 @@ class TopicReadingTest {
     List<Integer> all = IntStream.range(0, 16).boxed().toList();
     broker.create("bulky", all.size());
     for (int number : all) {
-      write(new ProducerRecord<>("bulky", number, bornMs, null, "x".repeat(5 << 20)), number == 0 ? 60 : 1);
+      write(
+          new ProducerRecord<>("bulky", number, bornMs, null, "x".repeat(5 << 20)),
+          number == 0 ? 60 : 1);
     }
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     List<Partition> saved = new ArrayList<>(Collections.nCopies(all.size(), position(0, 0)));
@@ -289,7 +291,8 @@ class TopicReadingTest {
   }
 
   private TopicReading reading(String topic, long beginningMs) {
-    return new TopicReading(clients(topic), source(topic), beginningMs, new BrokerWatch(clients(topic)));
+    return new TopicReading(
+        clients(topic), source(topic), beginningMs, new BrokerWatch(clients(topic)));
   }
 
   private Clients clients(String topic) {

@@ -141,7 +141,8 @@ public final class JavaCommand {
             List.of(
                 "-XX:+UseSerialGC",
                 "-Xms64m",
-                QUIET_KAFKA, QUIET_FETCHES,
+                QUIET_KAFKA,
+                QUIET_FETCHES,
                 "-Dobligo.starter=" + ProcessHandle.current().pid()),
             classPath,
             main);

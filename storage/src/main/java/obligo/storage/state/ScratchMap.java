@@ -44,6 +44,11 @@ public final class ScratchMap implements AutoCloseable {
     if (get(key).isPresent()) {
       return false;
     }
+    put(key, value);
+    return true;
+  }
+
+  public void put(String key, int value) {
     try {
       db = db == null ? create() : db;
       try (var unlogged = new WriteOptions().setDisableWAL(true)) {
@@ -52,7 +57,6 @@ public final class ScratchMap implements AutoCloseable {
             key.getBytes(UTF_8),
             ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
       }
-      return true;
     } catch (IOException | RocksDBException e) {
       throw unusable(e);
     }

@@ -1,0 +1,57 @@
+package obligo.kafka;
+
+import static obligo.kafka.Clients.await;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where a sink keeps the names of the instances that it has written. They outlast the verdicts,
+ * which their topic may drop before a restore needs them.
+ */
+record NamesTopic(WrittenTopic topic, String id) {
+  private static final Logger LOG = LoggerFactory.getLogger(NamesTopic.class);
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "cleanup.policy", "delete",
+          "retention.ms", "-1",
+          "retention.bytes", "1073741824",
+          "segment.bytes", "67108864",
+          "compression.type", "zstd");
+
+  /** Makes it if it is missing. Empty if the brokers do not let this sink have one. */
+  static Optional<NamesTopic> beside(WrittenTopic verdicts) throws InterruptedException {
+    String name = verdicts.name() + ".names";
+    Admin admin = verdicts.admin();
+    try {
+      Uuid id;
+      if (await(admin.listTopics().names()).contains(name)) {
+        var described = await(admin.describeTopics(List.of(name)).allTopicNames());
+        id = Objects.requireNonNull(described.get(name)).topicId();
+      } else {
+        var wanted = new NewTopic(name, Optional.of(1), Optional.empty()).configs(SETTINGS);
+        id = await(admin.createTopics(List.of(wanted)).topicId(name));
+      }
+      return Optional.of(
+          new NamesTopic(new WrittenTopic(verdicts.clients(), admin, name), id.toString()));
+    } catch (InvalidConfigurationException | PolicyViolationException | TopicExistsException e) {
+      // The first includes a lack of rights, and the last is a topic that it may not see.
+      LOG.warn(
+          "The sink may not have the topic {}, so it will stop after a restore if {} has dropped verdicts from after the backup: {}",
+          name,
+          verdicts.name(),
+          e.getMessage());
+      return Optional.empty();
+    }
+  }
+}
