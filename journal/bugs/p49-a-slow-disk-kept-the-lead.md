@@ -14,6 +14,7 @@ The threshold is absolute and not relative to the others: if all are slow, nobod
 
 **Result.** One run of six processes on three cores, with a second added to each sync of the leader: the median delay was 0.13 s before, and 0.11 s a minute after.
 
-**Left.** A disk that is quick for one byte and slow for a megabyte passes the probe. `ObligoVerdictsLate` shows its effect.
+**A disk that was quick for one byte,** and slow for its entries, passed the probe and kept the lead. The probe now writes as much as the mean entry of the last second, at the process's replica with the largest. That is one more entry's bytes a second.
+Followers write the same entries, so such a disk stays slow once it has handed over. This was tried only with a delay in the probe, not on a throttled disk.
 
 **Test.** `SlowDiskTest`.

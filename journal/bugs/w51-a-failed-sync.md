@@ -19,7 +19,7 @@ With a local journal it was 10 of 15. Now none is, in either.
 | of what | now |
 | --- | --- |
 | the log's open file | written anew |
-| a closed file, at a start | Ratis syncs a file before it closes it, so only a restored copy can be dirty. After a failed sync it is written anew. A process that dies between the two forgets that |
+| a closed file, at a start | Ratis syncs a file before it closes it, so only a restored copy can be dirty. After a failed sync it is written anew. A process that died between the two used to forget that, so an empty file beside it now marks a sync that has not succeeded. `SalvageTest.aClosedFileWhoseSyncFailedIsWrittenAgainEvenByAnotherProcess` shows it |
 | a fetched chunk | one that read as intact was reused after its sync had failed. It is deleted now, and so is all of `incoming/` at a start. So a download no longer resumes across a restart |
 | the mark of a replaced machine | that it existed counted as durable. Each process now writes it once |
 | the snapshot's name | the log that it replaces was deleted before the folder was synced again. The order is now the reverse |

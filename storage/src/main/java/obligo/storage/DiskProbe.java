@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Times a small sync of its own about once a second, and reads the free space. The log's syncs
- * would not do: their time depends on their size, and an idle replica has none. Whoever asks for
- * the result never waits for the disk.
+ * Times a sync of its own about once a second, of the size of a usual entry, and reads the free
+ * space. The log's syncs would not do: a backlog makes them larger, and an idle replica has none.
+ * Whoever asks for the result never waits for the disk.
  */
 final class DiskProbe implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -55,7 +56,7 @@ public final class Store implements AutoCloseable {
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
-    this(settings, transport, RecoveryBarrier::new, () -> {});
+    this(settings, transport, RecoveryBarrier::new, _ -> {});
   }
 
   /** For tests, which show what is lost without barriers, and slow the probe's syncs down. */
@@ -63,7 +64,7 @@ public final class Store implements AutoCloseable {
       Settings settings,
       Transport transport,
       Function<List<Integer>, RecoveryBarrier> barriers,
-      Runnable inProbe) {
+      IntConsumer inProbe) {
     this.settings = settings;
     this.transport = transport;
     this.barriers = barriers;
@@ -72,10 +73,18 @@ public final class Store implements AutoCloseable {
         new DiskProbe(
             settings,
             () -> {
-              inProbe.run();
-              lock.write(ByteBuffer.allocate(1), 0);
+              int bytes = usualEntryBytes();
+              inProbe.accept(bytes);
+              lock.write(ByteBuffer.allocate(bytes), 0);
               lock.force(false);
             });
+  }
+
+  /** Followers write what their leader does, so a disk stays slow when it has lost the lead. */
+  private int usualEntryBytes() {
+    return replicas.values().stream()
+        .mapToInt(replica -> replica.disk().entrySizes().takeMean())
+        .reduce(1, Math::max);
   }
 
   /** Never waits for the disk. */

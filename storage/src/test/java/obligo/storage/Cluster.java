@@ -44,6 +44,9 @@ final class Cluster<R> implements AutoCloseable {
   /** The seats whose probes find that a sync takes 150 ms. */
   final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
 
+  /** Even those are quick for so few bytes. */
+  volatile int quickUpToBytes;
+
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -97,7 +100,9 @@ final class Cluster<R> implements AutoCloseable {
             tuning.apply(settings),
             (to, _, request) -> call(seat, to, request),
             barriers,
-            () -> LockSupport.parkNanos(slowDisks.contains(seat) ? 150_000_000 : 0));
+            size ->
+                LockSupport.parkNanos(
+                    slowDisks.contains(seat) && size > quickUpToBytes ? 150_000_000 : 0));
     AtomicLong termLed = new AtomicLong();
     Leadership leadership =
         new Leadership() {

@@ -100,6 +100,19 @@ class ReplicatedStateStoreTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"FLIPPED_BIT", "LOST_FILE"})
+  void aFollowerMendsAStoreThatNobodyReads(Mishap mishap) throws Exception {
+    start(3);
+    saveAndTrim();
+    int follower = (cluster.leader() + 2) % 3;
+    Path ofTheOldCopy = Files.createFile(storeAt(follower).resolve("old"));
+
+    befall(mishap, follower);
+
+    Cluster.await("it has another's copy", () -> Files.notExists(ofTheOldCopy));
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"LOST_STORE", "OLD_STORE", "LOST_FILE"})
   void aLocalStoreThatCannotBeMendedBeginsEmptyAndNeverMixesTwoHistories(Mishap mishap)
       throws Exception {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,23 @@ class SlowDiskTest {
       cluster.slowDisks.clear();
       await("seat 0 leads again", () -> cluster.leader() == 0);
       assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
+  @Test
+  void soDoesOneThatIsQuickForAByteAndSlowForItsEntries(@TempDir Path root) {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      await("seat 0 leads", () -> cluster.termLed(0) > 0);
+      cluster.quickUpToBytes = 1;
+      cluster.slowDisks.add(0);
+
+      var epoch = new AtomicLong();
+      await(
+          "it hands over",
+          () -> {
+            feed(cluster, epoch.get(), epoch.incrementAndGet());
+            return cluster.store(0).diskHealth().slow() && cluster.leader() != 0;
+          });
     }
   }
 

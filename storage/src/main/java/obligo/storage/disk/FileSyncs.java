@@ -1,9 +1,8 @@
 package obligo.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
 import obligo.formats.DurableFiles;
 import org.apache.ratis.util.function.CheckedConsumer;
 
@@ -14,7 +13,6 @@ import org.apache.ratis.util.function.CheckedConsumer;
  */
 final class FileSyncs {
   private final CheckedConsumer<Path, IOException> sync;
-  private final Set<Path> failed = new HashSet<>();
 
   FileSyncs(CheckedConsumer<Path, IOException> sync) {
     this.sync = sync;
@@ -22,11 +20,15 @@ final class FileSyncs {
 
   /** {@code content} is what the file holds, as the caller has read and checked it. */
   void makeDurable(Path file, byte[] content) throws IOException {
-    if (failed.add(file)) {
-      sync.accept(file);
-    } else {
+    // The page cache outlives the process, and so must this mark, but it need not outlive the
+    // cache.
+    Path mark = file.resolveSibling("syncing-" + file.getFileName());
+    if (DurableFiles.exists(mark)) {
       DurableFiles.replace(file, content);
+    } else {
+      Files.createFile(mark);
+      sync.accept(file);
     }
-    failed.remove(file);
+    Files.delete(mark);
   }
 }

@@ -6,7 +6,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * held/                  second links to Ratis's files, while it starts
  * incoming/              a fetched snapshot that is not yet installed, and its files
  * damaged/               what was last found damaged, for an operator to look at
- * lost/                  what is left of the archive's files whose loss was accepted
+ * lost/                  files that cannot be read, and those of the archive whose loss was accepted
  * </pre>
  */
 public final class ReplicaFolder {
@@ -51,9 +50,10 @@ public final class ReplicaFolder {
   private final Path held;
   private final ShelfFolder shelf;
   private final FileSyncs syncs = new FileSyncs(DurableFiles::sync);
+  private final FolderSyncs logNames;
+  private final EntrySizes entrySizes = new EntrySizes();
   private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
-  private volatile FileTime logNamesSynced = FileTime.fromMillis(0);
 
   public ReplicaFolder(Path root, RaftGroupId group) {
     this.root = root;
@@ -61,6 +61,7 @@ public final class ReplicaFolder {
     this.incoming = root.resolve("incoming");
     this.sealedLog = root.resolve("sealed");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
+    this.logNames = new FolderSyncs(log, DurableFiles::sync);
     this.held = root.resolve("held");
     this.shelf = new ShelfFolder(root, incoming);
   }
@@ -119,12 +120,20 @@ public final class ReplicaFolder {
   public void giveUp(ArchiveFile file, long beforeEpoch) throws IOException {
     Path path = pathOf(file);
     if (DurableFiles.exists(path)) {
-      Path remains = Files.createDirectories(root.resolve("lost")).resolve(path.getFileName());
-      Files.move(path, remains, StandardCopyOption.REPLACE_EXISTING);
+      moveToLost(path);
     }
     Files.writeString(incomingPathOf(file), LossNote.text(file, beforeEpoch));
     adopt(file);
     DurableFiles.sync(archive);
+  }
+
+  public void moveToLost(Path file) throws IOException {
+    Path remains = Files.createDirectories(root.resolve("lost")).resolve(file.getFileName());
+    Files.move(file, remains, StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  public EntrySizes entrySizes() {
+    return entrySizes;
   }
 
   public ShelfFolder shelf() {
@@ -237,7 +246,7 @@ public final class ReplicaFolder {
       return Snapshot.NONE;
     }
     Optional<Snapshot> intact =
-        Snapshot.decode(Files.readAllBytes(snapshotFile())).filter(_ -> isTrusted);
+        Snapshot.decode(FailedRead.orBytesOf(snapshotFile())).filter(_ -> isTrusted);
     if (intact.isEmpty()) {
       damaged.setAside(snapshotFile());
       damaged.setAside(archive);
@@ -343,11 +352,7 @@ public final class ReplicaFolder {
 
   /** Syncs the log's directory, if a file has come or gone since the last time. */
   public void syncNamesInLog() throws IOException {
-    FileTime changed = Files.getLastModifiedTime(log);
-    if (!changed.equals(logNamesSynced)) {
-      DurableFiles.sync(log);
-      logNamesSynced = changed;
-    }
+    logNames.syncIfChanged();
   }
 
   static List<Path> list(Path directory) throws IOException {

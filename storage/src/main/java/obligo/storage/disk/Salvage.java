@@ -1,7 +1,7 @@
 package obligo.storage.disk;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -108,7 +108,7 @@ final class Salvage {
   private static boolean isOpenAndEmpty(Path segment) throws IOException {
     return lastIn(segment) == Long.MAX_VALUE
         && SegmentReader.isPaddingFrom(
-            Files.readAllBytes(segment), SegmentedRaftLogFormat.getHeaderLength());
+            FailedRead.orBytesOf(segment), SegmentedRaftLogFormat.getHeaderLength());
   }
 
   /**
@@ -144,7 +144,7 @@ final class Salvage {
   /** Returns whether another segment may follow this one. */
   private boolean keepIntactPart(Path segment) throws IOException {
     long first = firstIn(segment);
-    byte[] file = Files.readAllBytes(segment);
+    byte[] file = FailedRead.orBytesOf(segment);
     boolean readable = reader.read(segment, file);
     next = reader.next();
     if (next <= snapshot.getIndex()) {
@@ -215,8 +215,8 @@ final class Salvage {
   /** A lost vote does no harm, since the barrier allows none in a term that has seen one. */
   private long mendTerm(Path file) throws IOException {
     Properties saved = new Properties();
-    try (InputStream in = Files.newInputStream(file)) {
-      saved.load(in);
+    try {
+      saved.load(new ByteArrayInputStream(FailedRead.orBytesOf(file)));
       if (saved.containsKey("votedFor") && Long.parseLong(saved.getProperty("term")) >= term) {
         return Long.parseLong(saved.getProperty("term"));
       }

@@ -89,6 +89,7 @@ final class Applier extends BaseStateMachine {
   }
 
   private void apply(LogEntryProto entry) throws IOException {
+    disk.entrySizes().add(entry.getSerializedSize());
     Pieces.Command command = pieces.join(entry);
     List<byte[]> replies = repliesTo(command);
     notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());

@@ -43,6 +43,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   private final Fetcher fetcher;
   private final Scrubber scrubber;
   private final ShelfMender shelfMender;
+  private final BadSectors badSectors;
   private final Succession succession;
   private final ElectionTimer electionTimer;
   private final Absences absences;
@@ -67,6 +68,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     this.fetcher = new Fetcher(peers, disk, this::isClosing);
     this.scrubber = new Scrubber(disk, fetcher);
     this.shelfMender = new ShelfMender(peers, disk, fetcher);
+    this.badSectors = new BadSectors(peers, disk);
     this.succession = new Succession(peers, settings.electionTimeout());
     this.absences = new Absences(peers);
     this.pledger = new Pledger(peers, heldPledges, this::member);
@@ -220,7 +222,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
   }
 
   private Member create(Members members, RecoveryBarrier barrier) throws IOException {
-    Snapshot snapshot = disk.recover();
+    Snapshot snapshot = badSectors.recover();
     if (!shelfMender.mendAll()) {
       snapshot = disk.recoverWithoutSnapshot();
     }

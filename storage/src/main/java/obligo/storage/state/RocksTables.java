@@ -28,11 +28,13 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -226,6 +228,39 @@ final class RocksTables implements AutoCloseable {
 
   void verify() throws RocksDBException {
     db.verifyChecksum();
+  }
+
+  /** Checks the file whose turn it is, if there is any, and returns its size. */
+  long verifyFile(int turn) throws RocksDBException {
+    List<Path> files = liveFiles();
+    if (files.isEmpty()) {
+      return 0;
+    }
+    Path file = files.get(Math.floorMod(turn, files.size()));
+    try {
+      verifyFile(file);
+    } catch (RocksDBException e) {
+      // A compaction may have just deleted it.
+      if (liveFiles().contains(file)) {
+        throw e;
+      }
+    }
+    return file.toFile().length();
+  }
+
+  static void verifyFile(Path file) throws RocksDBException {
+    try (var options = new Options();
+        var table = new SstFileReader(options)) {
+      table.open(file.toString());
+      table.verifyChecksum();
+    }
+  }
+
+  private List<Path> liveFiles() {
+    return db.getLiveFilesMetaData().stream()
+        .map(file -> Path.of(file.path(), file.fileName()))
+        .sorted()
+        .toList();
   }
 
   int files() {

@@ -184,6 +184,17 @@ public final class StoreFolder implements AutoCloseable {
     }
   }
 
+  /** See {@link RocksTables#verifyFile(int)}. It does nothing while the store is closed. */
+  long verifyFile(int turn) throws IOException {
+    Lock lock = closing.readLock();
+    lock.lock();
+    try {
+      return isOpen ? with(open -> open.verifyFile(turn), 0L) : 0;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Deletes all rows. A crash on the way leaves it as it was, or with no folder. */
   void empty() throws IOException {
     setAside();

@@ -9,10 +9,8 @@ import obligo.formats.DurableFiles;
 import obligo.formats.Folders;
 import obligo.storage.JournalStore;
 import obligo.storage.PinnedFile;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 
 /** A journal's state store, as a backup holds it. */
 public final class StoreImage {
@@ -58,10 +56,8 @@ public final class StoreImage {
   /** The others can only be checked together, by {@link #verify}. */
   private static void check(Path file) throws IOException {
     if (isTable(file)) {
-      try (var options = new Options();
-          var table = new SstFileReader(options)) {
-        table.open(file.toString());
-        table.verifyChecksum();
+      try {
+        RocksTables.verifyFile(file);
       } catch (RocksDBException e) {
         throw new IOException(file + " is damaged: " + e.getMessage(), e);
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,9 @@ public final class StoreReplica implements AutoCloseable {
   private static final int MOST_COMMITS_BEHIND = 8;
 
   private static final long RETRY_MS = 500;
+
+  private static final long LEAST_PAUSE_BETWEEN_CHECKS_MS = 1_000;
+  private static final long CHECKED_BYTES_A_MS = 2_000;
 
   /** A monitor that reads the store. */
   public interface Reader {
@@ -66,6 +70,7 @@ public final class StoreReplica implements AutoCloseable {
   private CommitId flushed = CommitId.NONE;
   private boolean isTidy;
   private int fetches;
+  private boolean isScrubbing;
 
   public StoreReplica(Path journalFolder, Peers peers, BooleanSupplier isRoomy) {
     this.peers = peers;
@@ -213,11 +218,32 @@ public final class StoreReplica implements AutoCloseable {
       return;
     }
     problem = null;
+    if (!isScrubbing && !peers.alone()) {
+      isScrubbing = true;
+      // Otherwise a process that restarts often would never come to the last files.
+      scrubLater(ThreadLocalRandom.current().nextInt(), 0);
+    }
     if (followed.holdsBackACut()) {
       flush(followed);
     }
     if (folder.fillFilter()) {
       wake();
+    }
+  }
+
+  /** Nobody reads a follower's rows, so damage could gather until no replica has a sound copy. */
+  private void scrubLater(int turn, long lastBytes) {
+    long pauseMs = Math.max(LEAST_PAUSE_BETWEEN_CHECKS_MS, lastBytes / CHECKED_BYTES_A_MS);
+    var _ =
+        sender.schedule(() -> scrubLater(turn + 1, scrub(turn)), pauseMs, TimeUnit.MILLISECONDS);
+  }
+
+  private long scrub(int turn) {
+    try {
+      return isSound() ? folder.verifyFile(turn) : 0;
+    } catch (IOException e) {
+      doubt(e);
+      return 0;
     }
   }
 

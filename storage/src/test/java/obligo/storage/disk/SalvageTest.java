@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import obligo.formats.UnreadableData;
@@ -17,6 +20,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,23 +153,37 @@ class SalvageTest {
   }
 
   @Test
-  void aClosedFileWhoseSyncFailedIsWrittenAgain() throws IOException {
+  void aClosedFileWhoseSyncFailedIsWrittenAgainEvenByAnotherProcess() throws IOException {
     byte[] written = writeLargestEntry();
     Path blocks = Files.createLink(root.resolve("blocks"), segment());
     var hasFailed = new AtomicBoolean();
-    var syncs =
-        new FileSyncs(
-            _ -> {
-              if (!hasFailed.getAndSet(true)) {
-                throw new IOException("Input/output error");
-              }
-            });
+    CheckedConsumer<Path, IOException> sync =
+        _ -> {
+          if (!hasFailed.getAndSet(true)) {
+            throw new IOException("Input/output error");
+          }
+        };
 
-    assertThatThrownBy(() -> syncs.makeDurable(segment(), written)).isInstanceOf(IOException.class);
-    syncs.makeDurable(segment(), written);
+    assertThatThrownBy(() -> new FileSyncs(sync).makeDurable(segment(), written))
+        .isInstanceOf(IOException.class);
+    new FileSyncs(sync).makeDurable(segment(), written);
     Files.write(blocks, new byte[written.length]);
 
     assertThat(segment()).hasBinaryContent(written);
+  }
+
+  @Test
+  void aNameThatComesWithinOneTickOfTheClockIsSyncedToo() throws IOException {
+    List<Path> synced = new ArrayList<>();
+    var names = new FolderSyncs(root, synced::add);
+    for (String name : List.of("first", "second")) {
+      Files.createFile(root.resolve(name));
+      Files.setLastModifiedTime(root, FileTime.fromMillis(1000));
+      names.syncIfChanged();
+      names.syncIfChanged();
+    }
+
+    assertThat(synced).hasSize(2);
   }
 
   private byte[] writeLargestEntry() throws IOException {
