@@ -106,5 +106,5 @@ That first left out any verdict whose trigger the topic had in that epoch, at wh
 ## Still open
 
 - A change of rules that came after the backup cannot be made again at its first epoch.
-- A backup needs a leader for every group, so there is none while a site's journals are away. Their images from the last backup would not fit: a newer log has verdicts that rest on events which they lack. `BackupTest` has the case.
+- While a journal is away, only a [partial backup](bugs/no-backup-without-every-leader.md) can be made.
 - A hold of 2 s must cover four rounds to every leader. That was tried with eight processes on one machine, and not with hundreds.

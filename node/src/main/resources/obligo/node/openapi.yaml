@@ -545,6 +545,7 @@ paths:
                   files: {type: array, items: {type: object, properties: {group: {type: integer}, name: {type: string}, bytes: {type: integer, format: int64}, stamp: {type: string}}}}
                   revision: {type: integer}
                   digests: {type: object, additionalProperties: {type: string}}
+                  lost: {type: array, items: {type: string}}
             application/octet-stream: {}
         4XX: {$ref: "#/components/responses/Refused"}
 

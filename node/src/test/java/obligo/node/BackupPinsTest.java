@@ -24,7 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupPinsTest {
   private final AtomicInteger backups = new AtomicInteger();
 
-  private BackupReply lastPinned = new BackupReply("", "", List.of(), List.of(), 0, Map.of());
+  private BackupReply lastPinned =
+      new BackupReply("", "", List.of(), List.of(), 0, Map.of(), List.of());
 
   @TempDir Path folder;
 

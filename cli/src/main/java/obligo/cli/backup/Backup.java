@@ -28,7 +28,11 @@ import obligo.node.security.Secrets;
 
 /** Copies a running cluster into a {@link BackupFolder}, whose lock the caller holds. */
 final class Backup {
-  private static final int ATTEMPTS = 6;
+  static final int ATTEMPTS = 6;
+
+  /** So many more go on without the journals that are still away. */
+  private static final int ATTEMPTS_AT_A_PARTIAL_ONE = 3;
+
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofSeconds(2);
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
@@ -44,6 +48,7 @@ final class Backup {
   private final Map<String, Entry> known = new ConcurrentHashMap<>();
 
   private final LongAdder copied = new LongAdder();
+  private List<String> lacking = List.of();
 
   Backup(DataFolder data, Connection connection, BackupFolder folder, long bytesASecond) {
     this(data, connection, folder, bytesASecond, _ -> {});
@@ -69,12 +74,17 @@ final class Backup {
     return copied.sum();
   }
 
+  /** The nodes whose journals the backup that was taken lacks. */
+  List<String> lacking() {
+    return lacking;
+  }
+
   /**
    * Deletes what failed backups have left, and the backups beyond those to keep, since a full disk
    * would never let another succeed. No backup goes unless the newest is whole.
    */
   void makeRoom(int keep) throws IOException, InterruptedException {
-    List<String> earlier = folder.names();
+    List<String> earlier = folder.namesOfWholeOnes();
     boolean mayPrune = earlier.size() > keep;
     if (mayPrune) {
       Manifest newest = folder.manifest(earlier.getLast());
@@ -89,13 +99,13 @@ final class Backup {
   }
 
   /** Returns the manifest once all its files are in the folder. */
-  Manifest take() throws IOException, InterruptedException {
+  Manifest take(int attempts) throws IOException, InterruptedException {
     List<String> earlier = folder.names();
     if (!earlier.isEmpty()) {
       learnFrom(folder.manifest(earlier.getLast()));
     }
     for (int attempt = 1; ; attempt++) {
-      try (var pin = new ClusterPin(connection, cluster)) {
+      try (var pin = new ClusterPin(connection, cluster, attempt > attempts)) {
         Manifest manifest = copy(pin);
         if (!earlier.isEmpty()
             && manifest.taken().replace(':', '-').compareTo(earlier.getLast()) <= 0) {
@@ -103,9 +113,10 @@ final class Backup {
               "the backup %s is later than this machine's clock, and would be restored in place of this one"
                   .formatted(earlier.getLast()));
         }
+        lacking = pin.lacking();
         return manifest;
       } catch (ClusterPin.Interrupted e) {
-        if (attempt == ATTEMPTS) {
+        if (attempt == attempts + ATTEMPTS_AT_A_PARTIAL_ONE) {
           throw new IOException("no backup was made: " + e.getMessage(), e);
         }
         System.err.println("beginning again: " + e.getMessage());

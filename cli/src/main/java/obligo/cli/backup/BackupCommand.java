@@ -55,6 +55,9 @@ public final class BackupCommand implements Subcommand {
       description = "The one to verify, as FOLDER/backups/ lists them. Default: the newest.")
   @Nullable String name;
 
+  /** At a whole backup. Tests wait less. */
+  int attempts = Backup.ATTEMPTS;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     var folder = new BackupFolder(path);
@@ -76,16 +79,22 @@ public final class BackupCommand implements Subcommand {
     var backup = new Backup(cluster, Connection.to(cluster), folder, (long) rateMib << 20);
     try (var _ = folder.lock()) {
       backup.makeRoom(keep);
-      Manifest manifest = backup.take();
+      Manifest manifest = backup.take(attempts);
       if (!showFaults(folder, manifest).isEmpty()) {
         throw new IOException(
             "no backup was made, since those files are damaged. Delete any that are in %s, and for the others rebuild their leader from its peers"
                 .formatted(folder.path()));
       }
-      System.out.println(folder.add(manifest));
+      List<String> lacking = backup.lacking();
+      System.out.println(lacking.isEmpty() ? folder.add(manifest) : folder.addPartial(manifest));
       System.err.printf(
           "it holds %s, and %s were copied%n", size(manifest.bytes()), size(backup.copiedBytes()));
       folder.keep(keep);
+      if (!lacking.isEmpty()) {
+        throw new IOException(
+            "this backup is partial: it lacks the journals of %s, which no process can give. Make another once ./obligo status shows them"
+                .formatted(String.join(", ", lacking)));
+      }
     }
   }
 
@@ -101,7 +110,11 @@ public final class BackupCommand implements Subcommand {
               .formatted(chosen, faults.size()));
     }
     System.out.printf(
-        "%s is whole: %d files, %s%n", chosen, manifest.files().size(), size(manifest.bytes()));
+        "%s is %s: %d files, %s%n",
+        chosen,
+        BackupFolder.isPartial(chosen) ? "undamaged, but lacks a journal" : "whole",
+        manifest.files().size(),
+        size(manifest.bytes()));
   }
 
   private static List<String> showFaults(BackupFolder folder, Manifest manifest)

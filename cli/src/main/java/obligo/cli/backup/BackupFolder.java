@@ -29,13 +29,15 @@ import obligo.model.BadInput;
  *
  * <pre>
  * backups/TIME    a manifest
+ *   TIME-partial  one that lacks a journal, and so is restored only if it is named
  * files/XX/SHA    a file, named by its SHA-256
  * files/drafts/   files on their way
  * lock            held by the command that writes
  * </pre>
  */
 record BackupFolder(Path path) {
-  private static final String NAME = "[0-9T-]+\\.[0-9]{3}Z";
+  private static final String PARTIAL = "-partial";
+  private static final String NAME = "[0-9T-]+\\.[0-9]{3}Z(" + PARTIAL + ")?";
   private static final Set<String> OWN = Set.of("backups", "files", "lock", "lost+found");
   private static final String OWN_FILE = "[0-9a-f]{2}/[0-9a-f]{64}|drafts/[0-9]+";
 
@@ -68,7 +70,17 @@ record BackupFolder(Path path) {
         : List.of();
   }
 
-  /** The name that was asked for, or the newest. Throws unless there is such a backup. */
+  List<String> namesOfWholeOnes() throws IOException {
+    return names().stream().filter(name -> !isPartial(name)).toList();
+  }
+
+  static boolean isPartial(String name) {
+    return name.endsWith(PARTIAL);
+  }
+
+  /**
+   * The name that was asked for, or the newest whole one's. Throws unless there is such a backup.
+   */
   String choose(Optional<String> asked) throws IOException {
     List<String> names = names();
     if (names.isEmpty()) {
@@ -76,7 +88,16 @@ record BackupFolder(Path path) {
     } else if (asked.isPresent() && !names.contains(asked.get())) {
       throw new BadInput("%s has no backup %s, but these: %s".formatted(path, asked.get(), names));
     }
-    return asked.orElse(names.getLast());
+    List<String> whole = namesOfWholeOnes();
+    if (asked.isEmpty() && isPartial(names.getLast())) {
+      String note =
+          "the newest backup lacks a journal. To choose it, give --backup " + names.getLast();
+      if (whole.isEmpty()) {
+        throw new BadInput(note);
+      }
+      System.err.println(note);
+    }
+    return asked.orElseGet(whole::getLast);
   }
 
   Manifest manifest(String name) throws IOException {
@@ -90,12 +111,20 @@ record BackupFolder(Path path) {
 
   /** Finishes a backup whose files are all here, and returns its name. */
   String add(Manifest manifest) throws IOException {
+    return finish(manifest, "");
+  }
+
+  String addPartial(Manifest manifest) throws IOException {
+    return finish(manifest, PARTIAL);
+  }
+
+  private String finish(Manifest manifest, String suffix) throws IOException {
     for (String part : namesIn(files())) {
       DurableFiles.sync(files().resolve(part));
     }
     DurableFiles.sync(files());
     DurableFiles.sync(path);
-    String name = manifest.taken().replace(':', '-');
+    String name = manifest.taken().replace(':', '-') + suffix;
     DurableFiles.replace(manifests().resolve(name), manifest.text());
     return name;
   }
@@ -141,15 +170,22 @@ record BackupFolder(Path path) {
     }
   }
 
-  /** Deletes all but so many of the newest backups, and each of its own files that none names. */
+  /**
+   * Deletes all but so many of the newest backups, and each of its own files that none names. No
+   * partial backup takes a whole one's place.
+   */
   void keep(int count) throws IOException {
     List<String> names = names();
-    List<String> kept = names.subList(Math.max(0, names.size() - count), names.size());
+    List<String> kept =
+        Stream.of(names, namesOfWholeOnes())
+            .flatMap(all -> all.reversed().stream().limit(count))
+            .distinct()
+            .toList();
     Set<Path> needed = new HashSet<>();
     for (String name : kept) {
       manifest(name).files().forEach(entry -> needed.add(pathOf(entry.sha256())));
     }
-    for (String name : names.subList(0, names.size() - kept.size())) {
+    for (String name : names.stream().filter(it -> !kept.contains(it)).toList()) {
       Files.delete(manifests().resolve(name));
     }
     DurableFiles.sync(manifests());

@@ -3,6 +3,7 @@ package obligo.cli.backup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +29,7 @@ import obligo.model.BadInput;
 import obligo.node.deployment.ChangingFiles;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.SiteLoss;
 import obligo.node.report.BackupReply;
 import obligo.node.report.BackupReply.Step;
 import obligo.node.report.ReportJson;
@@ -55,9 +57,12 @@ final class ClusterPin implements AutoCloseable {
   private final Map<String, Operator> leaders = new ConcurrentSkipListMap<>();
   private final ScheduledExecutorService renewer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final boolean mayLackJournals;
   private Instant taken = Instant.MIN;
+  private List<String> lacking = List.of();
 
-  ClusterPin(Connection connection, Cluster cluster) {
+  ClusterPin(Connection connection, Cluster cluster, boolean mayLackJournals) {
+    this.mayLackJournals = mayLackJournals;
     this.connection = connection;
     this.cluster = cluster;
   }
@@ -81,6 +86,11 @@ final class ClusterPin implements AutoCloseable {
     return taken;
   }
 
+  /** The nodes whose journals are away, and so have no image. */
+  List<String> lacking() {
+    return lacking;
+  }
+
   <T> T fetch(String process, int number, Operator.Download<T> reader) {
     return attempt(process, leader -> leader.download(path + "fetch?file=" + number, reader));
   }
@@ -91,6 +101,7 @@ final class ClusterPin implements AutoCloseable {
       leaders.put(process.name(), new Operator(connection.only(process).withPatience(PATIENCE)));
     }
     List<Integer> led = new ArrayList<>();
+    List<String> lost = new ArrayList<>();
     List<String> troubles = new ArrayList<>();
     Map<String, CompletableFuture<BackupReply>> answers = start(Step.BEGIN);
     answers.forEach(
@@ -103,22 +114,40 @@ final class ClusterPin implements AutoCloseable {
           Optional<BackupReply> reply = outcomeOf(answer, troubles);
           reply.ifPresent(this::requireSameCluster);
           reply.ifPresent(its -> led.addAll(its.groups()));
+          reply
+              .filter(its -> its.groups().contains(ControlLog.GROUP))
+              .map(BackupReply::lost)
+              .ifPresent(lost::addAll);
           if (reply.filter(its -> !its.groups().isEmpty()).isEmpty()) {
             leaders.remove(process);
           }
         });
-    List<String> leaderless =
+    List<Integer> leaderless =
         IntStream.concat(
                 IntStream.range(0, connection.deployment().participants()),
                 IntStream.of(ControlLog.GROUP))
-            .filter(group -> !led.contains(group) || led.indexOf(group) != led.lastIndexOf(group))
-            .mapToObj(
-                group -> group == ControlLog.GROUP ? "the control log" : cluster.nameOf(group))
+            .filter(group -> Collections.frequency(led, group) != 1)
+            .filter(group -> led.contains(group) || !isGoneForGood(group, lost))
+            .boxed()
             .toList();
-    if (!leaderless.isEmpty()) {
-      troubles.addFirst("no one process can give " + String.join(", ", leaderless));
+    lacking = leaderless.stream().map(this::nameOf).toList();
+    if (!leaderless.stream()
+        .allMatch(it -> mayLackJournals && isJournal(it) && !led.contains(it))) {
+      troubles.addFirst("no one process can give " + String.join(", ", lacking));
       throw new Interrupted(String.join("; ", troubles.subList(0, Math.min(4, troubles.size()))));
     }
+  }
+
+  private boolean isGoneForGood(int group, List<String> lost) {
+    return isJournal(group) && SiteLoss.takesMostOf(cluster.seats().of(group), lost);
+  }
+
+  private boolean isJournal(int group) {
+    return group != ControlLog.GROUP && !cluster.layout().isHub(group);
+  }
+
+  private String nameOf(int group) {
+    return group == ControlLog.GROUP ? "the control log" : cluster.nameOf(group);
   }
 
   private void requireSameCluster(BackupReply reply) {

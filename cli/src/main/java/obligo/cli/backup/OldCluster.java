@@ -1,24 +1,34 @@
 package obligo.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.stream.Collectors.toMap;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 
 /**
  * The cluster of which a backup was made. What it acknowledges after a restore is lost to the new
  * one, so each of its processes must be known to have stopped. Silence does not show that.
+ *
+ * @param deployments all that are known of it, since its processes may have moved after the backup
  */
-record OldCluster(Deployment deployment) {
+record OldCluster(List<Deployment> deployments) {
   private static final int PATIENCE_MS = 3000;
 
   private enum Port {
@@ -27,10 +37,57 @@ record OldCluster(Deployment deployment) {
     SILENT
   }
 
+  /**
+   * Adds the deployments of the newest backup, and of the folders that hold these files of tokens.
+   */
+  static OldCluster of(Deployment restored, BackupFolder backups, List<Path> tokens)
+      throws IOException {
+    List<Path> files = new ArrayList<>();
+    List<Path> allTokens = new ArrayList<>(tokens);
+    try {
+      for (Manifest.Entry entry : backups.manifest(backups.names().getLast()).files()) {
+        if (entry.name().equals(Manifest.DEPLOYMENT)) {
+          files.add(backups.pathOf(entry.sha256()));
+        } else if (entry.name().equals(Manifest.SECRETS + "/" + RestoredTokens.ORIGIN)) {
+          var origin = new ByteArrayOutputStream();
+          backups.copy(entry, origin);
+          allTokens.add(Path.of(origin.toString(UTF_8)));
+        }
+      }
+    } catch (BadInput damaged) {
+      warnOf(damaged);
+    }
+    allTokens.forEach(it -> files.add(it.resolveSibling("..").resolve(Manifest.DEPLOYMENT)));
+    List<Deployment> known = new ArrayList<>(List.of(restored));
+    for (Path file : files) {
+      try {
+        known.add(DeploymentFile.readAsWritten(file));
+      } catch (BadInput unreadable) {
+        warnOf(unreadable);
+      }
+    }
+    known.removeIf(it -> !it.digestSecret().equals(restored.digestSecret()));
+    return new OldCluster(known);
+  }
+
+  private static void warnOf(BadInput unreadable) {
+    System.err.println(
+        "A process that has moved since the backup may go unnoticed. " + unreadable.getMessage());
+  }
+
+  boolean hasMachine(String name) {
+    return deployments.stream().anyMatch(it -> !it.processesOn(name).isEmpty());
+  }
+
   /** It takes the operator's word for the machines that are gone, and does not call them. */
   void requireStopped(Set<String> gone) {
     List<ProcessSpec> asked =
-        deployment.processes().stream().filter(it -> !gone.contains(it.machine())).toList();
+        List.copyOf(
+            deployments.stream()
+                .flatMap(it -> it.processes().stream())
+                .filter(it -> !gone.contains(it.machine()))
+                .collect(toMap(this::urlOf, it -> it, (_, later) -> later, LinkedHashMap::new))
+                .values());
     Set<String> silent = new TreeSet<>();
     try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
       var ports = asked.stream().map(it -> supplyAsync(() -> portOf(it), callers)).toList();
@@ -53,7 +110,11 @@ record OldCluster(Deployment deployment) {
   private BadInput stillRuns(ProcessSpec process) {
     return new BadInput(
         "the old cluster still runs: %s answers at %s, and would acknowledge events that the new one lacks. Stop all of it first. For a trial beside it, give --free-ports. If another program has that address now, give --gone %s"
-            .formatted(process.name(), process.url(deployment.settings()), process.machine()));
+            .formatted(process.name(), urlOf(process), process.machine()));
+  }
+
+  private URI urlOf(ProcessSpec process) {
+    return process.url(deployments.getFirst().settings());
   }
 
   /** A process that is paused still has its port open. */

@@ -1,6 +1,7 @@
 package obligo.cli.backup;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -118,16 +119,28 @@ public final class RestoreCommand implements Subcommand {
     return 0;
   }
 
+  private OldCluster oldCluster(Deployment restored) {
+    try {
+      return OldCluster.of(
+          restored, new BackupFolder(path), Stream.ofNullable(tokens.newest).toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private Deployment moved(Deployment deployment) {
+    OldCluster old = freePorts ? new OldCluster(List.of(deployment)) : oldCluster(deployment);
     for (String machine : Stream.concat(moves.keySet().stream(), gone.stream()).toList()) {
-      if (deployment.processesOn(machine).isEmpty()) {
+      if (moves.containsKey(machine)
+          ? deployment.processesOn(machine).isEmpty()
+          : !old.hasMachine(machine)) {
         throw new BadInput(
             "the backup has no machine named %s, but these: %s"
                 .formatted(machine, machinesOf(deployment)));
       }
     }
     if (!freePorts) {
-      new OldCluster(deployment).requireStopped(gone);
+      old.requireStopped(gone);
     }
     return deployment.withProcesses(this::moved);
   }

@@ -1,7 +1,6 @@
 package obligo.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -31,13 +30,12 @@ import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
-import obligo.golden.KnownBug;
 import obligo.node.Server;
 import obligo.node.deployment.AddedNodes;
-import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.report.BackupReply.Step;
@@ -277,12 +275,8 @@ class BackupTest {
 
   @Test
   void aClusterThatHadLostASiteIsRestoredWithoutIt() throws Exception {
-    List<Machine> machines =
-        Stream.of("east", "north", "west")
-            .map(site -> Machine.parse(site + "," + site + ",127.0.0.1"))
-            .toList();
     try (var old =
-        Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.SITES), machines)) {
+        Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.SITES), threeSites())) {
       old.sendBefore(200, 20, () -> true);
       old.connection.deployment().processesOn("west").forEach(it -> old.stop(it.name()));
       assertThat(run("lose-site", "west", "--data", at("old"), "--yes")).isEmpty();
@@ -446,22 +440,96 @@ class BackupTest {
   private record Taken(Manifest manifest, long copiedBytes) {}
 
   @Test
-  @KnownBug(value = "backup", fails = "no one process can give idle")
-  void aBackupIsMadeWhileAJournalIsAway() throws IOException {
-    Settings local = Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL);
-    try (Shop shop = Shop.create(at("first"), local);
-        var pin = new ClusterPin(shop.connection, Cluster.of(shop.connection.deployment()))) {
-      assertThat(shop.verdicts("")).isEmpty();
+  void aPartialBackupIsMadeWhileAJournalIsAwayAndDisplacesNoWholeOne() throws Exception {
+    List<Json> logged;
+    try (Shop shop = Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL))) {
+      var _ = backUp(shop, _ -> {});
+      shop.sendBefore(400, 20, () -> true);
+      logged = shop.awaitVerdictsBefore(400);
       shop.stop("idle");
 
-      assertThatCode(() -> pin.pin(_ -> {})).doesNotThrowAnyException();
+      var command = new BackupCommand();
+      command.path = at("backups");
+      command.data = at("old");
+      command.keep = 1;
+      command.attempts = 0;
+      assertThatThrownBy(command::call)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("lacks the journals of idle");
     }
+    List<String> names = backups().names();
+    assertThat(names).hasSize(2).startsWith(backups().choose(Optional.empty()));
+
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--backup", names.getLast()))
+        .isEmpty();
+    try (var restored = new Shop(at("new"))) {
+      assertThat(restored.verdicts("").stream().map(Shop::outcome))
+          .containsAll(logged.stream().map(Shop::outcome).toList());
+      assertThat(List.of(restored.position("till"), restored.position("idle")))
+          .containsExactly(400L, 0L);
+      restored.sendBefore(500, 20, () -> true);
+      assertThat(restored.awaitVerdictsBefore(500).stream().map(Shop::outcome))
+          .doesNotHaveDuplicates()
+          .isSubsetOf(Shop.expected());
+    }
+  }
+
+  @Test
+  void aBackupNeedsNoJournalThatIsLostWithItsSite() throws Exception {
+    String site;
+    try (var old =
+        Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL), threeSites())) {
+      old.sendBefore(400, 20, () -> true);
+      site = old.connection.deployment().process("idle").site();
+      old.connection.deployment().processesOn(site).forEach(it -> old.stop(it.name()));
+      assertThat(run("lose-site", site, "--data", at("old"), "--yes")).isEmpty();
+
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+    assertThat(run("restore", at("backups"), "--data", at("new"))).isEmpty();
+    try (var restored = new Shop(at("new"), process -> !process.site().equals(site))) {
+      assertThat(restored.awaitVerdictsBefore(400).stream().map(Shop::outcome))
+          .isSubsetOf(Shop.expected());
+      while (!new Operator(restored.connection.any())
+          .get("/v1/status")
+          .contains("count as a gap")) {
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  @Test
+  void aRestoreLooksForTheOldClusterWhereItHasMovedSinceTheBackup() throws Exception {
+    Path file = new DataFolder(at("old")).deploymentFile();
+    try (var _ = Shop.create(at("old"), Settings.DEFAULT)) {
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+    }
+    String first = backups().choose(Optional.empty());
+    DeploymentFile.write(
+        DeploymentFile.readAsWritten(file)
+            .withProcesses(it -> it.withPorts(PortPlan.free().next(Machine.LOCAL))),
+        file);
+
+    try (var _ = new Shop(at("old"))) {
+      assertThat(run("restore", at("backups"), "--data", at("new"))).contains("still runs");
+
+      assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
+      Files.delete(file);
+      assertThat(run("restore", at("backups"), "--data", at("new"), "--backup", first))
+          .contains("still runs");
+    }
+  }
+
+  private static List<Machine> threeSites() {
+    return Stream.of("east", "north", "west")
+        .map(site -> Machine.parse(site + "," + site + ",127.0.0.1"))
+        .toList();
   }
 
   private Taken backUp(Shop shop, Consumer<Step> beforeStep) throws Exception {
     var backup = new Backup(shop.data, shop.connection, backups(), Long.MAX_VALUE, beforeStep);
     try (var _ = backups().lock()) {
-      Manifest manifest = backup.take();
+      Manifest manifest = backup.take(Backup.ATTEMPTS);
       backups().add(manifest);
       return new Taken(manifest, backup.copiedBytes());
     }

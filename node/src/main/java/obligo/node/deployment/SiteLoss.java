@@ -47,6 +47,10 @@ public final class SiteLoss {
         && sites.stream().anyMatch(site -> 2 * Collections.frequency(sites, site) > sites.size());
   }
 
+  public static boolean takesMostOf(List<String> seats, List<String> lost) {
+    return 2 * seats.stream().filter(lost::contains).count() > seats.size();
+  }
+
   private static void requireTheLog(String site, Deployment deployment, List<String> names) {
     requireAMajority("the control log", Seats.controlSeats(deployment), names, site);
     for (int partition = 0; partition < deployment.partitions().size(); partition++) {
@@ -57,7 +61,7 @@ public final class SiteLoss {
 
   private static void requireAMajority(
       String group, List<String> seats, List<String> lost, String site) {
-    if (2 * seats.stream().filter(lost::contains).count() > seats.size()) {
+    if (takesMostOf(seats, lost)) {
       throw new BadInput(
           ("%s has most of its replicas in the site %s, and cannot go on without it. Replace the"
                   + " site's machines and run './obligo accept-loss', or restore a backup")

@@ -74,7 +74,8 @@ final class BackupSession {
         groups.stream().map(GroupPin::participant).toList(),
         listed,
         ChangingFiles.revision(deployment),
-        listed.isEmpty() ? Map.of() : ChangingFiles.digests(deployment));
+        listed.isEmpty() ? Map.of() : ChangingFiles.digests(deployment),
+        host.lostProcesses());
   }
 
   Optional<PinnedFile> file(int number) {

@@ -47,7 +47,7 @@ public final class Backups {
   public BackupReply take(String id, Step step) throws IOException, InterruptedException {
     if (step == Step.END) {
       end(id);
-      return new BackupReply("", "", List.of(), List.of(), 0, Map.of());
+      return new BackupReply("", "", List.of(), List.of(), 0, Map.of(), List.of());
     }
     BackupSession session = step == Step.BEGIN ? begin(id) : session(id);
     boolean goesOn = false;

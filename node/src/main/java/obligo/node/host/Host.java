@@ -493,6 +493,10 @@ public final class Host implements AutoCloseable {
     return controlLog().flatMap(log -> log.loseSite(site, processes));
   }
 
+  List<String> lostProcesses() {
+    return lost.names();
+  }
+
   /** See {@link JournalReplica#acceptLoss}. */
   public Optional<String> acceptLoss() {
     return journals().flatMap(journal -> journal.acceptLoss().stream()).toList().stream().findAny();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param files only in the answer to {@link Step#PIN}. They are fetched by their places in the list
  * @param revision of its deployment file. See {@link obligo.node.deployment.ChangingFiles}
  * @param digests of its tokens and its sources.json, only in the answer to {@link Step#PIN}
+ * @param lost the processes that it knows to be lost with their site, and not yet replaced
  */
 public record BackupReply(
     String cluster,
@@ -20,7 +21,8 @@ public record BackupReply(
     List<Integer> groups,
     List<BackupReply.File> files,
     @Nullable Integer revision,
-    Map<String, String> digests) {
+    Map<String, String> digests,
+    @Nullable List<String> lost) {
   /** Every process takes each of the first six before any takes the next. */
   public enum Step {
     BEGIN,
