@@ -25,6 +25,7 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous, 
 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines),
         *(f"--busy={node}" for node in business.busy), *(f"--limit={name}={n}" for name, n in business.limits().items()),
+        *([f"--limit=max_lead_epochs={2 * business.age}"] if business.age else []),
         f"--first-epoch={business.first_epoch - business.age}", "--allow-two-sites", *([f"--core={core}"] if core else []),
         *(["--no-past"] if business.first_epoch > business.age else []))
     plan = json.loads((cluster / "deployment.json").read_text())
