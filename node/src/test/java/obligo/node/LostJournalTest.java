@@ -104,6 +104,73 @@ class LostJournalTest {
   }
 
   @Test
+  void aSourceThatMayHaveLostEpochsSavesNoPostAndThenWaitsForItsWriters() throws IOException {
+    String source =
+        "{'from': 'http', 'at': 'b', 'time': '/ts', 'unit': 'ms', 'lateness': '100ms', 'retry': '1s', 'writers': 'any'}";
+    try (var cluster = LocalServers.withSources(folder, source).startAll()) {
+      long first = cluster.deployment().settings().timetable().firstEpoch();
+      Await.until("the log has b's epochs", () -> loggedAtB(cluster) > first + 2);
+      List<String> log = List.of("log-0", "log-1", "log-2");
+      cluster.stopAtOnce(log);
+
+      changeTheJournal(
+          cluster, ofA -> Files.move(ofA.resolveSibling("journal-1"), ofA.resolveSibling("lost")));
+      awaitRefusedPost(cluster, "asking the verdict log how far");
+      log.forEach(cluster::start);
+      awaitRefusedPost(cluster, "has lost epochs");
+
+      acceptTheLoss(cluster);
+      Await.until("posts are saved", () -> postAtB(cluster, "").statusCode() == 200);
+      cluster.awaitInStatus("cannot know all its writers");
+      long told = System.currentTimeMillis() / 100;
+      var skip =
+          cluster
+              .request("b", "/v1/nodes/b/events?gap=true", cluster.token)
+              .POST(BodyPublishers.noBody());
+      Await.until("it is told to go on", () -> cluster.send(skip).statusCode() == 200);
+      Await.until(
+          "it goes on",
+          () ->
+              postAtB(cluster, "?last=true").statusCode() == 200 && loggedAtB(cluster) > told + 10);
+    }
+  }
+
+  private static void awaitRefusedPost(LocalServers cluster, String words) {
+    Await.until(
+        "the writer is told: " + words,
+        () -> {
+          HttpResponse<String> answer = postAtB(cluster, "");
+          assertThat(answer.statusCode()).isEqualTo(503);
+          return answer.body().contains(words);
+        });
+  }
+
+  private static HttpResponse<String> postAtB(LocalServers cluster, String query) {
+    String reply = "{\"type\":\"reply\",\"id\":1,\"ts\":%d}".formatted(System.currentTimeMillis());
+    return cluster.send(
+        cluster
+            .request("b", "/v1/nodes/b/events" + query, cluster.token)
+            .POST(BodyPublishers.ofString(reply)));
+  }
+
+  @Test
+  void aLoggedInstanceIsFoundAndExplainedThoughAGapHasReplacedItsEvent() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
+      save(cluster, "{'node':'a','epoch':0,'events':[{'type':'ask','id':777}]}");
+      save(cluster, "{'node':'b','epoch':0,'through':5}");
+      Await.until("it is broken", () -> verdicts(cluster).equals(List.of("0.0 broken")));
+      loseTheJournal(cluster, "lost");
+      awaitRefusal(cluster, "lost epochs 0 to 0");
+      acceptTheLoss(cluster);
+      save(cluster, "{'node':'a','epoch':0,'through':5,'end':'gap'}");
+
+      assertThat(List.of("instances?key=777", "explain?rule=answered&node=a&epoch=0&index=0"))
+          .allSatisfy(
+              path -> assertThat(cluster.get("a", "/v1/" + path).body()).contains("broken"));
+    }
+  }
+
+  @Test
   void anAcceptanceOutlastsARestartButDoesNotCoverTheNextLoss() throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT).startAll()) {
       logOneVerdict(cluster);

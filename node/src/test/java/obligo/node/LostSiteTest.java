@@ -208,6 +208,22 @@ class LostSiteTest {
   }
 
   @Test
+  void aSourceOfAnyKnowsThatItHasForgottenItsWriters() throws IOException {
+    String source =
+        "{'from':'http','at':'all','time':'/ts','unit':'ms','lateness':'100ms','retry':'1s','writers':'any'}";
+    try (LocalServers cluster = inThreeSites(LocalServers.withSources(folder, source))) {
+      startWithoutTheWest(cluster);
+      String ask = "{\"type\":\"ask\",\"id\":1,\"ts\":%d}".formatted(System.currentTimeMillis());
+      Await.until("c saves it", () -> write(cluster, "c", ask));
+      Await.until(
+          "b has a stand-in", () -> write(cluster, "c", "") && !verdicts(cluster).isEmpty());
+      replaceTheWest(cluster, 1);
+
+      cluster.awaitInStatus("cannot know all its writers");
+    }
+  }
+
+  @Test
   void aTopicThatIsReadAgainGivesEachMessageOneVerdict() throws IOException {
     String source =
         "{'from':'kafka','at':'%s','topic':'%<s','properties':'k.properties','time':'record','lateness':'100ms'}";

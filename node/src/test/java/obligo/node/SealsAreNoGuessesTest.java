@@ -167,6 +167,9 @@ class SealsAreNoGuessesTest {
             var accept = cluster.request(process, "/v1/accepted-loss", cluster.token);
             cluster.send(accept.POST(BodyPublishers.noBody()));
           }
+          if (cluster.get("c", "/v1/status").body().contains("it cannot know all its writers")) {
+            post("/v1/nodes/b/skip", "{'as': 'gap'}");
+          }
           return cluster.get("c", verdicts).body().contains("\"verdict\"");
         });
     assertThat(cluster.get("c", verdicts).body()).contains("\"undecided\"");

@@ -68,8 +68,11 @@ final class NewNodeCore implements NodeCore {
   /** All else that has no room waits in the journal. */
   @Override
   public Optional<String> whyNoRoom(List<Batch> more, Position saved) {
-    KeyRoom room = keyRoom;
-    return more.stream().allMatch(room::admits)
+    return whyNoRoomIn(keyRoom, more, saved);
+  }
+
+  static Optional<String> whyNoRoomIn(KeyRoom room, List<Batch> more, Position saved) {
+    return more.stream().filter(it -> it.next().isAfter(saved)).allMatch(room::admits)
         ? Optional.empty()
         : Optional.of(
             ("it has no room for more keys of its states: over %d are set. Turn keys off; send an empty"

@@ -36,6 +36,9 @@ final class SourceTerm {
     /** Why nothing may be sealed yet, though posts are taken, if that is so. */
     Optional<String> whyNotReady();
 
+    /** Why what is saved now may be thrown away with this copy of the journal, if that is so. */
+    Optional<String> whyInDoubt();
+
     /** Whether the watched system ran before the cluster did. */
     boolean hasPast();
 
@@ -55,6 +58,7 @@ final class SourceTerm {
 
   private final SourceJournal journal;
   private final Reader monitor;
+  private final SourceContext context;
   private final LiveSource source;
   private final SourceTime time;
   private final OriginCalls origins;
@@ -64,6 +68,7 @@ final class SourceTerm {
   private long clockOffsetMs;
   private long sealedMs;
   private boolean isClosing;
+  private boolean hasNotedItsLoss;
   private @Nullable Overload overload;
   private volatile @Nullable SourceStatus status;
 
@@ -77,7 +82,8 @@ final class SourceTerm {
     this.time = time;
     this.journal = journal;
     this.monitor = monitor;
-    source = new LiveSource(context.apply(this::readBack), journal.frontier().next().epoch());
+    this.context = context.apply(this::readBack);
+    source = new LiveSource(this.context, journal.frontier().next().epoch());
   }
 
   void begin() throws IOException {
@@ -98,12 +104,21 @@ final class SourceTerm {
       topic = new TopicSource(source, this::savePost, nowMs);
       topic.passOverEpochsBefore(monitor.firstUnjudgedEpoch());
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
-      source.noteRestore(
-          Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())));
-      // It is saved at once, since the next leader's folder may be a new one.
-      var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
-      take(nothing, nowMs, new CompletableFuture<>());
+      noteRestore(
+          Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())), nowMs);
+    } else if (servedMs == 0
+        && journal.frontier().next().epoch() > context.firstEpoch()
+        && context.source().timing().writers().isEmpty()) {
+      // Its epochs so far are a stand-in's gap, so it has forgotten its writers.
+      noteRestore(nowMs, nowMs);
     }
+  }
+
+  /** It is saved at once, since the next leader may find no sign of it. */
+  private void noteRestore(long untilMs, long nowMs) {
+    source.noteRestore(untilMs);
+    var nothing = new LiveSource.Post(LiveSource.NO_WRITER, List.of(), nowMs, 0, false);
+    take(nothing, nowMs, new CompletableFuture<>());
   }
 
   void beginClosing() {
@@ -152,7 +167,12 @@ final class SourceTerm {
     boolean hasEvents = post.records().stream().anyMatch(record -> record.event() != null);
     Optional<String> full = journal.whyFull();
     Optional<String> busy = whyTooBusy(nowMs);
-    if (hasEvents && full.isPresent()) {
+    Optional<String> doubt = monitor.whyInDoubt();
+    noteAnyLoss(nowMs);
+    if (doubt.isPresent()) {
+      refused(LiveSource.NO_WRITER, doubt.get());
+      answer.complete(NodeSource.unavailable(doubt.get()));
+    } else if (hasEvents && full.isPresent()) {
       refused(LiveSource.NO_WRITER, full.get());
       answer.complete(NodeSource.unavailable(full.get()));
     } else if (hasEvents && busy.isPresent()) {
@@ -236,14 +256,23 @@ final class SourceTerm {
     } else {
       source.noteThatAllReplicasAnswer(nowMs);
     }
-    if (monitor.hasLostEpochs()) {
-      source.noteLoss(nowMs);
-    }
+    noteAnyLoss(nowMs);
     if (unsavedSeal == null && notReady.isEmpty()) {
       seal(isClosing ? source.dueToClose() : source.due(answeredUntilMs, nowMs), nowMs);
     }
     Optional<String> why = notReady.or(() -> Optional.ofNullable(overload).map(Overload::why));
     status = topic == null ? source.status(why, nowMs) : topic.status(why, nowMs);
+  }
+
+  /** The writers that a source of "any" knew are lost with its epochs. */
+  private void noteAnyLoss(long nowMs) {
+    if (monitor.hasLostEpochs()) {
+      source.noteLoss(nowMs);
+      if (!hasNotedItsLoss && context.source().isByClock()) {
+        noteRestore(nowMs, nowMs);
+      }
+      hasNotedItsLoss = true;
+    }
   }
 
   private void readBack(long fromEpoch, long throughEpoch, Consumer<byte[]> posts) {

@@ -58,6 +58,11 @@ record SourceTerms(
     }
 
     @Override
+    public Optional<String> whyInDoubt() {
+      return replica.whyUnsound();
+    }
+
+    @Override
     public boolean hasPast() {
       return replica.cluster.offset().hasPast();
     }

@@ -109,7 +109,7 @@ final class Finder {
       Map<Integer, Search.Result> results = search(nodes, _ -> to, from);
       searchNearTheNewest(results);
       noteWhatIsLeft(results);
-      searchTheLog(results);
+      searchTheLog();
       searchTheStores(
           where(results, result -> result.leftThrough() >= 0 || result.firstKept() > from));
       if (hasMore) {
@@ -131,14 +131,11 @@ final class Finder {
           first);
     }
 
-    /** For each node whose journal was not searched in full, the log may have the event. */
-    private void searchTheLog(Map<Integer, Search.Result> results) {
+    /** The log may have an event that its journal has trimmed or lost, or had no time to find. */
+    private void searchTheLog() {
       long first = firstOfInterest();
-      List<Integer> done =
-          where(results, result -> result.leftThrough() < first && result.firstKept() <= first);
       Map<Integer, List<String>> byHub =
           nodes.stream()
-              .filter(node -> !done.contains(node))
               .collect(
                   groupingBy(
                       cluster.layout()::hubOf, TreeMap::new, mapping(cluster::nameOf, toList())));

@@ -132,14 +132,15 @@ public final class Investigation {
     }
     String where = "index %d of epoch %d at %s".formatted(wanted.index, epoch, node);
     Event trigger =
-        saved.get().hits().stream()
-            .map(hit -> events.of(hit.event()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new NoSuchInstance("no event has " + where + ", or that epoch is still open"));
-    if (!Search.triggers(trigger, wanted.node, rule.rule())) {
-      throw new NoSuchInstance("the event with " + where + " does not trigger " + wanted.rule);
+        saved.get().hits().stream().map(hit -> events.of(hit.event())).findFirst().orElse(null);
+    if (trigger == null || !Search.triggers(trigger, wanted.node, rule.rule())) {
+      if (logged() != null) {
+        return fromTheLog("The journal of " + node + " has lost the triggering event.", travel());
+      }
+      throw new NoSuchInstance(
+          trigger == null
+              ? "no event has " + where + ", or that epoch is still open"
+              : "the event with " + where + " does not trigger " + wanted.rule);
     }
     delay = saved.get().hits().getFirst().delay();
     return tell(trigger);
