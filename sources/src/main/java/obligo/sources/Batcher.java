@@ -283,12 +283,12 @@ public final class Batcher {
    * The next batches, which end some or all of the epochs before one. Nothing changes until {@link
    * #sealed} is called.
    *
+   * @param firstWatched earlier epochs are gaps too, but keep states from the first epoch on
    * @param gapsBefore the epochs before this one may lack events, and end as gaps
    */
-  public List<Batch> batchesBefore(long before, long gapsBefore) {
+  public List<Batch> batchesBefore(long before, long firstWatched, long gapsBefore) {
     return batchesBefore(
-        before,
-        new Coverage(context.firstEpoch(), context.firstEpoch(), gapsBefore, Long.MAX_VALUE, 0, 0));
+        before, new Coverage(context.firstEpoch(), firstWatched, gapsBefore, Long.MAX_VALUE, 0, 0));
   }
 
   List<Batch> batchesBefore(long before, Coverage seen) {
@@ -310,7 +310,7 @@ public final class Batcher {
 
   /** The same for all epochs up to the last that holds anything. Empty once there is none. */
   List<Batch> batchesOfAllAsGaps() {
-    return batchesBefore(open.end(), open.end());
+    return batchesBefore(open.end(), open.end(), open.end());
   }
 
   /** An epoch, with as many of the empty ones that follow it as end in the same way. */

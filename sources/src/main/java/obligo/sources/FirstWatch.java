@@ -42,13 +42,6 @@ public final class FirstWatch {
     }
   }
 
-  /** The time from which a trace has watched, if this is its earliest record. */
-  public static long shownBy(SourceRecord record, Source source) {
-    return record.changesState() && source.statesBeginOff()
-        ? source.times().startMs(source.times().epochAt(record.timeMs()))
-        : record.timeMs();
-  }
-
   void stated(long timeMs, long nextEpoch) {
     if (fromMs > 0 && timeMs > 0 && !context.source().timing().writers().isEmpty()) {
       beginsBy(Math.max(timeMs, times.startMs(nextEpoch)));

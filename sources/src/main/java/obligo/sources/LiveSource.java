@@ -401,12 +401,12 @@ public final class LiveSource {
   }
 
   /**
-   * Its data is a copy, and writers may not know where that is. A source of {@code "any"} cannot
+   * Its data is a copy, and writers may not know where that is. A source that names none cannot
    * tell who is missing, since a writer may post seldom, or be newer than the copy. So its loss
    * lasts until an operator ends it.
    */
   public void noteRestore(long nowMs) {
-    noteLoss(source.isByClock() ? UNTIL_TOLD_MS : nowMs);
+    noteLoss(source.hasUnnamedWriters() ? UNTIL_TOLD_MS : nowMs);
   }
 
   private boolean awaitsTheOperator() {
@@ -535,6 +535,7 @@ public final class LiveSource {
         whyNotSealed
             .or(this::whyHeld)
             .or(() -> aboutSilent(silent))
+            .or(() -> aboutSlow(steady.behind(writersTimeMs(nowMs) - lateness.ms())))
             .or(this::aboutLag)
             .or(() -> frontiers.whyBehind(nowMs))
             .orElse(null),
@@ -557,6 +558,13 @@ public final class LiveSource {
                 .formatted(
                     String.join(", ", silent), Durations.text(source.timing().maxLatenessMs())))
         .filter(_ -> !silent.isEmpty());
+  }
+
+  private static Optional<String> aboutSlow(List<String> slow) {
+    return Optional.of(
+            "it waits for these writers, whose times are far behind: %s. Mend their clocks or zones; or stop them, and run ./obligo skip with --as gap"
+                .formatted(String.join(", ", slow)))
+        .filter(_ -> !slow.isEmpty());
   }
 
   Optional<String> aboutLag() {

@@ -111,6 +111,13 @@ public record Source(
     return timing.writers.isEmpty() && shape.time != null && !isOfATopic();
   }
 
+  /**
+   * Whether it has no list of its writers, and so cannot tell that all are back after a restore.
+   */
+  public boolean hasUnnamedWriters() {
+    return isByClock() || isByArrival();
+  }
+
   /** Whether time passes while its writers say nothing, though they give their records' times. */
   boolean takesSilenceForIdleness() {
     return isByClock() || (kafka != null && kafka.cutsIdle);

@@ -181,6 +181,15 @@ final class SteadyWriters {
         .toList();
   }
 
+  /** The steady ones that have come clearly less far than this. */
+  List<String> behind(long timeMs) {
+    return runs.entrySet().stream()
+        .filter(
+            it -> it.getValue().isSteady() && timeMs - it.getValue().reachedMs > LONGEST_PAUSE_MS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   void write(ByteWriter out) {
     out.writeVarint(runs.size());
     runs.forEach(

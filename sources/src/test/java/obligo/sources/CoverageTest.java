@@ -45,6 +45,30 @@ class CoverageTest {
   }
 
   @Test
+  void byArrivalARestoreIsAGapUntilTheOperatorEndsIt() {
+    var node = new TestNode(ARRIVAL);
+    node.post("", sale(1, 0));
+    node.runUntil(20_000);
+    node.restoreAfter(5_000);
+    node.runUntil(200_000);
+    var _ = node.take(LiveSource.NO_WRITER, "", true);
+    node.runUntil(300_000);
+    assertThat(node.gaps()).startsWith(20_000L).endsWith(199_900L);
+    assertThat(node.sealedUntilMs()).isEqualTo(300_000);
+  }
+
+  @Test
+  void statusNamesAWriterWhoseTimesAreFarBehind() {
+    var node = new TestNode(ANY);
+    for (int timeMs = 0; timeMs <= 60_000; timeMs += 1_000) {
+      node.runUntil(timeMs);
+      node.post("right", sale(timeMs, timeMs));
+      node.post("wrong-zone", sale(-timeMs - 1, timeMs - 3_600_000));
+    }
+    assertThat(node.status().waiting()).contains("far behind: wrong-zone. Mend");
+  }
+
+  @Test
   void byArrivalARefusalASlowSaveAndALeapBetweenLeadersAreGaps() {
     var node = new TestNode(ARRIVAL);
     node.runUntil(20_000);

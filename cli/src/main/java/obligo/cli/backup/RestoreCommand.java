@@ -110,7 +110,7 @@ public final class RestoreCommand implements Subcommand {
         howToStart(deployment));
     Cluster cluster = Cluster.of(deployment);
     for (int node = 0; node < deployment.nodes().size(); node++) {
-      if (cluster.sources().at(node).filter(Source::isByClock).isPresent()) {
+      if (cluster.sources().at(node).filter(Source::hasUnnamedWriters).isPresent()) {
         System.err.printf(
             "Once all its writers reach the new cluster: ./obligo skip %s --as gap --data %s%n",
             cluster.vocabulary().nodeName(node), data);

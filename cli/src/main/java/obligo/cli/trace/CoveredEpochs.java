@@ -9,25 +9,18 @@ import obligo.model.EpochTimes;
  * The epochs that a trace's files cover from start to end. Only these are sealed, and the records
  * of any other are in a gap.
  */
-record CoveredEpochs(
-    List<RecordFile> all, EpochTimes times, EpochOffset offset, FirstEpochReaders readers) {
-  /**
-   * A gap would undo a restatement, though what it lacks came before that. So such an epoch is
-   * sealed, unless a rule might take the seal for the absence of events.
-   */
-  long firstOf(int node, List<RecordFile> own) {
-    long whole = firstWhole();
-    long wholeMs = times.startMs(whole);
-    boolean hasRestated =
-        own.stream().anyMatch(it -> it.restatedMsByNode().getOrDefault(node, wholeMs) < wholeMs);
-    return hasRestated && !readers.mayLookForEvents(node, wholeMs)
-        ? Math.max(offset.firstEpoch(), whole - 1)
-        : whole;
+record CoveredEpochs(List<RecordFile> all, EpochTimes times, EpochOffset offset) {
+  /** States begin here. This epoch may lack its start, but nothing after the first record. */
+  long firstBegun() {
+    return Math.max(offset.firstEpoch(), offset.hasPast() ? times.epochAt(earliestMs()) : 0);
   }
 
-  private long firstWhole() {
-    long fromMs = all.stream().mapToLong(RecordFile::watchedFromMs).min().orElse(0);
-    return Math.max(offset.firstEpoch(), offset.hasPast() ? times.epochAt(fromMs - 1) + 1 : 0);
+  long firstWhole() {
+    return Math.max(firstBegun(), offset.hasPast() ? times.epochAt(earliestMs() - 1) + 1 : 0);
+  }
+
+  private long earliestMs() {
+    return all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0);
   }
 
   /**

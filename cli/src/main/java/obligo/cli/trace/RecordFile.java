@@ -14,7 +14,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import obligo.language.FolderListing;
 import obligo.model.BadInput;
-import obligo.sources.FirstWatch;
 import obligo.sources.RecordCsv;
 import obligo.sources.RecordJson;
 import obligo.sources.RecordMaker;
@@ -27,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One writer's records, of which a first reading has found the times.
  *
  * @param writer its name without the endings if it is in its source's folder, or else empty
- * @param watchedFromMs from when it shows its source to have watched
  * @param latestMsByNode lacks the nodes of which it says nothing
- * @param restatedMsByNode when each node first restates its states
  * @param disorderMs how far any record is behind the latest one before it
  */
 record RecordFile(
@@ -38,10 +35,7 @@ record RecordFile(
     RecordMaker maker,
     long earliestMs,
     long latestMs,
-    long watchedFromMs,
     Map<Integer, Long> latestMsByNode,
-    Map<Integer, Long> restatedMsByNode,
-    Map<String, Long> earliestMsByType,
     long disorderMs) {
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
@@ -58,25 +52,15 @@ record RecordFile(
     }
     long earliestMs = Long.MAX_VALUE;
     long latestMs = 0;
-    long watchedFromMs = Long.MAX_VALUE;
     Map<Integer, Long> latestMsByNode = new HashMap<>();
-    Map<Integer, Long> restatedMsByNode = new HashMap<>();
-    Map<String, Long> earliestMsByType = new HashMap<>();
     long disorderMs = 0;
     try (RecordReader records = open(path, maker)) {
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
         if (each.timeNs() != SourceRecord.NO_TIME) {
           earliestMs = Math.min(earliestMs, each.timeMs());
           latestMs = Math.max(latestMs, each.timeMs());
-          watchedFromMs = Math.min(watchedFromMs, FirstWatch.shownBy(each, source));
           int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
           latestMsByNode.merge(node, each.timeMs(), Math::max);
-          if (each.restates()) {
-            restatedMsByNode.merge(node, each.timeMs(), Math::min);
-          }
-          if (each.event() != null) {
-            earliestMsByType.merge(each.type(), each.timeMs(), Math::min);
-          }
           disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
         }
       }
@@ -90,10 +74,7 @@ record RecordFile(
                 maker,
                 earliestMs,
                 latestMs,
-                watchedFromMs,
                 latestMsByNode,
-                restatedMsByNode,
-                earliestMsByType,
                 disorderMs));
   }
 

@@ -36,6 +36,7 @@ final class SourceTrace implements AutoCloseable {
   private final Source source;
   private final EpochTimes times;
   private final long firstEpoch;
+  private final long firstWhole;
   private final Map<Integer, Long> gapsFromByNode = new HashMap<>();
   private final long endEpoch;
   private final List<Cursor> cursors = new ArrayList<>();
@@ -47,6 +48,7 @@ final class SourceTrace implements AutoCloseable {
   SourceTrace(Source source, Schema schema, List<RecordFile> files, CoveredEpochs covered) {
     this.source = source;
     this.times = source.times();
+    this.firstWhole = covered.firstWhole();
     this.firstEpoch = covered.offset().firstEpoch();
     for (int node : source.nodes()) {
       gapsFromByNode.put(node, covered.endOf(node, source.timing().writers(), files));
@@ -59,7 +61,7 @@ final class SourceTrace implements AutoCloseable {
       var context =
           new SourceContext(
               source,
-              covered.firstOf(node, files),
+              covered.firstBegun(),
               schema,
               () -> schema,
               EpochLimits.NONE,
@@ -100,8 +102,8 @@ final class SourceTrace implements AutoCloseable {
     }
     List<Batch> batches =
         batcher.nextEpoch() < gapsFrom
-            ? batcher.batchesBefore(Math.min(completeBefore(), gapsFrom), 0)
-            : batcher.batchesBefore(completeBefore(), endEpoch);
+            ? batcher.batchesBefore(Math.min(completeBefore(), gapsFrom), firstWhole, 0)
+            : batcher.batchesBefore(completeBefore(), firstWhole, endEpoch);
     if (!batches.isEmpty()) {
       batcher.sealed(batches);
     }

@@ -48,9 +48,7 @@ public final class Trace implements AutoCloseable {
     EpochTimes times = Sources.timesOf(folder.ruleSet());
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
-    var covered =
-        new CoveredEpochs(
-            all, times, offset, new FirstEpochReaders(folder.ruleSet().rules(), sources, all));
+    var covered = new CoveredEpochs(all, times, offset);
     files.forEach(
         (source, own) -> {
           var trace = new SourceTrace(source, vocabulary.schema(), own, covered);

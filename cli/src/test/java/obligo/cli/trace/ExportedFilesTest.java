@@ -12,7 +12,6 @@ import java.util.List;
 import obligo.cli.author.BacktestCommand;
 import obligo.engine.Core;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.language.WorkloadFolder;
 import obligo.model.EpochOffset;
 import org.junit.jupiter.api.Test;
@@ -114,7 +113,6 @@ class ExportedFilesTest {
   }
 
   @Test
-  @KnownBug(value = "first-restatement", fails = "\"undecided\", \"undecided\"")
   void aFirstRestatementCountsBesideARuleThatLooksBackAtItsNode() throws IOException {
     beginWithARestatement("not locked(n == s.n) at bank", PREPAID, "01");
     assertThat(verdicts()).containsExactlyInAnyOrder("broken", "met");

@@ -164,6 +164,7 @@ public final class Api {
     for (Operation route : routes) {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
+        request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request.path(), token));
         route.access().check(request);
         try {
           route.handler().handle(request, path);

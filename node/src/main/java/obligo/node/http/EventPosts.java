@@ -87,11 +87,23 @@ final class EventPosts {
   void refusedUnread(String target, Request.Sender sender, Problem problem) {
     Matcher path = TARGET.matcher(target);
     if (path.matches() && sender.grant().mayWriteAs(path.group(1))) {
-      host.cluster().vocabulary().topology().number(path.group(1)).stream()
-          .filter(
-              node -> host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent())
-          .forEach(node -> leaders.tellOfRefusal(node, reasonOf(problem), sender.token()));
+      tellOfRefusal(path.group(1), reasonOf(problem), sender.token());
     }
+  }
+
+  /** Hears of any request whose token cannot be checked, through a fault of this process. */
+  void refusedUnchecked(String target, String token) {
+    Matcher path = TARGET.matcher(target);
+    if (path.matches()) {
+      tellOfRefusal(path.group(1), "a process cannot read its file of tokens", token);
+    }
+  }
+
+  private void tellOfRefusal(String name, String why, String token) {
+    host.cluster().vocabulary().topology().number(name).stream()
+        .filter(
+            node -> host.cluster().sources().at(node).filter(it -> !it.isOfATopic()).isPresent())
+        .forEach(node -> leaders.tellOfRefusal(node, why, token));
   }
 
   private int nodeWithSource(Grant grant, String name) {

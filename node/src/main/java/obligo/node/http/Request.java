@@ -195,8 +195,13 @@ final class Request implements AutoCloseable {
     return tokens.check(token);
   }
 
+  /** Its token, if this process cannot tell whether that is good. */
+  Optional<String> tokenInDoubt() {
+    return grant == null ? bearer().filter(tokens::mayBeGood) : Optional.empty();
+  }
+
   private Problem unauthorized() {
-    if (bearer().filter(tokens::mayBeGood).isPresent()) {
+    if (tokenInDoubt().isPresent()) {
       // A ledger takes a 401 as final.
       return Problem.unavailable("this process cannot read its file of tokens; its log says why");
     }
