@@ -318,7 +318,7 @@ One part is not like that: a packet from a restored node of another partition co
 | `MatchesDuringAnAbsenceTest.blocksThatWaitForTheNodeLeaveOtherRulesTheirTurns` | passes |
 | `MatchesDuringAnAbsenceTest.soTheyDoAtAHubThatRestartsWhileAllLedgersAreIdle` | passes |
 | `MatchesDuringAnAbsenceTest.soTheyDoWhileEpochsGoByAndTheNodeIsSlow` | passes |
-| `ObligationRoomTest.theOwnersAreRefusedBeforeASettlerOrAHubIsFull` | passes † |
+| `ObligationRoomTest.theOwnersAreRefusedOrTakeTurnsBeforeASettlerOrAHubIsFull` | passes † |
 | `OldVersionsTest.aChangeOfOneRuleKeepsNoPlanOfTheOthers` | passes, since a fix |
 | `OldVersionsTest.aNodeThatWasAwayIsJudgedUnderPlansThatWereCollected` | passes |
 | `OldVersionsTest.aVersionWithAnOpenInstanceKeepsItsTriggers` | passes |

@@ -1,6 +1,6 @@
 # P2: a failover with many open instances stalls other rules
 
-**Still open.** If a node's open instances do not fit in the process that takes over from its leader, they take turns in it, so their own verdicts can be minutes late, and ingest counts the node as full. Those that end within a minute hold up its other rules until then. A way round: bring the first process back, or give the others a larger heap.
+**Still open.** If a node's open instances do not fit in the process that takes over from its leader, they take turns in it, so their own verdicts can be minutes late. Those with windows of up to 600 epochs hold up its other rules until they end. A way round: bring the first process back, or give the others a larger heap.
 
 Found by the review of `79f4c43`.
 
@@ -29,5 +29,5 @@ The quick rule is then at most 22 epochs behind: `FailoverTest.aSuccessorWithNoR
 **Still open.** That is half a fix. `norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` also wants the holds judged 3 s after their captures, and is expected to fail.
 
 - An old instance is judged in its next turn, which in that test took up to 100 s. Before, those in memory were on time and the others had to wait for a deadline. To be on time, a settler would have to watch for instances that their owner has no room for.
-- Instances that end within 600 epochs take no turns, and hold up new epochs until they end.
-- Turns go on until the instances take about half of the room. Meanwhile ingest counts the node as full, and journals are not trimmed.
+- Instances with windows of up to 600 epochs take no turns, and hold up new epochs until they end.
+- Turns go on until all the instances fit, and meanwhile journals are not trimmed. Since [H65](h65-open-holds-fill-a-node.md) they begin at once, and ingest goes on.

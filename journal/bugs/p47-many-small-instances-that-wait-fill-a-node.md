@@ -1,6 +1,6 @@
 # P47: many small instances that wait for an absent node fill their owner
 
-**Still open.** While a ledger is silent, very many instances that wait for it, each with under 2,048 counts from other nodes, can fill their node's room. Its other rules then wait too. A way round: end the silence as a gap, or give the node a larger heap.
+**Still open.** While a ledger is silent, very many instances that wait for it, each with a window of up to 600 epochs and under 2,048 counts from other nodes, can fill their node's room. Its other rules then wait too. A way round: end the silence as a gap, or give the node a larger heap.
 
 Found while writing the fix for [P27](p27-instances-that-waited-for-an-absent-node-kept-the-room.md), and shown in virtual time.
 
@@ -10,6 +10,6 @@ Found while writing the fix for [P27](p27-instances-that-waited-for-an-absent-no
 
 **Cause.** P27's fix frees room by slicing, and a slice takes little less than 2,048 counts do. So smaller obligations stay whole, and their instances cannot end.
 
-**What is left to try.** Such instances could leave memory and come back in turns, as those with no deadline do. That changes which instances an owner keeps, and has not been built.
+**Half a fix.** Since [H65](h65-open-holds-fill-a-node.md), those with windows of over 600 epochs take turns, and `MatchesDuringAnAbsenceTest.soDoVeryManyWithFewCountsEach` passes.
 
-**Test.** `MatchesDuringAnAbsenceTest.soDoVeryManyWithFewCountsEach` is expected to fail.
+**Test.** `soDoTheyIfTheirWindowIsShort` is expected to fail.

@@ -1,7 +1,5 @@
 # U11: instances with no deadline held up their node's other rules
 
-**Still open.** If the obligations of instances with no deadline fill a peer, all the rules of their node are late by some seconds, until those instances take turns. A way round: give the peer more heap, or the rule a deadline.
-
 **Still open.** A ledger can open so many instances with no deadline that even their few bytes each use up their room: at its node, if it goes on sending though it is refused, or in the log, which refuses no ledger. That node's later instances with no deadline, of any rule, then wait in the journal and get no verdict until earlier ones are decided. They are taken up in order, so one epoch with too many of them open holds up all later ones, even if there is room. If their events are lost with a local journal, they get none at all. Its rules with a deadline go on, and `status` says so. A way round: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule that keeps so many open.
 
 Found in the simulator.
@@ -10,10 +8,10 @@ Found in the simulator.
 
 **Cause.** An owner starts no epoch while its room is full, and counts on later epochs to free it. None need ever end such instances.
 
-**Fix.** Once the room has been full for 2 s, the groups whose open instances all have no deadline leave memory, oldest first. `EndlessGroups` brings them back in turns, in up to half of the room, and each turn asks
+**Fix.** Once the room has been full for 2 s, the groups whose open instances all have no deadline leave memory, oldest first. `LastingGroups` brings them back in turns, in up to half of the room, and each turn asks
 about what has happened meanwhile. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
 It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict.
-News that keeps coming prolongs it too, for up to two minutes, and none begins that would not fit beside the other groups. Without those two, seed 946 had the same groups evict each other for ever. Ingest counts the node as full until none waits.
+News that keeps coming prolongs it too, for up to two minutes, and none begins that would not fit beside the other groups. Without those two, seed 946 had the same groups evict each other for ever. Ingest counted the node as full until none waited. Since [H65](h65-open-holds-fill-a-node.md) it does not, and turns begin at once.
 
 The same happened if their obligations filled a peer first, whose word then stopped the owner for good. `RoomAtPeers` now lowers the room in which they take turns for as long as a peer stays full.
 `BackpressureTest.norDoTheyIfItIsAPeerThatTheyFill` shows that.
@@ -78,5 +76,5 @@ No cure within the log's heap can be whole: a verdict names its instance, the lo
 A bare list of them would only move the limit, and not far, since a compacted entry takes just 4 or 5 bytes. To refuse the ledger instead can stop the cluster with no fault at all, as said above.
 What remains is to keep that list on the log's disks, and to give it back to an owner that finds a gap. That needs a new kind of file in snapshots, copies and restores, and was not tried.
 
-A peer that their obligations fill stops the owner until `RoomAtPeers` has shrunk their turns enough, by an eighth every 2 s. With a peer of 512 KiB its other rules were up to 7 s late, where before they stopped for good.
-`theOtherRulesKeepUpThoughAPeerIsFilled` shows that, and is expected to fail.
+**A peer that they filled made all their node's rules 7 s late.** `RoomAtPeers` began only once the peer had been full for 2 s, and then shrank the turns by an eighth every 2 s. Now it begins when the peer says that it is tight, turns that no longer fit are cut short,
+and their obligations are cancelled at once. `theOtherRulesKeepUpThoughAPeerIsFilled` failed before this. On real processes, 1.8 million sales that are never refunded then caused no refusal in 180 s, and the other rules were at most 1.1 s late.

@@ -401,7 +401,7 @@ A monitor has a `Budget` of work and of heap. `HeapShare` [divides](limits-and-h
   `OldStates` keeps only a `StateSnapshot` at the first epoch that the journal must keep, and replays the journal from there for the keys that deferred obligations may have. So it does for what is seldom asked about, if the past takes a quarter of the share at a checkpoint.
 - An owner estimates the heap that its instances take. Near the end of their share, ingest refuses events unless a node is late. At its end, it opens no more.
   If they outgrow it, `InstanceRoom` has the newest evicted. Those are read from the journal again, or kept as `StoredGroups` if a checkpoint holds them. A successor opens its instances in slices in the same way.
-  `EndlessGroups` has instances with no deadline take turns in memory if they keep the room full. So do those with distant deadlines, if a failover has left some without room and few of them end.
+  `LastingGroups` has instances with a distant deadline, or none, [take turns](../bugs/h65-open-holds-fill-a-node.md) in memory once they fill the room here or at a peer.
   `KeptResiduals` holds their progress between turns. `Postponement` leaves further instances with no deadline [in the journal](verdict-records.md#postponed-instances) before they fill the pending set.
   `IngestGate` lifts a refusal that would [keep room from being freed](limits-and-heap.md#why-nothing-waits-in-a-circle).
 - A settler keeps at most `history_events` events for each index, and one share for all of them. It reads older ones from the journal.

@@ -61,7 +61,7 @@ The instances in a checkpoint take at most 1/128 of the heap there. Journals kee
 
 **The shares are the process's.** A monitor may use what the others in its process leave of the shares for open instances, obligations and recent events, and at least half of an equal part.
 So a node has them to itself until a failover brings another. Then the newest instances of both leave memory until the two fit, with whatever of their states and obligations is over those shares. Those instances are
-judged when there is room. Until then the node counts as full: it starts no epochs, and ingest refuses events. After 2 s of that in which few end, or up to 30 s while a settler reads its journal for them, those whose deadlines are over 600 epochs away [take turns](#why-nothing-waits-in-a-circle) as if they had none, and its epochs go on. Their own verdicts wait for a turn, and ingest still counts the node as full. Nearer deadlines hold up its epochs until they pass. Keys of states and obligations cannot leave memory. So the seats of one process have 30% for keys
+judged when there is room. Until then the node counts as full: it starts no epochs, and ingest refuses events. But those whose windows are over 600 epochs long [take turns](#why-nothing-waits-in-a-circle), and its epochs go on. Nearer deadlines hold up its epochs until they pass. Keys of states and obligations cannot leave memory. So the seats of one process have 30% for keys
 between them, 48% for keys and obligations together, and 9% for subformulas. If the rules declare a state, the room for keys is kept free whether or not it is used, so with three seats a node has 6% for obligations. If a process comes to lead them all, open instances give up as much as 24% for that, and then recent events 9%.
 The shares for older events, for instances that wait and for packets are divided equally among the seats.
 
@@ -124,8 +124,8 @@ The room for keys is fixed, and obligations keep out of it, since they may wait 
 
 Three things do not free themselves, because no later epoch need end them: instances with no deadline, the keys of states that are on, and a disk that is full.
 Each has its way out: [abandon](../../docs/changing-rules.md#giving-up-open-instances) the rule, turn keys off, or make room.
-Instances with no deadline that have kept the room full for 2 s leave memory, so that the node's other rules go on. They come back in turns of 10 s or more, half a room at a time, and their verdicts
-wait for that. A turn goes on from where the last one ended, as long as those residuals fit in an eighth of the room. Meanwhile the node counts as full, and no journal is trimmed beyond the oldest.
+Instances with a distant deadline or none leave memory once they fill a room, so that the node's ledger and its other rules go on. They come back in turns of 10 s or more, half a room at a time, and their verdicts
+wait for that. A turn goes on from where the last one ended, as long as those residuals fit in an eighth of the room. Meanwhile no journal is trimmed beyond the oldest. The node counts as full once those that wait have borrowed a third of the room, or the log is short.
 Each still takes a few bytes in the pending set, here and in the log. Before they fill that room, further ones are [postponed](verdict-records.md#postponed-instances), and the rules with a deadline go on.
 `./obligo simulate --mode cramped` checks that clusters with tiny heaps finish with no node closed.
 

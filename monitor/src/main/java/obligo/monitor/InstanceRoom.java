@@ -2,9 +2,9 @@ package obligo.monitor;
 
 import java.util.function.LongSupplier;
 import obligo.engine.heap.HeapShare;
-import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;
+import obligo.monitor.owner.LastingGroups;
 import obligo.monitor.protocol.Crowding;
 import obligo.verdicts.pending.PendingInstances;
 
@@ -19,17 +19,16 @@ final class InstanceRoom {
   /** Their pending set is compacted once that can free this part of its share. */
   private static final int COMPACTED_PART = 2;
 
-  /** Groups with no deadline begin to leave once the room has been full for so long. */
-  private static final int STUCK_MS = 2_000;
+  /** While groups take turns, it is compacted once it has borrowed this part of the room. */
+  private static final int COMPACTED_FROM_PART = 8;
 
-  /** Their turns may have half the room, or only this part if others want it. */
-  private static final int TURNS_PART = 8;
+  /** Ingest stops once those that wait for a turn have borrowed this part. */
+  private static final int WAITING_PART = 3;
 
-  /** If this part of them ends in that time, the rest is better waited for. It takes a minute. */
-  private static final int DRAINING_PART = 30;
+  /** However much is borrowed, groups may have this part before any take turns. */
+  private static final int UNBORROWED_PART = 4;
 
-  /** A settler that is reading its journal is waited for only so long, since it may have died. */
-  private static final int LONGEST_DEFERRAL_MS = 30_000;
+  private static final int CLEAR_EVERY_MS = 100;
 
   private final Budget budget;
   private final InstanceEvaluator evaluator;
@@ -37,11 +36,9 @@ final class InstanceRoom {
   private final RoomAtPeers atPeers = new RoomAtPeers();
   private long spilledBytes;
   private long borrowedBytes;
-  private long clearAtMs = Long.MAX_VALUE;
-  private long stuckSinceMs = Long.MAX_VALUE;
-  private long openWhenTimed;
-  private boolean clearingHelped;
-  private boolean endlessAreWaiting;
+  private long clearAtMs = Long.MIN_VALUE;
+  private boolean isClearing;
+  private boolean someWaitForATurn;
 
   /** Some have had to leave. None is opened until a quarter is free, or they would only swap. */
   private boolean hasEvicted;
@@ -80,19 +77,16 @@ final class InstanceRoom {
     return borrowedBytes > limitBytes() / 2;
   }
 
-  /** Whether ingest should stop. */
-  boolean isFull() {
-    return endlessAreWaiting || isNearlyUsed();
+  /** Whether so many wait for a turn that ingest should stop, for the few bytes that each keeps. */
+  boolean areTooManyWaiting() {
+    return someWaitForATurn && borrowedBytes > limitBytes() / WAITING_PART;
   }
 
-  boolean hasRoomForATurn(EndlessGroups endless) {
-    long limit = Math.min(limitBytes(), atPeers.bytes());
-    long most = heldBytes() < limit / 4 * 3 ? limit / 2 : limit / TURNS_PART;
-    return hasRoomToOpen() && endless.turnBytes() < most && endless.nextFitsIn(limitBytes());
-  }
-
-  /** Makes room if there is too little, and tells the process's other monitors what is held. */
-  void enforce(EventOwner owner, PendingInstances pending, Crowding atAPeer, long nowMs) {
+  /**
+   * Makes room if there is too little, and tells the process's other monitors what is held. Returns
+   * whether it has work left.
+   */
+  boolean enforce(EventOwner owner, PendingInstances pending, Crowding atAPeer, long nowMs) {
     evaluator.lendToSubformulas(budget.subformulaBytes());
     spilledBytes = owner.spilledBytes();
     weigh(pending);
@@ -100,70 +94,42 @@ final class InstanceRoom {
       evaluator.makeRoom();
     }
     long limit = limitBytes();
-    atPeers.follow(atAPeer, heldBytes(), nowMs);
-    rotate(owner, pending.openInstances(), Math.min(limit, atPeers.bytes()), nowMs);
+    boolean isLeft = rotate(owner.lasting(), atAPeer, nowMs);
     if (evaluator.bytes() > limit + limit / SLACK_PART) {
       hasEvicted |= owner.evictDownTo(limit);
     }
     hasEvicted &= evaluator.bytes() > limit / 4 * 3 && owner.hasGroupsInMemory();
     budget.charge(HeapShare.INSTANCES, heldBytes());
+    return isLeft;
   }
 
-  private boolean isNearlyUsed() {
+  boolean isNearlyUsed() {
     return hasEvicted || heldBytes() > budget.ingestLimitBytes(stateBytes.getAsLong());
   }
 
-  /** While groups with no deadline take turns, the newest of them may keep a quarter. */
-  private void rotate(EventOwner owner, long open, long limit, long nowMs) {
-    EndlessGroups endless = owner.endless();
-    endless.endTurns(nowMs);
-    boolean isUsedUp = hasEvicted || heldBytes() >= limit;
-    if (!isUsedUp && !endless.areWaiting()) {
-      clearAtMs = Long.MAX_VALUE;
-      stuckSinceMs = Long.MAX_VALUE;
-    } else if (nowMs >= clearAtMs || (isUsedUp && endless.areWaiting() && clearingHelped)) {
-      long keptBytes = endless.turnBytes() + limit / 4 - borrowedBytes;
-      endless.makeRoom(keptBytes);
-      boolean isStuck = areDisplaced(owner) && isStuck(open);
-      stuckSinceMs = isStuck ? Math.min(stuckSinceMs, nowMs) : Long.MAX_VALUE;
-      if (isStuck && !awaitsASettler(nowMs)) {
-        // They would hold up all rules until they end.
-        endless.includeDistant();
-        endless.makeRoom(keptBytes);
-      }
-      clearingHelped = !hasEvicted && heldBytes() < limit;
-      clearAtMs = nowMs + STUCK_MS;
-      openWhenTimed = open;
-    } else if (clearAtMs == Long.MAX_VALUE) {
-      clearAtMs = nowMs + STUCK_MS;
-      openWhenTimed = open;
+  /** Groups that last begin to take turns where ingest would otherwise have to stop. */
+  private boolean rotate(LastingGroups lasting, Crowding atAPeer, long nowMs) {
+    boolean isLeft = lasting.endTurns(limitOfTurns(), nowMs);
+    atPeers.follow(atAPeer, lasting::fillPeers, evaluator.bytes(), nowMs);
+    long limit = limitOfTurns();
+    if (isClearing || ((hasEvicted || evaluator.bytes() >= limit) && nowMs >= clearAtMs)) {
+      isClearing = lasting.makeRoom(limit);
+      clearAtMs = hasEvicted || evaluator.bytes() >= limit ? nowMs + CLEAR_EVERY_MS : nowMs;
     }
-    endlessAreWaiting = endless.areWaiting();
+    someWaitForATurn = lasting.areWaiting();
+    return isLeft || isClearing;
   }
 
-  /** Whether some are out of memory that fitted before, in another process or in this one. */
-  private boolean areDisplaced(EventOwner owner) {
-    return owner.hasInheritedUnopened() || (hasEvicted && owner.hasOldUnopened());
-  }
-
-  /**
-   * Whether its own room is full of instances that do not end. It is also full while a backlog
-   * flows through it, which turns would slow down many times over.
-   */
-  private boolean isStuck(long open) {
-    return (hasEvicted || heldBytes() >= limitBytes())
-        && (openWhenTimed - open) * DRAINING_PART < openWhenTimed;
-  }
-
-  /** Whether answers that are being read from a journal may soon end them. */
-  private boolean awaitsASettler(long nowMs) {
-    return evaluator.deferredObligations() > 0 && nowMs - stuckSinceMs < LONGEST_DEFERRAL_MS;
+  private long limitOfTurns() {
+    long own = budget.ingestLimitBytes(stateBytes.getAsLong());
+    return Math.min(atPeers.bytes(), Math.max(own / UNBORROWED_PART, own - borrowedBytes));
   }
 
   private void weigh(PendingInstances pending) {
     long share = budget.bytesFor(HeapShare.SPILLED_INSTANCES);
-    if (Math.max(evaluator.bytes(), limitBytes() / 2) + pending.bytes() + spilledBytes - share
-        > limitBytes()) {
+    long beyond = pending.bytes() + spilledBytes - share;
+    if (Math.max(evaluator.bytes(), limitBytes() / 2) + beyond > limitBytes()
+        || (someWaitForATurn && beyond > limitBytes() / COMPACTED_FROM_PART)) {
       pending.compactIfOver(Math.max(share, pending.bytes()) / COMPACTED_PART);
     }
     borrowedBytes = Math.max(0, pending.bytes() + spilledBytes - share);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.engine.CannotResume;
@@ -31,9 +32,9 @@ import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.LocalSource;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.Retention;
-import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;
+import obligo.monitor.owner.LastingGroups;
 import obligo.monitor.owner.Routes;
 import obligo.monitor.owner.SentSubformulas;
 import obligo.monitor.plan.Plans;
@@ -310,11 +311,18 @@ public final class NodeMonitor implements Monitor {
     return owner == null
         ? Reports.recovering()
         : Reports.status(
-            producer,
-            evaluator,
-            evaluator.costlyRules(),
-            /* knowsAllInstances= */ true,
-            policy.nowMs());
+            producer, evaluator, lateRules(), /* knowsAllInstances= */ true, policy.nowMs());
+  }
+
+  /** How many instances are out of memory until their next turn, by the name of their rule. */
+  public Map<String, Long> awaitingATurn() {
+    return owner == null ? Map.of() : owner.lasting().waitingByRule();
+  }
+
+  private Map<String, Long> lateRules() {
+    Map<String, Long> late = new TreeMap<>(evaluator.costlyRules());
+    awaitingATurn().forEach((rule, count) -> late.merge(rule, count, Long::sum));
+    return late;
   }
 
   /** For a stand-in: see {@link LoggedGap#extendTo}. */
@@ -403,13 +411,14 @@ public final class NodeMonitor implements Monitor {
     owner.followVersions();
     evaluator.followVersions();
     fitStates();
-    instanceRoom.enforce(owner, producer.pending(), crowded.crowding(), policy.nowMs());
-    boolean isLeft = repeat(() -> takeEpoch(owner));
+    boolean isLeft =
+        instanceRoom.enforce(owner, producer.pending(), crowded.crowding(), policy.nowMs());
+    isLeft |= repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
     isLeft |= repeat(this::askAgain);
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
     isLeft |= repeat(() -> postponement.resumeSome(owner, settler.through(), policy.nowMs()));
-    isLeft |= repeat(() -> beginTurn(owner.endless()));
+    isLeft |= repeat(() -> beginTurn(owner.lasting()));
     isLeft |= progress();
     progressCostly();
     isLeft |= repeat(() -> producer.congested() ? 0 : owner.endAbandoned(settler.through()));
@@ -439,15 +448,18 @@ public final class NodeMonitor implements Monitor {
     sessions.setOwnerLag(ownerLag());
     long openBytes = instanceRoom.heldBytes();
     budget.charge(HeapShare.STATES, settler.stateBytes());
-    boolean full = instanceRoom.isFull() && !evaluator.awaitsALateNode();
+    boolean isBehind = ownerLag() > Retention.USUAL_LAG_EPOCHS;
+    boolean full = isFull(owner.lasting(), isBehind) && !evaluator.awaitsALateNode();
     boolean isCrowded =
-        crowded.crowding().isAtLeast(Crowding.TIGHT) && !evaluator.awaitsALateNode();
+        crowded.crowding().isAtLeast(Crowding.TIGHT)
+            && (isBehind || !owner.lasting().fillPeers())
+            && !evaluator.awaitsALateNode();
     pressure =
         new Pressure(
             full,
             isCrowded ? OptionalInt.of(crowded.participant()) : OptionalInt.empty(),
             (full || isCrowded) && isAwaited(),
-            ownerLag() > Retention.USUAL_LAG_EPOCHS,
+            isBehind,
             full || isCrowded
                 ? plans.inForceAt(settler.next()).triggeringTypes(context.self().participant())
                 : IntSet.of(),
@@ -460,6 +472,13 @@ public final class NodeMonitor implements Monitor {
             plans.rulebook(),
             /* knowsTheRules= */ true);
     return isLeft;
+  }
+
+  /** Room that turns are about to free is no reason to refuse a ledger, if its owner keeps up. */
+  private boolean isFull(LastingGroups lasting, boolean isBehind) {
+    return instanceRoom.areTooManyWaiting()
+        || (lasting.areWaiting() && producer.logIsShort())
+        || (instanceRoom.isNearlyUsed() && (isBehind || !lasting.fillTheirOwner()));
   }
 
   private void heed(ObligationRoom.Crowded worst) {
@@ -637,15 +656,15 @@ public final class NodeMonitor implements Monitor {
     return work;
   }
 
-  private long beginTurn(EndlessGroups endless) {
-    if (!endless.areWaiting()
+  private long beginTurn(LastingGroups lasting) {
+    if (!lasting.areWaiting()
         || producer.congested()
-        || !instanceRoom.hasRoomForATurn(endless)
+        || !instanceRoom.hasRoomToOpen()
         || !mayAskAboutThePast()) {
       return 0;
     }
     policy.setUrgent();
-    return endless.beginTurn(policy.nowMs());
+    return lasting.beginTurn(instanceRoom.limitBytes());
   }
 
   private boolean mayOpen() {

@@ -93,13 +93,13 @@ final class Postponement {
   private boolean areManyEndless(EventOwner owner, long nowMs) {
     PendingInstances pending = producer.pending();
     // A successor does not know what its entries are until it has opened them.
-    if (owner.endless().areWaiting()
+    if (owner.lasting().mayEndlessWait()
         || (owner.hasOldUnopened() && !pending.postponed().isEmpty())) {
       return true;
     }
     if (nowMs >= recountAtMs) {
       recountAtMs = nowMs + RECOUNT_EVERY_MS;
-      endlessEntries = owner.endless().countInMemory();
+      endlessEntries = owner.lasting().countEndlessInMemory();
     }
     return endlessEntries > pending.openEntries() / 2;
   }

@@ -1,13 +1,18 @@
 package obligo.monitor;
 
+import java.util.function.BooleanSupplier;
 import obligo.monitor.protocol.Crowding;
 
 /**
  * Estimates what an owner's open instances may take before their obligations fill a peer. Those
- * with no deadline never free that room, so they must take turns within it.
+ * that last do not free that room in time, so they must take turns within it.
  */
 final class RoomAtPeers {
-  private static final int REVISE_EVERY_MS = 2_000;
+  private static final int GROW_EVERY_MS = 2_000;
+
+  /** A peer has said by then whether the last step was enough. */
+  private static final int SHRINK_EVERY_MS = 1_000;
+
   private static final int STEP_PART = 8;
 
   /** A peer that has had room for so long was filled by something else, which is over. */
@@ -17,29 +22,30 @@ final class RoomAtPeers {
   private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
   private long bytes = UNLIMITED;
-  private Crowding heard = Crowding.NONE;
-  private long heardSinceMs;
-  private long reviseAtMs = Long.MIN_VALUE;
+  private long crowdedAtMs;
+  private long growAtMs = Long.MIN_VALUE;
+  private long shrinkAtMs = Long.MIN_VALUE;
 
   long bytes() {
     return bytes;
   }
 
-  /** It falls below what is held while a peer stays full, and grows while none is short of room. */
-  void follow(Crowding worst, long heldBytes, long nowMs) {
-    if (worst != heard) {
-      heard = worst;
-      heardSinceMs = nowMs;
-      reviseAtMs = nowMs + REVISE_EVERY_MS;
-    }
-    if (nowMs < reviseAtMs) {
-      return;
-    }
-    reviseAtMs = nowMs + REVISE_EVERY_MS;
-    if (heard == Crowding.FULL) {
-      bytes = Math.clamp(heldBytes - heldBytes / STEP_PART, LEAST_BYTES, bytes);
-    } else if (!heard.isAtLeast(Crowding.TIGHT)) {
-      long step = nowMs - heardSinceMs < RECOVERED_MS ? bytes / STEP_PART : bytes;
+  /**
+   * It falls below what is held while a peer is short of room, and grows while none is.
+   *
+   * @param turnsHelp whether much of what peers hold is for instances that can take turns
+   */
+  void follow(Crowding worst, BooleanSupplier turnsHelp, long heldBytes, long nowMs) {
+    if (worst.isAtLeast(Crowding.TIGHT)) {
+      crowdedAtMs = nowMs;
+      growAtMs = nowMs + GROW_EVERY_MS;
+      if (nowMs >= shrinkAtMs && turnsHelp.getAsBoolean()) {
+        shrinkAtMs = nowMs + SHRINK_EVERY_MS;
+        bytes = Math.clamp(heldBytes - heldBytes / STEP_PART, LEAST_BYTES, bytes);
+      }
+    } else if (nowMs >= growAtMs) {
+      growAtMs = nowMs + GROW_EVERY_MS;
+      long step = nowMs - crowdedAtMs < RECOVERED_MS ? bytes / STEP_PART : bytes;
       bytes = Math.min(UNLIMITED, bytes + step);
     }
   }

@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.engine.CannotResume;
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Owns the instances that one node's events trigger. Each open entry of its pending set is in the
  * evaluator, or in its spill store, or <b>unopened</b>: it waits for room, or for its turn after a
- * restart, or among the {@link EndlessGroups}. Those outside the evaluator are read again from the
+ * restart, or among the {@link LastingGroups}. Those outside the evaluator are read again from the
  * journal, or from the {@link StoredGroups}.
  */
 public final class EventOwner {
@@ -67,9 +69,10 @@ public final class EventOwner {
     }
 
     void remove(TriggerInstances gone) {
+      lasting.forget(gone);
       if (gone.open > 0 && gone.isCheckpointed) {
         stored.add(gone);
-      } else if (gone.open > 0 && endless.takesTurns(gone) && kept.hasRoomFor(gone)) {
+      } else if (gone.open > 0 && gone.isLasting() && kept.hasRoomFor(gone)) {
         kept.add(gone);
       }
       entries[gone.entry] = null;
@@ -90,6 +93,10 @@ public final class EventOwner {
 
     private long bytes() {
       return BYTES_A_LOADED_EPOCH + Footprint.ofReferences(entries.length);
+    }
+
+    int size() {
+      return size;
     }
 
     List<TriggerInstances> all() {
@@ -152,6 +159,8 @@ public final class EventOwner {
   /** Opening so many groups takes some tens of milliseconds. */
   private static final int MOST_OPENED_AT_ONCE = 20_000;
 
+  private static final int ENTRIES_A_UNIT_OF_WORK = 4;
+
   private final int node;
   private final SavedEpochs journal;
   private final Plans plans;
@@ -171,7 +180,7 @@ public final class EventOwner {
 
   private final StoredGroups stored;
   private final KeptResiduals kept;
-  private final EndlessGroups endless;
+  private final LastingGroups lasting;
   private final LongSupplier roomBytes;
   private final long firstOwnEpoch;
 
@@ -205,7 +214,7 @@ public final class EventOwner {
     this.firstOwnEpoch = pending.next();
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
     this.kept = new KeptResiduals(roomBytes);
-    this.endless = new EndlessGroups(this, evaluator);
+    this.lasting = new LastingGroups(this, evaluator);
     pending
         .pendingEpochs()
         .forEach(epochInstances -> unopened.put(epochInstances.epoch(), new BitSet(0)));
@@ -279,7 +288,9 @@ public final class EventOwner {
     }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     if (epochInstances != null && epochInstances.isOpen()) {
-      endless.add(epoch, firstEntry, epochInstances.size());
+      for (int entry = firstEntry; entry < epochInstances.size(); entry++) {
+        lasting.add(epochInstances, entry, plans.inForceAt(epoch));
+      }
       sweepIfAbandoned(epoch);
     }
     // Those had room, and their deadlines may be near, so they do not queue with the unopened.
@@ -323,7 +334,25 @@ public final class EventOwner {
     if (epochInstances != null && entries.isEmpty()) {
       entries.set(0, epochInstances.size());
     }
-    return epochInstances == null ? 1 : openSome(epochInstances, entries);
+    if (epochInstances == null) {
+      return 1;
+    }
+    boolean lacksRoom = epoch < firstOwnEpoch && lasting.areWaiting();
+    long work = lacksRoom ? leaveToTurns(epochInstances, entries) : 0;
+    return work + openSome(epochInstances, entries);
+  }
+
+  /** Moves those of these entries that last to the ones that wait for a turn. Returns its work. */
+  private long leaveToTurns(EpochInstances epochInstances, BitSet entries) {
+    Plan plan = plans.inForceAt(epochInstances.epoch());
+    IntPredicate lasts = rule -> LastingGroups.lasts(plan.rules().get(rule));
+    for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+      if (isOutside(epochInstances, entry) && openRules(epochInstances, entry).allMatch(lasts)) {
+        lasting.add(epochInstances, entry, plan);
+        entries.clear(entry);
+      }
+    }
+    return epochInstances.size() / ENTRIES_A_UNIT_OF_WORK;
   }
 
   /**
@@ -360,7 +389,7 @@ public final class EventOwner {
     if (pending.epochInstances(epoch) == null) {
       // Or it would keep the journals from being trimmed.
       unopened.remove(epoch);
-      endless.epochs().remove(epoch);
+      lasting.waiting().removeEpoch(epoch);
     }
     return work;
   }
@@ -381,19 +410,20 @@ public final class EventOwner {
 
   private boolean hasAbandoned(EpochInstances epochInstances, int entry) {
     Plan plan = plans.inForceAt(epochInstances.epoch());
-    return IntStream.range(0, epochInstances.slots(entry))
-        .anyMatch(
-            slot ->
-                epochInstances.isOpen(entry, slot)
-                    && isAbandoned(plan, epochInstances.rule(entry, slot), epochInstances.epoch()));
+    return openRules(epochInstances, entry)
+        .anyMatch(rule -> isAbandoned(plan, rule, epochInstances.epoch()));
   }
 
   private boolean isWhollyAbandoned(EpochInstances epochInstances, int entry) {
     Plan plan = plans.inForceAt(epochInstances.epoch());
+    return openRules(epochInstances, entry)
+        .allMatch(rule -> isAbandoned(plan, rule, epochInstances.epoch()));
+  }
+
+  private static IntStream openRules(EpochInstances epochInstances, int entry) {
     return IntStream.range(0, epochInstances.slots(entry))
         .filter(slot -> epochInstances.isOpen(entry, slot))
-        .allMatch(
-            slot -> isAbandoned(plan, epochInstances.rule(entry, slot), epochInstances.epoch()));
+        .map(slot -> epochInstances.rule(entry, slot));
   }
 
   private void sweepIfAbandoned(long epoch) {
@@ -407,7 +437,10 @@ public final class EventOwner {
    * entries.
    */
   public long spilledBytes() {
-    return spilledBytes + kept.bytes() + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
+    return spilledBytes
+        + kept.bytes()
+        + lasting.waiting().bytes()
+        + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
   }
 
   /** Whether some entries of this epoch are unopened. */
@@ -425,8 +458,8 @@ public final class EventOwner {
     return unopened.lowerKey(firstOwnEpoch) != null;
   }
 
-  public EndlessGroups endless() {
-    return endless;
+  public LastingGroups lasting() {
+    return lasting;
   }
 
   public boolean hasGroupsInMemory() {
@@ -470,7 +503,7 @@ public final class EventOwner {
           .forEach(loadedEpoch -> loadedEpoch.all().forEach(evaluator::wake));
       unopened.keySet().forEach(this::sweepIfAbandoned);
       spilledEpochs.keySet().forEach(this::sweepIfAbandoned);
-      endless.epochs().keySet().forEach(this::sweepIfAbandoned);
+      lasting.waiting().epochs().keySet().forEach(this::sweepIfAbandoned);
     }
   }
 
@@ -491,8 +524,9 @@ public final class EventOwner {
    */
   public boolean prepareToSave(long oldBefore, long mostBytes) {
     if (saving == null) {
-      saving =
-          new SavedInstances(plans, loadedEpochs, stored, oldBefore, pending.next(), mostBytes);
+      // The journal is kept for those that wait, and a group that is saved never leaves the heap.
+      long before = Math.min(oldBefore, lasting.waiting().firstEpoch());
+      saving = new SavedInstances(plans, loadedEpochs, stored, before, pending.next(), mostBytes);
     }
     return saving.writeSlice(evaluator);
   }
@@ -518,7 +552,8 @@ public final class EventOwner {
         break;
       }
     }
-    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unopened, endless.epochs())) {
+    for (NavigableMap<Long, ?> epochs :
+        List.of(spilledEpochs, unopened, lasting.waiting().epochs())) {
       lowWatermark =
           epochs.isEmpty()
               ? lowWatermark
@@ -556,6 +591,10 @@ public final class EventOwner {
     }
     if (verdict != Verdict.MET) {
       evaluator.charge(InstanceEvaluator.WORK_OF_A_FAILURE * failures.add());
+    }
+    if (lasting.waiting().contains(epochInstances.epoch(), entry)) {
+      Plan plan = plans.inForceAt(epochInstances.epoch());
+      lasting.waiting().count(plan.written(epochInstances.rule(entry, slot)).name(), -1);
     }
     pending.decide(epochInstances, entry, slot, verdict, evidence, delay);
   }
@@ -597,13 +636,18 @@ public final class EventOwner {
   }
 
   /** Opens an entry that has left memory, if it is still open. Returns its work. */
-  long openAgain(long epoch, int entry, Consumer<TriggerInstances> then) {
+  long openAgain(
+      long epoch,
+      int entry,
+      BiConsumer<EpochInstances, Plan> first,
+      Consumer<TriggerInstances> then) {
     EpochInstances epochInstances = pending.epochInstances(epoch);
     if (epochInstances == null
         || entry >= epochInstances.size()
         || !isOutside(epochInstances, entry)) {
       return 1;
     }
+    first.accept(epochInstances, plans.inForceAt(epoch));
     Consumer<TriggerInstances> open = evaluator::open;
     TriggerInstances group = takeStored(epochInstances, entry);
     if (group == null) {

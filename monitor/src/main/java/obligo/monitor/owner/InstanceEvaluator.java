@@ -251,6 +251,15 @@ public final class InstanceEvaluator {
     return rest;
   }
 
+  /** What a group takes, with its part of the matches that others read too. */
+  long shareOf(InstanceGroup group) {
+    long bytes = group.bytesCounted;
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      bytes += BYTES_A_DEPENDENCY + each.obligation.matchBytes() / each.obligation.holders;
+    }
+    return bytes;
+  }
+
   /** What the matches that their obligations have brought take of the heap. */
   public long matchBytes() {
     return obligations.matchBytes();
@@ -436,6 +445,12 @@ public final class InstanceEvaluator {
 
   void wake(InstanceGroup group) {
     woken.add(group);
+  }
+
+  /** Moves a sleeping group's windows past the epochs that have been answered. That may end it. */
+  void moveOn(InstanceGroup group) {
+    wake(group);
+    var _ = progress(Prefetch.BUNCH);
   }
 
   private void open(List<? extends InstanceGroup> bunch) {

@@ -1,6 +1,5 @@
 package obligo.monitor.owner;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -25,7 +24,7 @@ final class TriggerInstances extends InstanceGroup {
   /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
   boolean isCheckpointed;
 
-  /** Whether {@link EndlessGroups} has brought it back for a while. */
+  /** Whether {@link LastingGroups} keeps it in memory for a while. */
   boolean hasTurn;
 
   TriggerInstances(
@@ -108,10 +107,14 @@ final class TriggerInstances extends InstanceGroup {
     }
   }
 
-  /** Whether each of its open instances can read a later epoch than this. */
-  boolean lastsBeyond(long epoch) {
-    return Arrays.stream(rules)
-        .allMatch(rule -> rule == null || rule.reach().last() > epoch - anchor);
+  /** Whether it is one of the {@link LastingGroups}. */
+  boolean isLasting() {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null && !LastingGroups.lasts(wholeRule(slot))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds one at the number of each open instance's rule. */

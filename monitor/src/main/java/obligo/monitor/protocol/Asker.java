@@ -145,7 +145,11 @@ public final class Asker extends ObligationSource {
       }
     } else if (left > SHORT_WINDOW || obligation.isDeferred() || obligation.isTooLarge()) {
       unsentCancellations.add(obligation.id());
-      session.sendLazily();
+      if (session.heardCrowding().isAtLeast(Crowding.TIGHT)) {
+        session.sendBy(policy.soonMs());
+      } else {
+        session.sendLazily();
+      }
     }
   }
 

@@ -79,7 +79,8 @@ final class OldNodeCore implements NodeCore {
     return switch (shortage) {
       case INSTANCES ->
           ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
-                  + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass;"
+                  + " the heap less what its states have borrowed. Those that wait for a turn"
+                  + " may take a third of that. Seal empty epochs so that deadlines pass;"
                   + " restart its processes with a larger -Xmx; or %s")
               .formatted(
                   pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON);

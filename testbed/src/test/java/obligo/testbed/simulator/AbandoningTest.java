@@ -116,17 +116,19 @@ class AbandoningTest {
     assertThat(cluster.verdictsOf("kept", 0, epochs)).hasSize(epochs).containsOnly(Verdict.MET);
   }
 
-  /** The obligations fill the other node's room first, and the instances that of their own. */
+  /** They take turns, until even the few bytes that each keeps meanwhile are too many. */
   @ParameterizedTest
   @ValueSource(strings = {"b", "here"})
   void abandoningARuleLetsInTheLedgerThatItsInstancesKeptOut(String place) {
     var cluster =
         new SmallCluster(
-            NODES, OTHER + DAILY.replace("at b", "at " + place), Budget.forHeap(8 << 20));
-    int epochs = 0;
-    while (epochs < 500 && cluster.offer(A, keysOf(epochs))) {
+            NODES,
+            OTHER + DAILY.replace("at b", "at " + place),
+            Budget.forHeap(ON_OLD_CORE ? 2 << 20 : 8 << 20));
+    int epochs = 500;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      cluster.seal(A, keysOf(epoch));
       cluster.idle(1, B);
-      epochs++;
     }
     cluster.change(OTHER);
     cluster.idle(100, A, B);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -57,7 +56,7 @@ class BackpressureTest {
   @Test
   @OldCoreOnly("refusing a ledger for its open instances")
   void aLedgerThatNobodyWaitsForStaysRefused() {
-    SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
+    SmallCluster cluster = start("at a expect always[0,600] not ack(k == r.k) at b");
 
     insist(cluster, 500, A, B);
 
@@ -66,7 +65,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug(value = "H65", core = "old", fails = "expected: 200L but")
   void instancesWithADeadlineOfADayDoNotStopTheirLedger() {
     SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
 
@@ -255,7 +253,8 @@ class BackpressureTest {
   @Test
   void instancesThatHadToLeaveMemoryCanBeAbandonedAndThenTheirLedgerIsLetIn() {
     SmallCluster cluster = start("at a expect eventually ack(k == r.k) at b");
-    for (int epoch = 0; epoch < 120; epoch++) {
+    int epochs = ON_OLD_CORE ? 1_400 : 120;
+    for (int epoch = 0; epoch < epochs; epoch++) {
       cluster.seal(A, requests(cluster, A));
       cluster.idle(1, B);
     }
@@ -267,7 +266,7 @@ class BackpressureTest {
     cluster.change("rule other on r: req at a expect not ack at here", "long");
     cluster.idle(100, A, B);
 
-    assertThat(cluster.verdictsOf("long")).hasSize(RATE * 120).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * epochs).containsOnly(Verdict.UNDECIDED);
     assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
   }
 

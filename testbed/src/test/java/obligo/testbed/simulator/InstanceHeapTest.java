@@ -2,6 +2,7 @@ package obligo.testbed.simulator;
 
 import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
 import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
@@ -21,6 +22,8 @@ import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's open instances stay within their share at their real size, and all get a verdict. */
 class InstanceHeapTest {
@@ -31,19 +34,22 @@ class InstanceHeapTest {
   /** Besides its instances an owner has their pending set, a checkpoint and the epoch in hand. */
   private static final long MOST_BYTES = HeapShare.INSTANCES.of(HEAP) / 2 * 3;
 
-  @Test
-  void longTextsCount() {
+  @ParameterizedTest
+  @ValueSource(ints = {LONGEST_NEAR_WINDOW, 700})
+  void longTextsCount(int window) {
     var cluster =
         new SmallCluster(
             NODES,
             """
             event note(k: int, body: text)
-            rule kept on n: note at a expect always[0,700] not ack(k == n.k, n > 0) at s
-            """,
+            rule kept on n: note at a expect always[0,%d] not ack(k == n.k, n > 0) at s
+            """
+                .formatted(window),
             Budget.forHeap(HEAP));
     assertFillsAndEmpties(
         cluster,
         "kept",
+        window,
         1_250,
         first ->
             LongStream.range(first, first + 50)
@@ -52,17 +58,18 @@ class InstanceHeapTest {
                 .toList());
   }
 
-  @Test
-  void theManyRulesOfOneEventCount() {
+  @ParameterizedTest
+  @ValueSource(ints = {LONGEST_NEAR_WINDOW, 699})
+  void theManyRulesOfOneEventCount(int longest) {
     String rules =
         IntStream.range(0, 100)
             .mapToObj(
                 n ->
                     "rule r%d on r: req at a expect always[0,%d] %s"
-                        .formatted(n, 600 + n, "not ack(k == r.k, n > 0) at s"))
+                        .formatted(n, longest - 99 + n, "not ack(k == r.k, n > 0) at s"))
             .collect(joining("\n"));
     var cluster = new SmallCluster(NODES, rules, Budget.forHeap(HEAP));
-    assertFillsAndEmpties(cluster, "r99", 2_400, first -> events(REQ, 50, i -> first + i));
+    assertFillsAndEmpties(cluster, "r99", longest, 2_400, first -> events(REQ, 50, i -> first + i));
   }
 
   @Test
@@ -282,10 +289,15 @@ class InstanceHeapTest {
    * epochs.
    */
   private static void assertFillsAndEmpties(
-      SmallCluster cluster, String rule, int most, LongFunction<List<Event>> eventsFrom) {
+      SmallCluster cluster,
+      String rule,
+      int window,
+      int most,
+      LongFunction<List<Event>> eventsFrom) {
     long empty = weigh(cluster, 0);
     int saved = 0;
-    while ((ON_OLD_CORE || saved < 4 * most) && cluster.offer(0, eventsFrom.apply(saved))) {
+    boolean isRefused = ON_OLD_CORE && window <= LONGEST_NEAR_WINDOW;
+    while ((isRefused || saved < 4 * most) && cluster.offer(0, eventsFrom.apply(saved))) {
       saved += eventsFrom.apply(saved).size();
       cluster.idle(1, 1);
     }

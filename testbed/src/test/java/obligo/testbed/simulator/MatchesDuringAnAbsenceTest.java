@@ -108,20 +108,29 @@ class MatchesDuringAnAbsenceTest {
 
   /** Each has too few counts for slices to take less, and would have ended but for the node. */
   @Test
-  @KnownBug(value = "P47", core = "old", fails = "actual: .. to contain exactly")
   void soDoVeryManyWithFewCountsEach() {
-    int keys = 400;
+    assertThatSmallOnesLeaveRoom(400, 1_000);
+  }
+
+  @Test
+  @KnownBug(value = "P47", core = "old", fails = "actual: .. to contain exactly")
+  void soDoTheyIfTheirWindowIsShort() {
+    assertThatSmallOnesLeaveRoom(800, 500);
+  }
+
+  private static void assertThatSmallOnesLeaveRoom(int keys, int window) {
     var cluster =
         new SmallCluster(
             List.of("a", "b", "c"),
             """
-            rule few on r: req(n == 0) at a expect count[0,1000](ack(k == r.k) at others) <= 2000
+            rule few on r: req(n == 0) at a expect count[0,%d](ack(k == r.k) at others) <= 2000
             rule quick on r: req(n == 1) at a expect eventually[0,3] req(k == 0) at b
-            """,
+            """
+                .formatted(window),
             Budget.forHeap(4 * SMALL_HEAP));
     cluster.seal(0, events(REQ, keys, i -> i));
     cluster.idle(10, 0, 1, 2);
-    for (int epoch = 1; epoch <= 1_000; epoch++) {
+    for (int epoch = 1; epoch <= window; epoch++) {
       cluster.seal(0, List.of());
       cluster.seal(1, events(ACK, keys, i -> i));
       cluster.idle(epoch % EPOCHS_A_TICK == 0 ? 1 : 0);

@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
 import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,25 +36,18 @@ class ObligationRoomTest {
   private static final int QUIET = 1;
   private static final int NODES = 42;
   private static final int BUSY_EPOCHS = 600;
-  private static final int DEADLINE = 700;
-  private static final String RULES =
-      """
-      event req(k: int) event ping(k: int) event ack(k: int)
-      rule lasting on r: req at all_nodes expect always[0,%d] not ack(k == r.k) at n0
-      rule canary on p: ping at n1 expect not ack(k == p.k) at n0
-      """
-          .formatted(DEADLINE);
 
   private final List<Verdict> verdicts = new ArrayList<>();
   private long saved;
 
   /** A thin flow goes through the hub, and a heavy one goes straight to its settler. */
   @ParameterizedTest
-  @CsvSource({"4, 1", "4, 8", "10, 1"})
-  void theOwnersAreRefusedBeforeASettlerOrAHubIsFull(int requestsAnEpoch, int hubs) {
-    VirtualCluster cluster = start(hubs);
+  @CsvSource({"4, 1, 600", "4, 8, 600", "10, 1, 600", "4, 1, 700", "4, 8, 700", "10, 1, 700"})
+  void theOwnersAreRefusedOrTakeTurnsBeforeASettlerOrAHubIsFull(
+      int requestsAnEpoch, int hubs, int deadline) {
+    VirtualCluster cluster = start(hubs, deadline);
     long refused = 0;
-    for (int epoch = 0; epoch < BUSY_EPOCHS + DEADLINE + 50; epoch++) {
+    for (int epoch = 0; epoch < BUSY_EPOCHS + deadline + 50; epoch++) {
       cluster.save(SETTLER, Batch.sealed(epoch, List.of()));
       assertThat(offer(cluster, QUIET, epoch, 1, 1)).as("the quiet node is not refused").isTrue();
       for (int node = QUIET + 1; node < NODES; node++) {
@@ -69,11 +63,11 @@ class ObligationRoomTest {
     }
     cluster.runFor(10_000);
 
-    if (ON_OLD_CORE) {
+    if (ON_OLD_CORE && deadline <= LONGEST_NEAR_WINDOW) {
       assertThat(refused).isPositive();
     }
     assertThat(verdicts).hasSize((int) saved).containsOnly(Verdict.MET);
-    assertThat(offer(cluster, QUIET + 1, BUSY_EPOCHS + DEADLINE + 50, 0, 1)).isTrue();
+    assertThat(offer(cluster, QUIET + 1, BUSY_EPOCHS + deadline + 50, 0, 1)).isTrue();
   }
 
   /** A ledger that is refused seals the epoch empty. */
@@ -97,12 +91,19 @@ class ObligationRoomTest {
     return Scales.bytesReachedFrom(cluster.leader(participant).orElseThrow().monitor());
   }
 
-  private VirtualCluster start(int hubs) {
+  private VirtualCluster start(int hubs, int deadline) {
+    String rules =
+        """
+      event req(k: int) event ping(k: int) event ack(k: int)
+      rule lasting on r: req at all_nodes expect always[0,%d] not ack(k == r.k) at n0
+      rule canary on p: ping at n1 expect not ack(k == p.k) at n0
+      """
+            .formatted(deadline);
     List<String> names = IntStream.range(0, NODES).mapToObj(n -> "n" + n).toList();
     var topology = new Topology(names, Map.of("all_nodes", names));
     var layout = new Layout(IntStream.range(0, NODES).mapToObj(n -> n % hubs).toList(), hubs);
     var plan =
-        new VirtualCluster.Plan(Rules.compile(RULES, topology), layout, Tuning.DEFAULT, 0, false);
+        new VirtualCluster.Plan(Rules.compile(rules, topology), layout, Tuning.DEFAULT, 0, false);
     var conditions =
         new Conditions() {
           @Override

@@ -39,7 +39,6 @@ class PostponementTest {
     BOTH
   }
 
-  /** These ask no peer, since one that they fill stops the owner until their turns have shrunk. */
   @ParameterizedTest
   @EnumSource
   void theOtherRulesKeepUp(SmallHeap heap) {
@@ -233,7 +232,6 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug(value = "U11", core = "old", fails = "to be greater than or equal to: 280")
   void theOtherRulesKeepUpThoughAPeerIsFilled() {
     var cluster = new SmallCluster(List.of("a", "b"), PROMPT + LONG, Budget.DEFAULT);
     cluster.failOver(B, SMALL);

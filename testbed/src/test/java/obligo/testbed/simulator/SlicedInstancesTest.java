@@ -18,6 +18,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,6 +325,7 @@ class SlicedInstancesTest {
               and historically[1,3000] nodes(ack(k == r.k) at others) >= 10)
             rule light on a: ack at n0 expect eventually req(k == a.k) at n2
             """);
+    cluster.seal(ASKER, events(ACK, 100, i -> 1_000 + i)); // The oldest stay in memory.
     cluster.seal(ASKER, events(REQ, 1, _ -> 1));
     int turnsEnded = 0;
     boolean wasSliced = false;
@@ -335,7 +337,10 @@ class SlicedInstancesTest {
         cluster.seal(node, events);
       }
       cluster.tick();
-      boolean isSliced = cluster.monitor(ASKER).status().costly().containsKey("heavy");
+      var asker = (NodeMonitor) cluster.monitor(ASKER);
+      boolean isSliced =
+          asker.status().costly().containsKey("heavy")
+              && !asker.awaitingATurn().containsKey("heavy");
       turnsEnded += wasSliced && !isSliced ? 1 : 0;
       wasSliced = isSliced;
     }

@@ -47,6 +47,11 @@ final class SmallCluster {
   /** Guards what a test says of the old core's own workings, such as that a ledger is refused. */
   static final boolean ON_OLD_CORE = VirtualCluster.USUAL_CORE == Core.OLD;
 
+  /**
+   * Instances with a longer window take turns on the old core, so their ledger is refused later.
+   */
+  static final int LONGEST_NEAR_WINDOW = 600;
+
   private static final String EVENTS = "event req(k: int, n: int) event ack(k: int, n: int)\n";
 
   private record Logged(String rule, long epoch, Verdict verdict) {}

@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
 import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
@@ -17,23 +18,32 @@ import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three nodes fill with obligations, and then with keys and instances, each in its own process of
  * three seats. Then one process comes to lead them all.
  */
+@ParameterizedClass
+@ValueSource(ints = {LONGEST_NEAR_WINDOW, 900})
 class ThreeFullNodesTest {
   private static final long HEAP = 32 << 20;
   private static final int ASKER = 0;
   private static final int[] FULL = {1, 2, 3};
   private static final int ASK = 2;
   private static final int DEBT = 3;
-  private static final int DEADLINE = 900;
 
-  private final SmallCluster cluster =
-      new SmallCluster(
-          List.of("asker", "a", "b", "c"),
-          """
+  private final int deadline;
+  private final SmallCluster cluster;
+  private long keys;
+
+  ThreeFullNodesTest(int deadline) {
+    this.deadline = deadline;
+    cluster =
+        new SmallCluster(
+            List.of("asker", "a", "b", "c"),
+            """
           event ask(k: int, n: int) event debt(k: int, n: int)
           state on(k) from req to ack
           rule at_a on q: ask at asker expect always[0,%1$d] not ack(k == q.k) at a
@@ -41,10 +51,9 @@ class ThreeFullNodesTest {
           rule at_c on q: ask at asker expect always[0,%1$d] not ack(k == q.k) at c
           rule own on d: debt at others expect always[0,%1$d] not ack(k == d.k) at here
           """
-              .formatted(DEADLINE),
-          Budget.DEFAULT);
-
-  private long keys;
+                .formatted(deadline),
+            Budget.DEFAULT);
+  }
 
   @Test
   void theyFitInItsHeapAndEveryInstanceGetsItsVerdict() {
@@ -74,7 +83,7 @@ class ThreeFullNodesTest {
       assertThat(weigh() - empty).isLessThan(shares);
     }
 
-    cluster.idle(2 * DEADLINE, 0, 1, 2, 3);
+    cluster.idle(2 * deadline, 0, 1, 2, 3);
     for (String rule : List.of("at_a", "at_b", "at_c")) {
       assertThat(cluster.verdictsOf(rule)).hasSize(asked).containsOnly(Verdict.MET);
     }
@@ -92,7 +101,7 @@ class ThreeFullNodesTest {
       for (int node = ASKER; node <= FULL.length; node++) {
         List<Event> events = events(type, 200, _ -> keys++);
         if (sending.contains(node)
-            && (ON_OLD_CORE || saved < most)
+            && ((ON_OLD_CORE && deadline <= LONGEST_NEAR_WINDOW) || saved < most)
             && cluster.offer(node, events)) {
           saved += events.size();
         } else {
