@@ -1,6 +1,7 @@
 package obligo.kafka;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,26 +12,35 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import obligo.client.Endpoints;
 import obligo.formats.Sha256;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
-import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Directory;
 import obligo.node.deployment.KafkaDuties;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Secrets;
 import obligo.sources.Sink;
 import obligo.sources.Source;
 import obligo.sources.Sources;
 import obligo.storage.NativeLibraries;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the readers and the writers of one machine's processes, each on a thread. */
 public final class Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
+
+  private final Directory directory;
   private final Deployment deployment;
   private final List<String> local;
 
-  private Connector(Deployment deployment, List<String> local) {
-    this.deployment = deployment;
+  private Connector(Directory directory, List<String> local) {
+    this.directory = directory;
+    this.deployment = directory.deployment();
     this.local = local;
   }
 
@@ -45,9 +55,9 @@ public final class Connector {
     endWithItsStarter();
     try {
       var local = List.of(arguments).subList(1, arguments.length);
-      Deployment deployment = DeploymentFile.read(Path.of(arguments[0]));
-      NativeLibraries.unpackIfNeededIn(Path.of(deployment.process(local.getFirst()).data()));
-      new Connector(deployment, local).start();
+      var directory = new Directory(Path.of(arguments[0]));
+      NativeLibraries.unpackIfNeededIn(Path.of(directory.process(local.getFirst()).data()));
+      new Connector(directory, local).start();
     } catch (BadInput e) {
       System.err.println(e.getMessage());
       System.exit(2);
@@ -90,7 +100,13 @@ public final class Connector {
               any, localSeatsOf(deployment.layout().hub(0)), "/v1/sinks/" + sink.topic().name());
       threads.add(
           new Thread(
-              new VerdictWriter(sink, origin(sources, workload), folder, scratch, any, watcher),
+              new VerdictWriter(
+                  sink,
+                  origin(sources, workload),
+                  folder,
+                  scratch,
+                  () -> any.at(allUrls()),
+                  watcher),
               sink.topic().name()));
     }
     threads.forEach(Thread::start);
@@ -115,11 +131,21 @@ public final class Connector {
     return source.times().startMs(deployment.settings().timetable().firstEpoch());
   }
 
-  private List<?> localSeatsOf(int participant) {
-    return deployment.seats(participant).stream()
-        .filter(local::contains)
-        .map(name -> deployment.process(name).url(deployment.settings()))
-        .toList();
+  private Supplier<List<URI>> localSeatsOf(int participant) {
+    return () -> urlsOf(deployment.seats(participant).stream().filter(local::contains));
+  }
+
+  private List<URI> allUrls() {
+    return urlsOf(deployment.processes().reversed().stream().map(ProcessSpec::name));
+  }
+
+  private List<URI> urlsOf(Stream<String> processes) {
+    try {
+      var _ = directory.refresh();
+    } catch (BadInput unusable) {
+      LOG.warn("Keeping the addresses as they were. {}", unusable.getMessage());
+    }
+    return processes.map(directory::url).toList();
   }
 
   private Endpoints endpoints(Path tokenFile) throws IOException {
@@ -127,8 +153,7 @@ public final class Connector {
       throw new BadInput(
           tokenFile + " cannot be read; ./obligo certs makes it, and pack copies it");
     }
-    var urls = deployment.processes().reversed().stream().map(it -> it.url(deployment.settings()));
-    Endpoints plain = Endpoints.of(urls.toList(), Files.readString(tokenFile));
+    Endpoints plain = Endpoints.of(allUrls(), Files.readString(tokenFile));
     return deployment.settings().clientTls()
         ? plain.trusting(Secrets.of(deployment).authorityCertificate())
         : plain;

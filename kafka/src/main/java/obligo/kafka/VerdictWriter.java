@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import obligo.client.Endpoints;
 import obligo.client.Operator;
@@ -46,7 +47,7 @@ final class VerdictWriter implements Runnable {
   private final Clients clients;
   private final Path scratchFolder;
   private final CursorTopic cursors;
-  private final Endpoints cluster;
+  private final Supplier<Endpoints> cluster;
   private final LocalLeader watcher;
   private String problem = "";
 
@@ -58,7 +59,7 @@ final class VerdictWriter implements Runnable {
       SinkHistory.Origin origin,
       Path folder,
       Path scratchFolder,
-      Endpoints cluster,
+      Supplier<Endpoints> cluster,
       LocalLeader watcher) {
     this.origin = origin;
     this.sink = sink;
@@ -119,7 +120,7 @@ final class VerdictWriter implements Runnable {
         new ResealedEpochs(
             origin.sourceNodes(),
             origin.topicNodes(),
-            () -> new Operator(cluster).get("/v1/status"));
+            () -> new Operator(cluster.get()).get("/v1/status"));
     var bases = RuleBases.of(watcher.seats());
     var history =
         new SinkHistory(
@@ -136,7 +137,7 @@ final class VerdictWriter implements Runnable {
     Cursor from = cursors.read(topic.admin()).orElse(Cursor.notBegun(origin.partitions()));
     history.mark(from);
     while (true) {
-      try (var blocks = new VerdictBlocks(cluster, sink.query().after(from))) {
+      try (var blocks = new VerdictBlocks(cluster.get(), sink.query().after(from))) {
         copy(from, blocks, producer, history);
         return;
       } catch (CursorRefused e) {
@@ -152,7 +153,7 @@ final class VerdictWriter implements Runnable {
   /** A read that does not follow gives nothing until every partition has taken its cursor. */
   private boolean isInTheLog(Cursor cursor) {
     var query = VerdictQuery.ALL.after(begun(cursor));
-    try (var subscriber = new Subscriber(cluster, query, LOG::warn)) {
+    try (var subscriber = new Subscriber(cluster.get(), query, LOG::warn)) {
       subscriber.forEachBlock((_, _) -> subscriber.close());
       return true;
     } catch (CursorRefused _) {
