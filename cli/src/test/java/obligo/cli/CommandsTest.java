@@ -87,6 +87,19 @@ class CommandsTest {
   }
 
   @Test
+  void aScenarioCannotExpectAGlobalRuleAtANode() throws IOException {
+    write("event a() rule r on start expect a at n");
+    Files.writeString(folder.resolve("rules.test"), "scenario \"s\" through 9 expect r at n: none");
+    assertThat(run("test", folder).err()).contains("no event triggers r");
+  }
+
+  @Test
+  void aListWithDecimalCommasIsRefused() throws IOException {
+    write("event a(p: decimal(2)) rule r on e: a(p in [9,99, 19,99]) at n expect a at n");
+    assertThat(run("check", folder).err()).contains("a comma in a list begins another number");
+  }
+
+  @Test
   void checkLocatesAMistakeInAFolderOfRules() throws IOException {
     write("event a()");
     Path file = Files.createDirectories(folder.resolve("rules")).resolve("team.obl");

@@ -34,8 +34,23 @@ final class Aggregates {
         : List.of(now, new Estimate(complete, NumberRange.exactly(value)));
   }
 
+  /** The least or greatest of no matches counts as an end of the numbers, which no event had. */
+  static String textSoFar(Value.Aggregate aggregate, SlotFacts facts, long from, long to) {
+    boolean isExtreme =
+        aggregate instanceof FieldSummary(var summary, _, _, _)
+            && switch (summary) {
+              case MIN, MAX -> true;
+              case SUM, DISTINCT -> false;
+            };
+    BigDecimal value = soFar(aggregate, facts, from, to);
+    boolean isAnEnd = value.unscaledValue().bitLength() >= Long.SIZE - 1;
+    return isExtreme && isAnEnd && facts.rows().total(from, to) == 0
+        ? "none"
+        : value.toPlainString();
+  }
+
   /** The value over the matches that have been saved. */
-  static BigDecimal soFar(Value.Aggregate aggregate, SlotFacts facts, long from, long to) {
+  private static BigDecimal soFar(Value.Aggregate aggregate, SlotFacts facts, long from, long to) {
     return aggregate instanceof FieldSummary summary
         ? facts.summarize(summary, from, to)
         : BigDecimal.valueOf(facts.rows().total(from, to));

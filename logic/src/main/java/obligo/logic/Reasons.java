@@ -112,7 +112,7 @@ public final class Reasons {
                   ? summary.name().toLowerCase(Locale.ROOT) + " of " + name + "." + field.name()
                   : "count of " + name)
               + " is "
-              + Aggregates.soFar(aggregates.get(i), facts, from, to).toPlainString()
+              + Aggregates.textSoFar(aggregates.get(i), facts, from, to)
               + (facts.hasGap(from, to)
                       || Assumptions.NONE.answeredByAll(facts, from, to) != Certainty.TRUE
                   ? " so far"

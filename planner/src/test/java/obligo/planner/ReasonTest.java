@@ -61,6 +61,15 @@ class ReasonTest {
   }
 
   @Test
+  void itGivesNoLeastOfNothing() {
+    Plan plan = Plans.expecting("min[0,9](amount of capture at b) <= 5");
+    Facts facts = Plans.begun(plan.rule(0), EPOCH);
+    facts.heard(0, 19);
+    assertThat(reason(plan, facts, Verdict.BROKEN))
+        .isEqualTo("min of capture.amount is none; no capture");
+  }
+
+  @Test
   void itSaysWhichEventALaterStepFollowed() {
     Plan plan = Plans.expecting("some[0,9] c: capture at b then release at c.payee");
     Facts facts = Plans.begun(plan.rule(0), EPOCH);

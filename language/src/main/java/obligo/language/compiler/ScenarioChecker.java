@@ -16,6 +16,7 @@ import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Scenario;
+import obligo.language.Trigger;
 import obligo.language.Window;
 import obligo.language.syntax.OblParser;
 import obligo.language.syntax.OblParser.AssignmentContext;
@@ -159,9 +160,18 @@ public final class ScenarioChecker {
     Window epochs =
         expectation.epochs() == null ? new Window(0, through) : epochs(expectation.epochs());
     boolean none = expectation.verdicts().getText().equals("none");
+    int rule = indexOf(expectation.ruleName, "rule", names);
+    if (expectation.node != null
+        && !(rules.rules().get(rule).trigger() instanceof Trigger.OnEvent)) {
+      throw new Mistake(
+          expectation.node,
+          "no event triggers "
+              + names.get(rule)
+              + ", so its instances have no node; leave this out");
+    }
     return new Scenario.Expectation(
         Tokens.where(expectation.getStart()),
-        indexOf(expectation.ruleName, "rule", names),
+        rule,
         expectation.node == null ? OptionalInt.empty() : OptionalInt.of(node(expectation.node)),
         epochs.from(),
         epochs.to(),

@@ -10,12 +10,14 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
 
 /**
- * Refuses a list such as {@code [1,200, 10,000]}, which the grammar reads as four numbers. This is
- * no part of compiling, because rules that a cluster has stored must always compile.
+ * Refuses a list such as {@code [1,200, 10,000]} or {@code [9,99, 19,99]}, which the grammar reads
+ * as four numbers. This is no part of compiling, because rules that a cluster has stored must
+ * always compile.
  */
 public final class ThousandsSeparators {
-  private static final Pattern SUSPECT = Pattern.compile("\\d,\\d{3}(?!\\w)");
-  private static final Pattern GROUPED = Pattern.compile("-?\\d{1,3},\\d{3}(\\.\\d+)?");
+  private static final Pattern SUSPECT = Pattern.compile("\\d,\\d{2,3}(?!\\w)");
+  private static final Pattern GROUPED =
+      Pattern.compile("-?\\d{1,3},\\d{3}(\\.\\d+)?|-?\\d+,\\d{2}");
 
   private ThousandsSeparators() {}
 
@@ -63,7 +65,7 @@ public final class ThousandsSeparators {
     if (grouped != null && meant) {
       String message =
           "a comma in a list begins another number; write thousands without one, as in 1200,"
-              + " or put a space after every comma";
+              + " and decimals with a point, or put a space after every comma";
       throw new BadRules(List.of(new Mistake(grouped, message).diagnostic()));
     }
   }
