@@ -4,10 +4,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 
 ## Sources and Kafka
 
-- A restating record that would leave an earlier key on gives `undecided`, though the records decide ([W112](w112-a-restatement-left-earlier-keys-on.md)).
-- With `"states": "off"`, a first epoch that was watched only in part counts as watched if it changes a state.
-- A line with no type stalls its node for as long as its writer sends it.
-- A record that differs only in an added field, from one saved before that was declared, is a repeat ([W133](w133-a-record-that-differed-in-an-added-field.md)).
 
 ## Lost sites and restores
 

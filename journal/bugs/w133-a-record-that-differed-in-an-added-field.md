@@ -12,6 +12,8 @@ A successor can know fewer fields than its predecessor, until the journal has no
 
 **What is left.** A record that differs only in the field from one saved before the declaration, or by 0.2.0, is still a repeat for `repeats_within`. The first one's value was never digested, so nothing can tell it from a resend.
 
-**Tests.** `RepeatsWithAddedFieldsTest`.
+To digest undeclared members too would save a resend twice whenever a shipper adds one, such as its own time.
+
+**Tests.** `RepeatsWithAddedFieldsTest`, in which `oneThatDiffersFromARecordBeforeTheDeclarationIsSaved` is expected to fail.
 
 **Cost.** One more lookup for each record with an id, and one more digest for each added field of its type. That was not measured.

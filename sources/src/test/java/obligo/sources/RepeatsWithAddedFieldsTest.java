@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import obligo.formats.Vocabulary;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.EventType;
 import obligo.model.Schema;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +53,13 @@ class RepeatsWithAddedFieldsTest {
   void theSameIsSavedOnceWhateverEachKnows(int known, int thenKnown) {
     assertThat(saved(known, "10")).isOne();
     assertThat(saved(thenKnown, "10")).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "W133", fails = "but was: 0L")
+  void oneThatDiffersFromARecordBeforeTheDeclarationIsSaved() {
+    var _ = saved(0, "10");
+    assertThat(saved(1, "500")).isOne();
   }
 
   private long saved(int known, String fee) {

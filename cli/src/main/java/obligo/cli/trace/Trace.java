@@ -3,12 +3,14 @@ package obligo.cli.trace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Year;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,6 +50,7 @@ public final class Trace implements AutoCloseable {
     EpochTimes times = Sources.timesOf(folder.ruleSet());
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
+    requireNoEmptyYear(all, RecordFile.yearOf(times.startMs(offset.firstEpoch())));
     var covered = new CoveredEpochs(all, times, offset);
     files.forEach(
         (source, own) -> {
@@ -60,6 +63,26 @@ public final class Trace implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** The files are taken to cover all the time between their records, so a stray one misleads. */
+  private static void requireNoEmptyYear(List<RecordFile> files, Year first) {
+    NavigableMap<Year, String> places = new TreeMap<>();
+    for (RecordFile file : files) {
+      file.firstLineByYear()
+          .forEach(
+              (year, line) ->
+                  places.putIfAbsent(
+                      year, "line %d of %s is of %s".formatted(line, file.path(), year)));
+    }
+    for (var each : places.tailMap(first).entrySet()) {
+      var next = places.higherEntry(each.getKey());
+      if (next != null && next.getKey().isAfter(each.getKey().plusYears(1))) {
+        throw new BadInput(
+            "%s and %s, but no record is of a year between. Mend the time that is wrong, or remove its line"
+                .formatted(each.getValue(), next.getValue()));
+      }
+    }
   }
 
   public EpochOffset offset() {

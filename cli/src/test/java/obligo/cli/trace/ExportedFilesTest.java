@@ -118,6 +118,15 @@ class ExportedFilesTest {
     assertThat(verdicts()).containsExactlyInAnyOrder("broken", "met");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 2099})
+  void aStrayLineOfAnotherYearIsNamed(int year) throws IOException {
+    table("till", "type,n,ts", "sale,1,@00Z");
+    table("bank", "type,n,ts", "tick,,@01Z", "tick,," + year + "-01-01T00:00:00Z");
+    assertThatThrownBy(this::verdicts)
+        .hasMessageContainingAll("line 3 of", "bank.csv is of " + year);
+  }
+
   private void beginWithARestatement(String judged, String other, String soldAt)
       throws IOException {
     settings = "'writers': 'any', 'states': 'snapshot'";
