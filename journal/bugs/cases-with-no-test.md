@@ -13,7 +13,7 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 
 ## Others
 
-- After two faults together, an added field can still be dropped or shown wrongly ([W132](w132-a-second-field-hid-the-first.md), [W134](w134-a-lost-journal-dropped-an-added-field.md)).
+- After a loss of the control log has undone two added fields, `find` can show an undone value under a new field's name, above all in an event that an earlier release saved ([W132](w132-a-second-field-hid-the-first.md)).
 - A torn copy of a state store that 0.2.0 wrote goes unnoticed ([W124](w124-a-store-ahead-of-its-log.md)).
 - A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
 - Clients that are not ours, such as `curl`, [accept a revoked certificate](the-python-client-accepted-a-revoked-key.md) until the authority is replaced.

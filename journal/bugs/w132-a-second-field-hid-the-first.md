@@ -8,8 +8,9 @@ Found by a model that tested changes of rules at e2d2d397.
 
 **Fix.** Fields are only added at the end, so the reader keeps all that it knows of a longer form. The other option was to make the monitor wait for the form. It would wait for ever for one that a loss of the control log has undone.
 
-**What is left.** By reading: after `accept-loss` of the control log has undone fields, and fewer others have been declared, an old event can show an undone value under the new name in `find`. `apply` lets no rule read the new field in those epochs.
+**Second fix.** After `accept-loss` of the control log had undone fields and others were declared, an old event could show an undone value under a new name, or lose a field that was never undone. Both were found by reading.
+A stored event now has a Bloom filter of its earlier forms, in the unused half of its digest's word, and a reader keeps the newest form that passes it. With two earlier forms, about one unrelated form in 600 passes. Events of earlier releases have no filter, and only their shape tells.
 
-**Tests.** `EventFormsTest.aReaderKeepsTheFieldsThatItKnowsOfALaterForm`.
+**Tests.** `EventFormsTest.aReaderKeepsTheFieldsThatItKnowsOfALaterForm` and `ofAnUndoneFormOnlyTheCommonFieldsAreRead`.
 
-**Cost.** None.
+**Cost.** Up to five bytes for a stored event that has two or more added fields.

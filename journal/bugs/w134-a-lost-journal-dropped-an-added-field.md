@@ -8,8 +8,8 @@ Found by a model that tested changes of rules at e2d2d397.
 
 **Fix.** Such a journal's process drops a member of an event only once the control log has told it the declarations. `Ingest.parseWhole` is the one way in for batches. A first draft asked only if the journal was empty, which missed the old disk.
 
-**What is left.** By reading: a replicated journal that has lost all three disks counts as checked a moment before it has saved its note again. If its leader dies just then, the successor can drop the field until its monitor has a lease.
+**Second fix.** A replicated journal that had lost all three disks counted as checked a moment before it had saved its note again. By reading, a successor could then drop the field. It now counts as checked only once the note is saved.
 
-**Tests.** `NewFieldsTest.aLocalJournalThatIsLostOrOldDropsNoField`.
+**Tests.** `NewFieldsTest.aLocalJournalThatIsLostOrOldDropsNoField` and `aJournalThatLostEveryDiskCountsAsCheckedOnlyWithItsNoteOfTheFields`.
 
 **Cost.** On the new core, a process that starts while the control log is away answers 503 to JSON events with undeclared members, for a local journal or one whose three replicas all restarted. Events without such members, and those of Java ledgers, are still saved.

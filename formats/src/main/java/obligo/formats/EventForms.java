@@ -13,6 +13,7 @@ import obligo.model.Field;
  *
  * <p>A journal holds one of a later form under the type {@link #EXTENDED}. Two more words give its
  * own type and the digest of the form, so a reader that lacks the form still has the earlier ones.
+ * The upper half of the last word is a Bloom filter of the earlier forms that add a field.
  */
 public final class EventForms {
   /** Above the number of any type, and below the codes of {@link AddedTypes}. */
@@ -95,10 +96,23 @@ public final class EventForms {
           ? fitted
           : new Event(storedType, fitted.words(), fitted.texts());
     }
-    return wrapped(fitted, storedType, digests[form]);
+    long lineage = digests[form];
+    for (int earlier = 1; earlier < form; earlier++) {
+      lineage |= markOf(earlier);
+    }
+    return wrapped(fitted, storedType, lineage);
   }
 
-  static Event wrapped(Event event, int storedType, int digest) {
+  /** Up to five bits in the upper half of a word. */
+  private long markOf(int form) {
+    long mark = 0;
+    for (int shift = 0; shift < 25; shift += 5) {
+      mark |= 1L << (Integer.SIZE + ((digests[form] >>> shift) & 31));
+    }
+    return mark;
+  }
+
+  static Event wrapped(Event event, int storedType, long digest) {
     long[] words = Arrays.copyOf(event.words(), event.words().length + 2);
     words[words.length - 2] = storedType;
     words[words.length - 1] = digest;
@@ -113,20 +127,30 @@ public final class EventForms {
   }
 
   /**
-   * Fields are only ever added at the end, so a later form begins with the newest that is known
-   * here. An event that is too short for that is of a form that a restore has undone.
+   * A form that is not known here is a later one, or one that a loss of the control log has undone.
+   * Fields are only ever added at the end, so either begins with a form that is known.
    */
   private int newestWithin(Event extended) {
-    int form = withDigest(extended.words()[extended.words().length - 1]);
+    long lineage = extended.words()[extended.words().length - 1];
+    int form = withDigest(lineage & Integer.MAX_VALUE);
     if (form >= 0) {
       return form;
     }
     Event event = unwrapped(extended);
-    boolean isLater =
-        event.words().length > type.wordCount()
-            && event.texts().length >= type.textCount()
-            && type.added().stream().allMatch(it -> isAFlag(event.words()[it.absenceSlot()]));
-    return isLater ? forms.length - 1 : 0;
+    form = forms.length - 1;
+    while (form > 0 && !beginsWith(form, event, lineage)) {
+      form--;
+    }
+    return form;
+  }
+
+  /** Before format level 6 no filter was stored, and only the event's shape tells. */
+  private boolean beginsWith(int form, Event event, long lineage) {
+    EventType shorter = forms[form];
+    return (lineage >>> Integer.SIZE == 0 || (lineage & markOf(form)) == markOf(form))
+        && event.words().length > shorter.wordCount()
+        && event.texts().length >= shorter.textCount()
+        && shorter.added().stream().allMatch(it -> isAFlag(event.words()[it.absenceSlot()]));
   }
 
   private static boolean isAFlag(long word) {

@@ -40,9 +40,24 @@ class EventFormsTest {
     assertThat(read.events()).containsExactly(schema(ALL).type(0).fit(sale(known)));
   }
 
+  /** The fields after the first were undone, and others were declared. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void ofAnUndoneFormOnlyTheCommonFieldsAreRead(int added) {
+    Batch stored = AddedTypes.coded(batch(ALL), schema(0), schema(ALL));
+    Schema other = schema(List.of("id", "fee", "toll", "fare"), added);
+
+    assertThat(new AddedTypes(() -> other).numbered(stored).events())
+        .containsExactly(other.type(0).fit(sale(1)));
+  }
+
   private static Schema schema(int added) {
+    return schema(FIELDS, added);
+  }
+
+  private static Schema schema(List<String> names, int added) {
     Map<String, DeclaredType> fields = new LinkedHashMap<>();
-    FIELDS.forEach(name -> fields.put(name, DeclaredType.parse("int?").orElseThrow()));
+    names.forEach(name -> fields.put(name, DeclaredType.parse("int?").orElseThrow()));
     return new Schema(
         List.of(EventType.declare(0, "sale", fields).firstDeclaredWith(1).form(added)));
   }

@@ -9,10 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import obligo.engine.Core;
 import obligo.formats.Json;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +127,41 @@ class NewFieldsTest {
 
       Await.until("a has heard", () -> cluster.get("a", "/v1/schema").body().contains("fee"));
       assertThat(cluster.postToLeader(BATCH.formatted(1, 9, 6)).statusCode()).isEqualTo(409);
+    }
+  }
+
+  @Test
+  void aJournalThatLostEveryDiskCountsAsCheckedOnlyWithItsNoteOfTheFields(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(Core.NEW)).startAll()) {
+      assertThat(apply(cluster, 1, DECLARED).statusCode()).isEqualTo(200);
+      List<String> seats = cluster.deployment().seats(0);
+      cluster.stopAtOnce(seats);
+      for (String seat : seats) {
+        Files.move(
+            Path.of(cluster.deployment().process(seat).data(), "journal-0"),
+            folder.resolve("lost-" + seat));
+      }
+      seats.forEach(cluster::start);
+
+      List<ProcessReport.Lead> leads = new ArrayList<>();
+      Await.until(
+          "it gives its position",
+          () ->
+              seats.stream()
+                  .filter(seat -> cluster.get(seat, "/v1/nodes/a/position").statusCode() == 200)
+                  .flatMap(
+                      seat ->
+                          ReportJson.read(
+                              cluster.get(seat, "/v1/process").body(), ProcessReport.class)
+                              .replicas()
+                              .stream())
+                  .filter(replica -> replica.name().equals("a"))
+                  .map(ProcessReport.Replica::lead)
+                  .filter(Objects::nonNull)
+                  .anyMatch(leads::add));
+
+      assertThat(leads.getFirst().knownFields().digest()).isNotZero();
     }
   }
 

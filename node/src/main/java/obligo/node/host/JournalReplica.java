@@ -257,6 +257,10 @@ public final class JournalReplica extends Replica {
     return cluster.core() != Core.NEW || knowsTheRules() || (!isLocal() && journal.isChecked());
   }
 
+  private boolean hasNotedFieldsOf(Standing heard) {
+    return knownFields().digest() == AddedTypes.digestOfFields(heard.rulebook().newest().schema());
+  }
+
   /** See {@link FieldsNote#during}. */
   public <T> T whileReading(Supplier<T> request) {
     return fieldsNote.during(request);
@@ -399,7 +403,10 @@ public final class JournalReplica extends Replica {
     loss.noteLead(System.nanoTime());
     Optional<Standing> heard = core.standing().filter(_ -> leading());
     Optional<String> lost = heard.flatMap(this::lostBy).flatMap(loss::explanation);
-    if (heard.isPresent() && lost.isEmpty()) {
+    // A successor trusts a checked journal's note of the added fields, which a loss may have taken.
+    if (heard.isPresent()
+        && lost.isEmpty()
+        && (journal.isChecked() || hasNotedFieldsOf(heard.get()))) {
       journal.markChecked();
     }
     return lost.or(() -> Optional.of(JournalLoss.UNCHECKED).filter(_ -> !journal.isChecked()));
