@@ -43,5 +43,5 @@ Nothing paces a node that comes back, since that would delay its verdicts only t
 | the busiest node is paused for 10 s | 1.2 | **2.33** |
 | it is lost for 3 s | 1.0 | 1.88 |
 | the busiest hub is lost for 3 s, and is asked again over 25 turns | 3.6 | **2.01** |
-| the same over 35 turns, as now | 4.0 | 1.98 |
+| the same over 35 turns | 4.0 | 1.98 |
 | three times the rate for 10 s | 0.2 | 1.08 |

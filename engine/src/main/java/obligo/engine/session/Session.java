@@ -24,7 +24,9 @@ final class Session {
   /** A peer's credit. The stream beneath has its own bound on what is not acknowledged. */
   private static final int CREDIT_BYTES = 1 << 20;
 
-  private static final int TURNS_TO_ASK_AGAIN = 35;
+  /** Two seconds, so that with the failover itself no verdict waits for five. */
+  private static final int TURNS_TO_ASK_AGAIN = 10;
+
   private static final int LEAST_VOIDED_ROWS = 64;
 
   final int peer;
@@ -156,7 +158,7 @@ final class Session {
   void askAgain(List<OutgoingBatch> batches) {
     voided.addAll(batches);
     long rows = batches.stream().mapToLong(batch -> batch.obligations.size()).sum();
-    voidedRowsATurn = Math.max(LEAST_VOIDED_ROWS, rows / TURNS_TO_ASK_AGAIN);
+    voidedRowsATurn = Math.max(LEAST_VOIDED_ROWS, Math.ceilDiv(rows, TURNS_TO_ASK_AGAIN));
   }
 
   /** Writes what has waited for a turn. True if more waits for the next. */

@@ -114,7 +114,6 @@ class FailoverTest {
 
   /** The holds are asked of a group, and so through the hub. */
   @Test
-  @KnownBug(value = "hub change", core = "new", fails = "expected: 200 but")
   void openInstancesAreJudgedSoonAfterTheirHubFailsOver() {
     VirtualCluster cluster =
         start(RULES.replace("h.id) at s", "h.id) at all"), List.of("a", "s", "t", "u", "v"));
