@@ -57,12 +57,24 @@ These stay, since the old assertion is no longer true of the product:
 These are **still weak**:
 
 - On the new core: the controls of `HostileInputTest`, the blocks under `ON_OLD_CORE`, `HeapEstimateTest`, `SmallHeapTest`, the simulator's audits, and the guards.
-- `LogHeapTest` does not require the log to stop before its ledger. On the old core it did, in one trial.
+- `LogHeapTest` requires the log to stop before its ledger only on the old core.
 - Seed 10,254 of `HostileInputTest` may have four slow draws of nine.
 - Fault runs with sources never close, so they owe nothing in their last 10 s.
 - No fault run is known to catch a build that does not fence a deposed monitor.
-- The fault check reads no reasons and switches no cores. It has no source by `arrival` or with `"cut"`, no cluster that is days old, and in its suite no stored instances.
+- The fault check has no source by `arrival`, none over HTTP without ids, and no seldom writer.
 - What [the last check](the-last-check.md) left out has still not run, nor has what was never run before it.
+
+## What the fault check has gained
+
+| addition | run, on five cores | seen to fail with |
+| --- | --- | --- |
+| `reasons-are-true` | all of these | seven kinds of false reason, in `test_reasons.py` |
+| a switch of cores, with a crash during it | `switch` 80988 and `switch-local` 664496 held | not tried |
+| stored instances | `crash-stored` 751864 held. `disk-stored` has not run | not tried |
+| a cluster that is three days old | `backup-old` 983607 and `site-lost-old` 285513 held | not tried. Our first two runs could not begin, since we had not raised `max_lead_epochs` |
+
+At 32e096cd, on five cores that builds shared, `amnesia` 928148 failed by lateness alone. `pause --sources http` 750921 found [a bug](bugs/a-new-writer-was-not-waited-for.md).
+It also had extra instances in three epochs, just before writers fell silent for over a minute. We take those for repeats that came after `repeats_within`, and have not shown it.
 
 ## Runs at 92db4017
 

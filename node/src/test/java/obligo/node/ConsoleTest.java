@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import obligo.node.security.Grant;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +63,24 @@ class ConsoleTest {
     revoked = cluster.secrets.tokens().revoke(new Grant.Reader()) > 0;
     browser.sees(".complaint", "not known");
     assertThat(browser.texts(".feed")).isEmpty();
+  }
+
+  @Test
+  void evenAnOperatorsConsoleOnlyReads() {
+    signIn(home);
+    browser.run(
+        """
+        const real = window.fetch;
+        window.fetch = (path, options) => {
+          window.methods?.push(new Request(path, options).method);
+          return real(path, options);
+        };
+        """);
+    for (String page : List.of("broken", "rules", "find/1", "")) {
+      browser.run("window.methods = []; location.hash = '#/%s'".formatted(page));
+      Await.until("it asks", () -> !List.of().equals(browser.run("return window.methods")));
+      assertThat(browser.run("return [...new Set(window.methods)]")).isEqualTo(List.of("GET"));
+    }
   }
 
   @Test

@@ -80,6 +80,9 @@ class RuleChangeTest {
     try (LocalCluster cluster = start()) {
       assertThat(obligo(0, "apply", rules())).startsWith("nothing to change");
       assertThat(obligo(0, "show")).contains("# version 2, from epoch " + start, "rule quiet");
+      String shown = rules() + "-shown";
+      obligo(0, "show", "--into", shown);
+      assertThat(obligo(0, "apply", shown)).startsWith("nothing to change");
       write(SECOND.replace("ask()", "ask(id: int)"), "a");
       obligo(2, "apply", rules());
       cluster.connection().awaitSettled(cluster::requireAlive);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -54,7 +55,10 @@ class BackpressureTest {
   }
 
   @Test
-  @OldCoreOnly("refusing a ledger for its open instances")
+  @KnownBug(
+      value = "no backpressure",
+      core = "new",
+      fails = "aLedgerThatNobodyWaitsForStaysRefused: .* to be less than")
   void aLedgerThatNobodyWaitsForStaysRefused() {
     SmallCluster cluster = start("at a expect always[0,600] not ack(k == r.k) at b");
 

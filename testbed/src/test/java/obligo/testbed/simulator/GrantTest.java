@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
 import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.transport.Address;
@@ -108,6 +109,14 @@ class GrantTest implements Conditions {
       assertPrompt(absence % 2, 40);
       cluster.virtual.control().lead(0);
     }
+  }
+
+  @Test
+  @KnownBug(value = "control log", fails = "assertPrompt: Expected size")
+  void norWhileItIsAwayForForty() {
+    assertPrompt(0, 21);
+    cluster.virtual.control().stop(true);
+    assertPrompt(0, 400);
   }
 
   @Test

@@ -73,6 +73,9 @@ class LogHeapTest {
     assertThat(cluster.monitor(0).logIsFull()).isFalse();
     assertThat(cluster.verdictsOf("prompt")).hasSize(10 * epochs).containsOnly(Verdict.MET);
     assertThat(cluster.verdictsOf("slow")).hasSize(10 * (int) Math.min(start, epochs));
+    if (SmallCluster.ON_OLD_CORE) {
+      assertThat(start).as("the log had stopped before its ledger").isLessThan(epochs);
+    }
   }
 
   @Test
