@@ -26,8 +26,8 @@ Found by a model that compared the manual with the promises at e2d2d397.
 
 - Version 7 of the journal, and a new kind of message between monitors. Each replica of a journal and each monitor keeps up to 4 MiB of late events.
 - An instance whose boundary was crossed is `undecided`, where a run over the sorted records would decide it.
-- Tests that name a bound event other than the trigger are taken to pass. So a late event for a later step can make other keys' instances `undecided`.
-- Beyond the 4 MiB, about 16,000 events, the oldest lose their fields, and then count against every instance with a boundary in their time.
+- Tests that name a bound event other than the trigger are taken to pass. For a rule with steps that counts only if the instance has a match in the late event's epoch, or has been folded. A first version made every open instance of such a rule `undecided`.
+- Beyond the 4 MiB, about 16,000 events, the oldest lose their fields, and then count against every instance with a boundary in their time, unless a match could only have spoken against its verdict.
 
 ## What is open
 

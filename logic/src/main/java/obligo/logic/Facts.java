@@ -145,6 +145,13 @@ public final class Facts {
     slot(slot).dropBefore(epoch);
   }
 
+  /** Whether any slot has a match or a change in this epoch. */
+  public boolean hasRowIn(long epoch) {
+    return Arrays.stream(slots, 0, size)
+        .map(SlotFacts::rows)
+        .anyMatch(rows -> rows.firstFrom(epoch) < rows.firstFrom(epoch + 1));
+  }
+
   /** How many matches, changes and gaps are held. */
   public int size() {
     return Arrays.stream(slots, 0, size).mapToInt(SlotFacts::size).sum();

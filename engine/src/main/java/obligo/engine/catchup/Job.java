@@ -443,8 +443,11 @@ final class Job implements SlowLanes.Holder, InstanceHolder {
   }
 
   private void decide(int row, Verdict verdict, String reason) {
+    // Only its facts tell which keys its steps have.
+    boolean hasAllFacts = !rows.rule[row].steps().isEmpty() && !lookups.isFolded(row);
     leave(row, InstanceState.DECIDED);
-    rows.instance(row).decide(owner.pending(), verdict, reason);
+    rows.instance(row)
+        .decide(owner.pending(), verdict, reason, hasAllFacts ? facts::hasRowIn : _ -> true);
     workOfAFailure = verdict == Verdict.MET ? 0 : owner.lanes().countFailure();
   }
 

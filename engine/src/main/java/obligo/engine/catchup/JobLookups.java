@@ -135,6 +135,10 @@ final class JobLookups {
     rows.readings[row] = 0;
   }
 
+  boolean isFolded(int row) {
+    return folded.containsKey(row);
+  }
+
   Formula formulaOf(int row) {
     Folded rest = folded.get(row);
     return rest == null ? rows.rule[row].formula() : rest.formula();

@@ -375,7 +375,10 @@ final class DurableOwner {
   private Judge.Decision unlessDoubted(StoredInstance row, Judge.Decision decision) {
     Event trigger = decision.evidence().trigger();
     return decision.verdict() != Verdict.UNDECIDED
-            && pending.doubts().includes(row.id.epoch(), row.delay, row.id.rule(), trigger)
+            && pending
+                .doubts()
+                .includes(
+                    row.id.epoch(), row.id.rule(), trigger, decision.verdict(), decision.basis())
         ? new Judge.Decision(Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON))
         : decision;
   }
@@ -389,7 +392,7 @@ final class DurableOwner {
     EpochInstances open = pending.epochInstances(id.epoch());
     int slot = open == null ? -1 : open.slotOf(id.entry(), id.rule());
     if (open != null && slot >= 0 && open.isOpen(id.entry(), slot)) {
-      pending.decide(open, id.entry(), slot, decision.verdict(), evidence);
+      pending.decide(open, id.entry(), slot, decision.verdict(), evidence, decision.basis());
     } else {
       shelved.decide(new ShelfKey(id.epoch(), id.entry(), id.rule()), decision.verdict(), evidence);
     }

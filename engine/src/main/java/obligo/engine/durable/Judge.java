@@ -23,6 +23,7 @@ import obligo.model.Verdict;
 import obligo.planner.Need;
 import obligo.planner.RulePlan;
 import obligo.protocol.InstanceId;
+import obligo.verdicts.pending.Doubts;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a stored instance. It then sets its deadlines and writes its rows, or deletes them. */
@@ -33,7 +34,12 @@ final class Judge {
   private static final String NEVER_ASKED =
       "an earlier release stored it without asking a node that it reads";
 
-  record Decision(Verdict verdict, Evidence evidence) {}
+  /** Its basis holds only until the next instance is judged. */
+  record Decision(Verdict verdict, Evidence evidence, Doubts.Basis basis) {
+    Decision(Verdict verdict, Evidence evidence) {
+      this(verdict, evidence, Doubts.Basis.USUAL);
+    }
+  }
 
   private final int owner;
   private final Plans plans;
@@ -117,8 +123,12 @@ final class Judge {
     return null;
   }
 
-  private static Decision decision(StoredInstance instance, Verdict verdict, String reason) {
-    return new Decision(verdict, new Evidence(instance.trigger(), reason));
+  private Decision decision(StoredInstance instance, Verdict verdict, String reason) {
+    boolean hasAllFacts = !instance.rule.steps().isEmpty() && instance.residual == null;
+    return new Decision(
+        verdict,
+        new Evidence(instance.trigger(), reason),
+        new Doubts.Basis(instance.delay, hasAllFacts ? facts::hasRowIn : _ -> true));
   }
 
   /** What is left to prove, unless it is about to get its verdict. This changes no row. */

@@ -13,6 +13,7 @@ import obligo.language.Formula;
 import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.language.Window;
+import obligo.model.Verdict;
 
 /**
  * Where it matters to a formula on which side an atom's event lies: at the start of each epoch from
@@ -21,8 +22,11 @@ import obligo.language.Window;
  *
  * <p>A plain window has one at each end. Where the order of events matters, as under {@code until},
  * every epoch that is read has one.
+ *
+ * @param sign 1 if an event that is delayed across it can only make the formula truer, -1 if only
+ *     falser, else 0
  */
-record Boundary(Formula.EventAtom atom, long first, long last) {
+record Boundary(Formula.EventAtom atom, long first, long last, int sign) {
   private static final Window NOW = new Window(0, 0);
 
   /** What is asked of a formula's truths in the epochs of a window. */
@@ -43,6 +47,10 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
     Use through(Use operator, Window epochs) {
       return this == operator || isOne(epochs) ? operator : EACH;
     }
+  }
+
+  boolean mayProve(Verdict verdict) {
+    return sign != (verdict == Verdict.MET ? -1 : 1);
   }
 
   static List<Boundary> allOf(Formula formula) {
@@ -74,6 +82,15 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
     /** Where the bound events may lie, but for the trigger. */
     private final Map<Variable, Window> bound = new HashMap<>();
 
+    private int sign = 1;
+
+    private void withSign(int factor, Runnable visit) {
+      int outer = sign;
+      sign *= factor;
+      visit.run();
+      sign = outer;
+    }
+
     void visit(Formula formula, Window at, Use use) {
       Use some = use.through(Use.SOME, at);
       Use every = use.through(Use.EVERY, at);
@@ -81,11 +98,11 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
         // A late change of a state leaves a gap.
         case Formula.Constant _, Formula.StateAtom _ -> {}
         case Formula.EventAtom atom -> add(atom, at, use);
-        case Formula.Not(var operand) -> visit(operand, at, use.negated());
+        case Formula.Not(var operand) -> withSign(-1, () -> visit(operand, at, use.negated()));
         case Formula.Or(var operands) -> operands.forEach(it -> visit(it, at, some));
         case Formula.And(var operands) -> operands.forEach(it -> visit(it, at, every));
         case Formula.Implies(var premise, var conclusion) -> {
-          visit(premise, at, some.negated());
+          withSign(-1, () -> visit(premise, at, some.negated()));
           visit(conclusion, at, some);
         }
         case Formula.Eventually(var window, var operand) -> visit(operand, ahead(at, window), some);
@@ -96,7 +113,7 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
         case Formula.Until until -> visitEach(until, ahead(at, new Window(0, until.window().to())));
         case Formula.Unless unless -> visitEach(unless, ahead(at, Window.UNBOUNDED));
         case Formula.Since since -> visitEach(since, back(at, new Window(0, since.window().to())));
-        case Formula.Nodes nodes -> visitEach(nodes, at);
+        case Formula.Nodes nodes -> withSign(0, () -> visitEach(nodes, at));
         case Formula.Count count -> visitTotal(count.atom(), at, count.window());
         case Formula.Holds holds -> {
           for (Value.Aggregate each : holds.aggregates().toList()) {
@@ -122,19 +139,19 @@ record Boundary(Formula.EventAtom atom, long first, long last) {
     }
 
     private void visitTotal(Formula.Atom atom, Window at, Window window) {
-      visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH);
+      withSign(0, () -> visit(atom, ahead(at, window), isOne(at) ? Use.SOME : Use.EACH));
     }
 
     private void add(Formula.EventAtom atom, Window epochs, Use use) {
       long end = plus(epochs.to(), 1);
       if (use == Use.EACH) {
-        found.add(new Boundary(atom, epochs.from(), end));
+        found.add(new Boundary(atom, epochs.from(), end, 0));
       } else {
-        found.add(new Boundary(atom, epochs.from(), epochs.from()));
-        found.add(new Boundary(atom, end, end));
+        found.add(new Boundary(atom, epochs.from(), epochs.from(), sign));
+        found.add(new Boundary(atom, end, end, 0));
       }
       for (Window other : orderedAgainst(atom).map(this::epochsOf).toList()) {
-        found.add(new Boundary(atom, other.from(), plus(other.to(), 1)));
+        found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0));
       }
     }
   }

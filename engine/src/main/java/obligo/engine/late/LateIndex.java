@@ -13,6 +13,8 @@ import obligo.language.Conditions.Reading;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.verdicts.pending.Doubts;
+import org.jspecify.annotations.Nullable;
 
 /** One node's late events, by their types and keys. */
 final class LateIndex {
@@ -32,8 +34,11 @@ final class LateIndex {
     this.reading = reading;
   }
 
-  /** Whether one that may match has moved across the start of any of these epochs. */
-  boolean hasAnyAcross(long first, long last, Matcher matcher) {
+  /**
+   * Whether one has moved across the start of any of these epochs, and surely matches. With a
+   * basis, it is enough that it may be one of the matches of that.
+   */
+  boolean hasAnyAcross(long first, long last, Matcher matcher, Doubts.@Nullable Basis basis) {
     catchUp();
     Run candidates = byType.get(matcher.type());
     Matcher.Equality equality = candidates == null ? null : matcher.key();
@@ -44,9 +49,15 @@ final class LateIndex {
               .computeIfAbsent(new Key(matcher.type(), equality.field()), it -> index(ofType, it))
               .get(equality.value());
     }
-    return ofAnyType.hasAnyAcross(first, last, _ -> true)
-        || (candidates != null
-            && candidates.hasAnyAcross(first, last, it -> matcher.mayMatch(eventOf(it))));
+    Predicate<DelayedEvent> counts =
+        late ->
+            switch (matcher.matches(eventOf(late))) {
+              case TRUE -> true;
+              case FALSE -> false;
+              case UNKNOWN -> basis != null && basis.mayHaveMatchIn().test(late.saved());
+            };
+    return (basis != null && ofAnyType.hasAnyAcross(first, last, _ -> true))
+        || (candidates != null && candidates.hasAnyAcross(first, last, counts));
   }
 
   private void catchUp() {

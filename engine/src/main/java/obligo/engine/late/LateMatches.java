@@ -13,6 +13,7 @@ import obligo.language.Truth;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
+import obligo.model.Verdict;
 import obligo.transport.Transport;
 import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.PendingInstances;
@@ -53,7 +54,8 @@ public final class LateMatches implements Doubts {
   }
 
   @Override
-  public boolean includes(long epoch, int delay, int number, @Nullable Event trigger) {
+  public boolean includes(
+      long epoch, int number, @Nullable Event trigger, Verdict verdict, Basis basis) {
     if (!hasAny()) {
       return false;
     }
@@ -64,7 +66,7 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      if (isCrossed(each, epoch - delay, trigger)) {
+      if (isCrossed(each, epoch - basis.delay(), trigger, each.mayProve(verdict) ? basis : null)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }
@@ -72,7 +74,9 @@ public final class LateMatches implements Doubts {
     return false;
   }
 
-  private boolean isCrossed(Boundary boundary, long epoch, @Nullable Event trigger) {
+  /** {@code resting} is null if the verdict can rest on no match of this atom. */
+  private boolean isCrossed(
+      Boundary boundary, long epoch, @Nullable Event trigger, @Nullable Basis resting) {
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
     for (Map.Entry<Integer, DelayedEvents> node : gossip.known().entrySet()) {
@@ -80,7 +84,7 @@ public final class LateMatches implements Doubts {
           && mayInclude(boundary.atom().place(), node.getKey(), trigger)
           && indexes
               .computeIfAbsent(node.getKey(), _ -> new LateIndex(node.getValue(), types::numbered))
-              .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger))) {
+              .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting)) {
         return true;
       }
     }

@@ -34,9 +34,9 @@ final class Matcher {
     return type;
   }
 
-  boolean mayMatch(Event event) {
+  Truth matches(Event event) {
     var facts = new Known(event, trigger);
-    return tests.stream().noneMatch(test -> Conditions.truth(test, facts) == Truth.FALSE);
+    return tests.stream().map(test -> Conditions.truth(test, facts)).reduce(Truth.TRUE, Truth::and);
   }
 
   /** A value that every match has, if any is known. */

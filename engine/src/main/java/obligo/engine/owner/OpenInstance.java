@@ -1,8 +1,10 @@
 package obligo.engine.owner;
 
+import java.util.function.LongPredicate;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
+import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 
@@ -21,11 +23,23 @@ public record OpenInstance(long epoch, int entry, int index, int rule, Event tri
 
   /** Gives it its verdict, unless it has one. The reason of a met one is dropped. */
   public void decide(PendingInstances pending, Verdict verdict, String reason) {
+    decide(pending, verdict, reason, _ -> true);
+  }
+
+  /** See {@link Doubts.Basis}. */
+  public void decide(
+      PendingInstances pending, Verdict verdict, String reason, LongPredicate mayHaveMatchIn) {
     EpochInstances instances = pending.epochInstances(epoch);
     // While an instance moves to the store two paths hold it, and either may decide it first.
     int slot = instances != null && instances.isOpen(entry) ? instances.slotOf(entry, rule) : -1;
     if (instances != null && slot >= 0 && instances.isOpen(entry, slot)) {
-      pending.decide(instances, entry, slot, verdict, new Evidence(trigger, reason), delay);
+      pending.decide(
+          instances,
+          entry,
+          slot,
+          verdict,
+          new Evidence(trigger, reason),
+          new Doubts.Basis(delay, mayHaveMatchIn));
     }
   }
 }

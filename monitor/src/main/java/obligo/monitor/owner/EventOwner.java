@@ -38,6 +38,7 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.FailureWindow;
+import obligo.verdicts.pending.Doubts;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Selection;
@@ -56,6 +57,9 @@ public final class EventOwner {
     final Plan plan;
     private @Nullable TriggerInstances[] entries;
     private int size;
+
+    /** It lies before the epoch if a trigger came late. */
+    private long firstAnchor = FOREVER;
 
     private LoadedEpoch(EpochInstances epochInstances) {
       this.epochInstances = epochInstances;
@@ -545,11 +549,12 @@ public final class EventOwner {
     SavedInstances saved = requireNonNull(saving);
     lowWatermark = Math.min(lowWatermark, saved.finish(out));
     saving = null;
+    long firstAnchor = FOREVER;
     for (LoadedEpoch loadedEpoch : loadedEpochs.values()) {
-      if (loadedEpoch.all().stream().anyMatch(each -> !each.isCheckpointed)) {
-        lowWatermark =
-            Math.min(lowWatermark, plans.firstReadFrom(loadedEpoch.epochInstances.epoch()));
-        break;
+      if (loadedEpoch.firstAnchor < firstAnchor
+          && loadedEpoch.all().stream().anyMatch(each -> !each.isCheckpointed)) {
+        firstAnchor = loadedEpoch.firstAnchor;
+        lowWatermark = Math.min(lowWatermark, plans.firstReadFrom(firstAnchor));
       }
     }
     for (NavigableMap<Long, ?> epochs :
@@ -596,7 +601,7 @@ public final class EventOwner {
       Plan plan = plans.inForceAt(epochInstances.epoch());
       lasting.waiting().count(plan.written(epochInstances.rule(entry, slot)).name(), -1);
     }
-    pending.decide(epochInstances, entry, slot, verdict, evidence, delay);
+    pending.decide(epochInstances, entry, slot, verdict, evidence, new Doubts.Basis(delay));
   }
 
   /** Adds a group that has been closed to one of these items, or to a new one. */
@@ -675,6 +680,7 @@ public final class EventOwner {
 
     loadedEpoch.grow();
     loadedEpoch.entries[entry] = started;
+    loadedEpoch.firstAnchor = Math.min(loadedEpoch.firstAnchor, started.anchor);
     loadedEpoch.size++;
     return started;
   }

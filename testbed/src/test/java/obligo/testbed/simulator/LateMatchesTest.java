@@ -7,6 +7,7 @@ import static obligo.testbed.simulator.StoringCluster.AUTH;
 import static obligo.testbed.simulator.StoringCluster.B;
 import static obligo.testbed.simulator.StoringCluster.CAPTURE;
 import static obligo.testbed.simulator.StoringCluster.HUB;
+import static obligo.testbed.simulator.StoringCluster.LEG;
 import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +28,7 @@ import obligo.testbed.oracle.RandomCase;
 import obligo.verdicts.pending.Doubts;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No verdict rests on the epoch in which a late event was saved. */
 class LateMatchesTest {
@@ -61,6 +63,34 @@ class LateMatchesTest {
     nodes.seal(A, events(AUTH, 1, 3));
     nodes.idle(80);
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aLateStepLeavesOtherKeysAlone(int epochsToBeStored) {
+    StoringCluster nodes =
+        cluster(
+            Core.NEW,
+            "some[0,1d] c: capture(id == x.id) at b then eventually[0,1d] leg(ref == c.ref) at b");
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 3));
+    nodes.seal(B, events(CAPTURE, 1, 3));
+    nodes.idle(epochsToBeStored);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(LEG, 1, 2)), 1, epochsToBeStored + 10));
+    nodes.seal(B, events(LEG, 2, 3));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFloodOfLateCapturesHidesNoMissingOne(Core core) {
+    StoringCluster nodes = cluster(core, "eventually[0,50] capture(id == x.id) at b");
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 0, 2));
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 40_001)), 40_000, 10));
+    nodes.idle(100);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED, Verdict.BROKEN);
   }
 
   /** A verdict that came before the late event did could not know of it. */

@@ -118,6 +118,23 @@ class LateTriggersTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, MET, BROKEN, BROKEN);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void journalsKeepItsOwnEpochForASuccessor(Core core) {
+    StoringCluster nodes =
+        LateMatchesTest.cluster(core, "eventually[0,700] capture(id == x.id) at b");
+    IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(100));
+    nodes.idle(100);
+    for (int id = 1; id <= 200; id++) {
+      nodes.end(
+          A, LateMatchesTest.late(Batch.sealed(nodes.epoch, events(AUTH, id, id + 1)), 1, 80));
+      nodes.idle(9);
+    }
+    IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
+    nodes.idle(750);
+    assertThat(nodes.verdicts).hasSize(200).containsOnly(BROKEN);
+  }
+
   @Test
   @KnownBug(value = "late-trigger-undecided", fails = "[UNDECIDED]")
   void itCountsItselfInItsOwnEpoch() {

@@ -1,11 +1,27 @@
 package obligo.verdicts.pending;
 
+import java.util.function.LongPredicate;
 import obligo.model.Event;
+import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** The instances whose verdicts might be different if late events were in their own epochs. */
 public interface Doubts {
   String REASON = "an event that it reads came late, and its time may matter";
+
+  /**
+   * What an owner has judged an instance by.
+   *
+   * @param delay its windows count from so many epochs earlier, since its trigger came late
+   * @param mayHaveMatchIn false of an epoch if it has counted no event there
+   */
+  record Basis(int delay, LongPredicate mayHaveMatchIn) {
+    public static final Basis USUAL = new Basis(0);
+
+    public Basis(int delay) {
+      this(delay, _ -> true);
+    }
+  }
 
   Doubts NONE =
       new Doubts() {
@@ -15,7 +31,8 @@ public interface Doubts {
         }
 
         @Override
-        public boolean includes(long epoch, int delay, int rule, @Nullable Event trigger) {
+        public boolean includes(
+            long epoch, int rule, @Nullable Event trigger, Verdict verdict, Basis basis) {
           return false;
         }
       };
@@ -23,9 +40,6 @@ public interface Doubts {
   /** False if no instance is among them, whatever its trigger. */
   boolean hasAny();
 
-  /**
-   * It is judged {@code delay} epochs before its own. A trigger that is not given may have had any
-   * fields.
-   */
-  boolean includes(long epoch, int delay, int rule, @Nullable Event trigger);
+  /** A trigger that is not given may have had any fields. */
+  boolean includes(long epoch, int rule, @Nullable Event trigger, Verdict verdict, Basis basis);
 }

@@ -360,17 +360,17 @@ public final class PendingInstances {
       int slot,
       Verdict verdict,
       @Nullable Evidence evidence) {
-    decide(epochInstances, entry, slot, verdict, evidence, 0);
+    decide(epochInstances, entry, slot, verdict, evidence, Doubts.Basis.USUAL);
   }
 
-  /** The same for one that was judged from so many epochs earlier, since its trigger came late. */
+  /** The same, for an owner that can say more of how it judged. */
   public void decide(
       EpochInstances epochInstances,
       int entry,
       int slot,
       Verdict verdict,
       @Nullable Evidence evidence,
-      int delay) {
+      Doubts.Basis basis) {
     int instance = epochInstances.instance(entry, slot);
     if (!Bits.get(epochInstances.open(), instance)) {
       throw new IllegalStateException(
@@ -380,7 +380,7 @@ public final class PendingInstances {
     if (verdict != Verdict.UNDECIDED
         && doubts.hasAny()
         && doubts.includes(
-            epochInstances.epoch(), delay, epochInstances.rule(entry, slot), trigger)) {
+            epochInstances.epoch(), epochInstances.rule(entry, slot), trigger, verdict, basis)) {
       decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(trigger, Doubts.REASON));
       return;
     }
