@@ -30,7 +30,7 @@ With 3 million and 1 GiB, the leaders of the till and the bank were killed in tu
 
 **Tests.** `BackpressureTest.instancesWithADeadlineOfADayDoNotStopTheirLedger` failed before this. `TurnsTest` adds restarts, deadlines and a lost journal, and has two cases that are expected to fail, for what is still open.
 
-Some tests filled a node with long windows until it refused. `InstanceHeapTest`, `ThreeFullNodesTest` and `ObligationRoomTest` now do that with a window of 600, and run their old windows too, without the refusal. `aLedgerThatNobodyWaitsForStaysRefused` asserted this very bug, and now has a window of 600.
+Some tests filled a node with long windows until it refused. `InstanceHeapTest`, `LargeTurnTest`, `ThreeFullNodesTest` and `ObligationRoomTest` now do that with a window of 600, and run their old windows too, without the refusal. `aLedgerThatNobodyWaitsForStaysRefused` asserted this very bug, and now has a window of 600. So has `keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs`, which needs a full node.
 Two tests of abandoning send enough to be refused still. `aTurnEndsOnceItsSlicesHaveCaughtUp` begins with older instances, so that its own takes turns.
 
 **Cost.** A node that is over its room has late verdicts where it had a refusal, even for instances that used to fit. Turns ask their obligations again and have settlers read their journals, for as long as they last.

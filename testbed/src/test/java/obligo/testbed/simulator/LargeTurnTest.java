@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.LONGEST_NEAR_WINDOW;
 import static obligo.testbed.simulator.SmallCluster.ON_OLD_CORE;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -15,29 +17,44 @@ import obligo.monitor.Budget;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Instances with a day's deadline keep most of a node's room, and the others take turns. */
+/**
+ * Instances with a deadline fill most of a node's room, and those with none take turns. If it is
+ * near they keep that room, and otherwise they take turns too.
+ */
+@ParameterizedClass
+@ValueSource(ints = {LONGEST_NEAR_WINDOW, 864_000})
 class LargeTurnTest {
   private static final String RULES =
       """
-      rule day on r: req(n == 0) at a expect eventually[0,864000] ack(k == r.k) at here
       rule small on r: req(n == 1) at a expect eventually ack(k == r.k) at here
       rule far on r: req(n == 3) at a expect eventually ack(k == r.k) at b
+      rule older on r: req(n == 4) at a expect eventually ack(k == r.k) at here
       rule large on r: req(n == 2) at a
         expect always count[-36000,0](ack(k == r.k, n > r.n) at here) <= 5000000
       """;
   private static final long SMALL_KEY = -1;
   private static final long HOT_KEY = -2;
 
-  private final SmallCluster cluster =
-      new SmallCluster(List.of("a", "b"), RULES, Budget.forHeap(16 << 20));
+  private final boolean isNear;
+  private final SmallCluster cluster;
+
+  LargeTurnTest(int window) {
+    isNear = window <= LONGEST_NEAR_WINDOW;
+    String filler =
+        "rule filler on r: req(n == 0) at a expect eventually[0,%d] ack(k == r.k) at here\n"
+            .formatted(window);
+    cluster = new SmallCluster(List.of("a", "b"), filler + RULES, Budget.forHeap(16 << 20));
+  }
 
   @Test
   void aLargeInstanceThatHasLeftDoesNotStopTheTurnsOfSmallOnes() {
     openASmallAndALargeOne();
 
     save(List.of(event(ACK, SMALL_KEY, 0)));
-    cluster.idle(600, 0);
+    waitWithinTheDeadline(600);
 
     assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
   }
@@ -45,18 +62,22 @@ class LargeTurnTest {
   /** The settler has said that it must first read its journal, so that turn never ends. */
   @Test
   void norDoesItBesideATurnThatWaitsForADeadSettler() {
+    // The oldest stay in memory, so these come first. The last acknowledgements end them.
+    save(LongStream.range(10_000, 11_200).mapToObj(key -> event(REQ, key, 4)).toList());
     save(List.of(event(REQ, SMALL_KEY, 3)));
+    for (int epoch = 0; epoch < 300; epoch++) {
+      cluster.seal(1, List.of());
+    }
+    int held = fillTheRoom();
+    save(events(REQ, held / 5, i -> held + i));
     for (int epoch = 0; epoch < 300; epoch++) {
       cluster.seal(1, events(ACK, 1_000, i -> i));
     }
     cluster.failOver(1, Capacity.ONE_CORE);
     cluster.idle(50, 0);
-    int held = fillTheRoom();
-    save(events(REQ, held / 5, i -> held + i));
-    cluster.idle(50, 0);
     save(events(ACK, held / 2, i -> i));
 
-    for (int ms = 0; ms < 30_000 && ON_OLD_CORE && deferredObligations() == 0; ms++) {
+    for (int ms = 0; ms < 30_000 && keepsTheRoom() && deferredObligations() == 0; ms++) {
       cluster.virtual.runFor(1);
     }
     cluster.virtual.leader(1).orElseThrow().stop();
@@ -65,9 +86,9 @@ class LargeTurnTest {
     openASmallAndALargeOne();
 
     save(List.of(event(ACK, SMALL_KEY, 0)));
-    cluster.idle(3_000, 0);
+    waitWithinTheDeadline(3_000);
 
-    if (ON_OLD_CORE) {
+    if (keepsTheRoom()) {
       assertThat(deferredObligations()).as("what b has left unanswered").isPositive();
     }
     assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
@@ -85,6 +106,14 @@ class LargeTurnTest {
     cluster.idle(50, 0);
   }
 
+  private boolean keepsTheRoom() {
+    return ON_OLD_CORE && isNear;
+  }
+
+  private void waitWithinTheDeadline(int epochs) {
+    cluster.idle(epochs, isNear ? new int[0] : new int[] {0});
+  }
+
   private long deferredObligations() {
     return Scales.reachedFrom(cluster.monitor(0), InstanceEvaluator.class)
         .getFirst()
@@ -94,7 +123,8 @@ class LargeTurnTest {
   private int fillTheRoom() {
     for (int held = 0; ; held += 100) {
       long first = held;
-      if ((!ON_OLD_CORE && held == 7_500) || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
+      if ((!keepsTheRoom() && held == 7_500)
+          || !cluster.offer(0, events(REQ, 100, i -> first + i))) {
 
         return held;
       }

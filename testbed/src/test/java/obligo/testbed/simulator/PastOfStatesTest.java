@@ -87,7 +87,7 @@ class PastOfStatesTest {
         start(
             """
             event ask(k: int, n: int)
-            rule slow on a: ask at busy expect eventually[0,5000] ack(k == a.k) at busy
+            rule slow on a: ask at busy expect eventually[0,600] ack(k == a.k) at busy
             """);
     cluster.idle(10, ASKER, BUSY);
     cluster.seal(BUSY, events(2, 30_000, i -> -1 - i));
