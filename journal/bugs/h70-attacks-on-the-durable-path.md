@@ -41,4 +41,3 @@ The same kind had three more places: events that look-backs read, the credit of 
 
 ## What remains
 
-- While an owner is behind on its own stored instances, `status` says that they wait for the node whose answers it has yet to apply.

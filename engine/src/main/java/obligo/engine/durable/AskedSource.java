@@ -154,6 +154,13 @@ final class AskedSource {
     return !inbox.isEmpty();
   }
 
+  /** Whether a node has told of later epochs than the owner has had time to take. */
+  boolean hasNewsOf(int node) {
+    long applied = heard.cursor().through().at(node);
+    return inbox.stream()
+        .anyMatch(it -> it instanceof Lasting.News news && news.through().at(node) > applied);
+  }
+
   /** The next news, if there is any. It acts on what comes before that. */
   Lasting.@Nullable News nextNews() {
     while (!inbox.isEmpty()) {

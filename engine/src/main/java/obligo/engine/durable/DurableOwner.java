@@ -214,6 +214,13 @@ final class DurableOwner {
     }
   }
 
+  /** Whether it is this owner that has yet to take a node's news, or to put that into the rows. */
+  private boolean isBehindOn(AskedSource asked, int node) {
+    Frontier heard = asked.heard().cursor().through();
+    return asked.hasNewsOf(node)
+        || (!isConsistent() && asked.equals(lastHeard) && heard.at(node) == heard.most());
+  }
+
   private void countWait(InstanceId id, AskedSource asked, long epoch, Waits waits) {
     StoredInstance instance = instances.get(id);
     if (instance == null) {
@@ -235,6 +242,9 @@ final class DurableOwner {
               .forEach(node -> late.put(node, through.at(node)));
         }
       }
+    }
+    if (late.keySet().removeIf(node -> isBehindOn(asked, node))) {
+      waits.addCostly(instance.rule.source().name(), 1);
     }
     late.forEach((node, through) -> waits.add(node, through, instance.rule.source().name(), 1));
   }

@@ -12,6 +12,7 @@ import static obligo.testbed.simulator.StoringCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,12 +21,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.backtest.Capacity;
 import obligo.engine.CannotResume;
+import obligo.engine.MonitorStatus;
 import obligo.engine.store.Changes;
 import obligo.engine.store.Keys;
 import obligo.engine.store.MemoryStateStore;
 import obligo.engine.store.Row;
 import obligo.engine.store.StateStore;
 import obligo.engine.store.Table;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -38,6 +41,46 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a state store answers, and what it fails to. */
 class StoredAnswersTest {
+  @Test
+  void anOwnerThatIsBehindOnAnswersBlamesNoOtherNode() {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect count[0,300](capture(id == 0) at b) < 999") {
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return seat.participant() == A ? Capacity.ONE_CORE.withCores(0.05) : Capacity.UNLIMITED;
+          }
+        };
+    run.seal(A, events(AUTH, 0, 20_000));
+    run.idle(270);
+    List<MonitorStatus> seen = new ArrayList<>();
+    for (int epoch = 0; epoch < 90; epoch++) {
+      run.seal(B, events(CAPTURE, 0, 1));
+      seen.add(run.cluster.leader(A).orElseThrow().monitor().status());
+    }
+
+    assertThat(seen).flatMap(MonitorStatus::waits).isEmpty();
+    assertThat(seen).anyMatch(status -> status.costly().containsKey("r"));
+  }
+
+  @Test
+  @KnownBug(value = "status-counts", fails = "expected: 10000L")
+  void allThatWaitForASilentNodeAreCounted() {
+    var run =
+        new StoringCluster(
+            "rule r on h: auth at a expect eventually[0,50] capture(id == h.id) at b");
+    LongStream.range(0, 10).forEach(i -> run.seal(A, events(AUTH, 1_000 * i, 1_000 * (i + 1))));
+    run.idle(30);
+    for (long epoch = run.epoch; epoch < 100; epoch++) {
+      run.cluster.save(A, Batch.sealed(epoch, List.of()));
+      run.cluster.runFor(100);
+    }
+
+    MonitorStatus status = run.cluster.leader(A).orElseThrow().monitor().status();
+    assertThat(status.waits()).map(MonitorStatus.Wait::node).containsExactly(B);
+    assertThat(status.waits().getFirst().instances().get("r")).isEqualTo(10_000L);
+  }
+
   @ParameterizedTest(name = "{0} instances, {1} epochs")
   @CsvSource({"600, 500", "20000, 2"})
   void aBusyKeysPastIsAnsweredInPieces(int instances, int epochs) {

@@ -1,0 +1,15 @@
+# `status` blamed another node for an owner's backlog
+
+Found by the model that [attacked the durable path](h70-attacks-on-the-durable-path.md).
+
+**How it showed.** While an owner was behind on its stored instances, `status` said that they waited for the node whose answers it had yet to apply.
+
+**Cause.** It took the owner's cursor for how far the node had answered.
+
+**Fix.** While that node's news waits at the owner, the instances count as a costly rule's.
+
+**Test.** `StoredAnswersTest.anOwnerThatIsBehindOnAnswersBlamesNoOtherNode`.
+
+**Cost.** None.
+
+**Still open.** `status` names the right node and rule, but counts only a few thousand of the stored instances that wait. Whether one waits shows only in its row, and to read millions for each `status` would stall the monitor. `allThatWaitForASilentNodeAreCounted` is expected to fail.
