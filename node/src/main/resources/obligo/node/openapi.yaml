@@ -739,7 +739,7 @@ components:
         version: {type: integer, description: The newest.}
         versions:
           type: array
-          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}}}
+          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}, late_rules: {$ref: "#/components/schemas/LateRules"}, states_from: {type: integer, format: int64, description: The epoch from which the states that it adds are followed.}}}
 
     RuleChange:
       type: object
@@ -1249,6 +1249,7 @@ components:
             properties:
               from_ms: {type: integer, format: int64}
               until_ms: {type: integer, format: int64}
+        last_passed_over: {type: object, additionalProperties: {type: integer, format: int64}, description: "By the hash of an undeclared type, the last epoch in which it was passed over."}
         known_types:
           description: For each change that declared events, how many types there were then, and from which epoch on it has saved them all.
           type: array

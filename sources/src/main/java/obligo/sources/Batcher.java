@@ -57,6 +57,7 @@ public final class Batcher {
   private final RecentIds ids;
   private final SpilledIds spilled;
   private final KnownTypes knownTypes;
+  private final PassedOverTypes passedOverTypes = new PassedOverTypes();
   private boolean hasNotedTypes;
   private long nextEpoch;
   private List<LateEvent> lateInLastBatches = new ArrayList<>();
@@ -91,6 +92,10 @@ public final class Batcher {
     long from = hasNotedTypes ? afterOpen : nextEpoch;
     knownTypes.note(context.newest().get().types().size(), hasPassedOver ? from : 0);
     hasNotedTypes = true;
+  }
+
+  PassedOverTypes passedOverTypes() {
+    return passedOverTypes;
   }
 
   long unsealedEvents() {
@@ -201,6 +206,7 @@ public final class Batcher {
   void add(ByteReader entry) {
     List<EpochPart> parts = EpochPart.readAll(entry);
     for (EpochPart part : parts) {
+      part.passedOver().forEach(type -> passedOverTypes.note(type, part.epoch()));
       if (part.epoch() >= nextEpoch) {
         open.add(part);
       }

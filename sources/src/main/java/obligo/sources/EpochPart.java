@@ -94,6 +94,14 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
 
     void addEncoded(byte[] content, BatchBytes codec) {
       var in = new ByteReader(content);
+      int writer = addHead(in);
+      while (in.hasMore()) {
+        events.add(new Timed(in.readZigzag(), writer, codec.readEvent(in)));
+      }
+    }
+
+    /** Reads up to the events, and returns their writer. */
+    private int addHead(ByteReader in) {
       int writer = in.readInt();
       isGap |= in.readBool();
       int flags = in.readInt();
@@ -110,10 +118,14 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       for (int count = in.readCount(); count > 0; count--) {
         passedOver.add((int) in.readZigzag());
       }
-      while (in.hasMore()) {
-        events.add(new Timed(in.readZigzag(), writer, codec.readEvent(in)));
-      }
+      return writer;
     }
+  }
+
+  Set<Integer> passedOver() {
+    var head = new Content();
+    var _ = head.addHead(new ByteReader(content));
+    return head.passedOver;
   }
 
   static void writeAll(List<EpochPart> parts, ByteWriter out) {

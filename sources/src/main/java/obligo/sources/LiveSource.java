@@ -544,7 +544,8 @@ public final class LiveSource {
         silent.size() + frontiers.silent(nowMs).size(),
         nowMs - fastClockMs < A_LEAD_IS_NEWS_FOR_MS ? fastClock : null,
         knownTypes.steps(),
-        lost.spans());
+        lost.spans(),
+        batcher.passedOverTypes().lastEpochs());
   }
 
   private Optional<String> aboutSilent(List<String> silent) {

@@ -1,6 +1,7 @@
 package obligo.sources;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param fastClock what to say if a writer's times have just been ahead of the node's clock
  * @param knownTypes in ascending order
  * @param lost see {@link LostTimes}
+ * @param lastPassedOver see {@link PassedOverTypes}
  */
 public record SourceStatus(
     String sealedUntil,
@@ -34,7 +36,13 @@ public record SourceStatus(
     int silentWriters,
     @Nullable String fastClock,
     List<KnownTypes.Step> knownTypes,
-    List<LostTimes.Span> lost) {
+    List<LostTimes.Span> lost,
+    Map<Integer, Long> lastPassedOver) {
+  /** The last epoch that lacks an event of this type because that was not declared, or -1. */
+  public long lastEpochWithout(String type) {
+    return PassedOverTypes.lastEpochOf(type, lastPassedOver);
+  }
+
   SourceStatus withSilent(int partitions, boolean hasHalted) {
     return new SourceStatus(
         sealedUntil,
@@ -50,6 +58,7 @@ public record SourceStatus(
         partitions,
         fastClock,
         knownTypes,
-        lost);
+        lost,
+        lastPassedOver);
   }
 }

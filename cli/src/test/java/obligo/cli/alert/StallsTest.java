@@ -105,7 +105,8 @@ class StallsTest {
             0,
             null,
             List.of(),
-            List.of());
+            List.of(),
+            Map.of());
     var node =
         new Overview.Node("a", "east", "a", false, false, 0L, 0L, 0, 0L, 0, 0, Map.of(), source);
     var watcher = new Stalls(50);

@@ -10,6 +10,7 @@ import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ClusterStatus;
@@ -17,8 +18,8 @@ import obligo.sources.KnownTypes;
 import obligo.sources.SourceStatus;
 
 /**
- * Refuses a rule that would take an event for absent in epochs in which a source passed its records
- * over, because it was not declared yet.
+ * Refuses a rule that would take an event for absent, or lack its instances, in epochs in which a
+ * source passed its records over, because it was not declared yet.
  */
 record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<ClusterStatus> status) {
   /** Throws a {@link Problem} unless every new or changed rule can trust all that it reads. */
@@ -26,6 +27,10 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
     Set<String> fresh = new HashSet<>(change.difference().added());
     fresh.addAll(change.difference().changed());
     List<Rule> rules = change.next().rules();
+    requireEveryTrigger(
+        rules.stream()
+            .filter(it -> fresh.contains(it.name()) && !triggersOf(it).isEmpty())
+            .toList());
     List<Rule> doubtful =
         rules.stream().filter(it -> fresh.contains(it.name()) && !readsOf(it).isEmpty()).toList();
     if (doubtful.isEmpty()) {
@@ -49,6 +54,43 @@ record AddedEvents(Cluster cluster, LongSupplier earliestStart, Supplier<Cluster
 
   /** An added event, at a node with a source. */
   private record Read(EventType type, int node) {}
+
+  private List<Read> triggersOf(Rule rule) {
+    if (!(rule.trigger() instanceof Trigger.OnEvent on)
+        || on.type().id() < cluster.vocabulary().schema().types().size()) {
+      return List.of();
+    }
+    return cluster.sources().nodes().stream()
+        .filter(on.place().members()::contains)
+        .map(node -> new Read(on.type(), node))
+        .toList();
+  }
+
+  private void requireEveryTrigger(List<Rule> rules) {
+    if (rules.isEmpty()) {
+      return;
+    }
+    List<ClusterStatus.Node> nodes = status.get().nodes();
+    long start = earliestStart.getAsLong();
+    for (Rule rule : rules) {
+      for (Read trigger : triggersOf(rule)) {
+        String node = cluster.nameOf(trigger.node);
+        SourceStatus source = nodes.get(trigger.node).source();
+        if (source == null && !nodes.get(trigger.node).closed()) {
+          throw Problem.unavailable(
+              "nothing was changed: the source of %s does not say whether it has passed over '%s'"
+                  .formatted(node, trigger.type.name()));
+        }
+        long last = source == null ? -1 : source.lastEpochWithout(trigger.type.name());
+        if (last >= start) {
+          throw Problem.badRequest(
+              "nothing was changed: the rule %s would lack instances, since the source of %s has passed over '%s' until %s. Apply the declaration first, and the rule once that time is sealed"
+                  .formatted(
+                      rule.name(), node, trigger.type.name(), cluster.times().start(last + 1)));
+        }
+      }
+    }
+  }
 
   private List<Read> readsOf(Rule rule) {
     int firstTypes = cluster.vocabulary().schema().types().size();

@@ -13,9 +13,16 @@ public record RuleVersions(int version, List<Version> versions) {
   /**
    * A version, the first epoch whose instances it starts, how many rules it has, the rules whose
    * open instances were given up with it, and those that start later than it does.
+   *
+   * @param statesFrom the epoch from which the states that it adds are followed
    */
   public record Version(
-      int version, long start, int rules, List<String> abandoned, List<LateRule> lateRules) {}
+      int version,
+      long start,
+      int rules,
+      List<String> abandoned,
+      List<LateRule> lateRules,
+      long statesFrom) {}
 
   /** A rule that waits until the journals hold all that it reads, and its first epoch. */
   public record LateRule(String rule, long start) {
@@ -43,7 +50,8 @@ public record RuleVersions(int version, List<Version> versions) {
                         offset.external(each.start()),
                         each.ruleSet().rules().size(),
                         each.abandoned(),
-                        LateRule.allOf(each, offset)))
+                        LateRule.allOf(each, offset),
+                        offset.external(each.statesFrom())))
             .toList());
   }
 }
