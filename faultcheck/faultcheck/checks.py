@@ -4,6 +4,7 @@ import re
 from bisect import bisect_left
 from collections import defaultdict
 from math import inf
+from typing import Any
 
 from .attack_checks import check_attacks
 from .delay_checks import check_delays
@@ -149,6 +150,15 @@ def check_stories(record, owed, violations):
                 violations.add("stories-are-right", f"should be {right.allowed} from {right.provable_at}: {story}")
 
 
+def check_state_starts(record: Any, violations: Any) -> None:
+    """The oracle takes the cluster's word for where new states begin. That may not be an epoch that had ended before the change."""
+    ended = [(x["at"], x["end"][0]) for stream in record.streams("exchanges-") for x in record.read(stream) if x["kind"] == "send" and x["status"] == 200]
+    for change in record.read("changes"):
+        reply = json.loads(change["reply"]) if change["status"] == 200 else {}
+        if reply.get("states_from", inf) < reply.get("start", inf) and any(at < change["asked_at"] and epoch > reply["states_from"] for at, epoch in ended):
+            violations.add("verdicts-are-right", f"{change} has new states begin in the past")
+
+
 def check_abandoned(record, owed, first_heard, violations):
     """The oracle allows `undecided` for a rule that was abandoned, but none may come before the operator asked."""
     for abandoned in abandonments(record):
@@ -230,6 +240,7 @@ def check(deployment, record, owed):
         check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations, until)
     batches = {node: [entry["batch"] for entry in record.batches(node)] for node in deployment.seats}
     trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch, version_starts(record))
+    check_state_starts(record, violations)
     check_abandoned(record, owed, first_heard, violations)
     check_lost_epochs(owed, first_heard, violations)
     check_evidence(deployment.business, record, trace, violations)

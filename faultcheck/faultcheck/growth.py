@@ -32,9 +32,10 @@ class Grower(Nemesis):
             recorder.write("applications", version=version, exit=done.returncode, said=done.stdout + done.stderr)
             return not done.returncode
 
+        asked_at = recorder.now()
         self._driver.wait_for(f"version {version} is applied", is_applied)
         newest = self._driver.newest_version()
-        recorder.write("changes", version=version, status=200, reply=json.dumps(newest))
+        recorder.write("changes", version=version, status=200, reply=json.dumps(newest), asked_at=asked_at)
         self._driver.workload.declare(version)
         return newest["start"]
 

@@ -3,6 +3,7 @@ import json
 import multiprocessing
 from collections import namedtuple
 from math import inf
+from typing import Any
 
 from .trace import EpochView, Trace, View, last_epoch_of
 
@@ -20,6 +21,12 @@ def _judge_rule(number):
 
 def version_starts(record):
     return {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
+
+
+def state_starts(record: Any) -> dict[int, int]:
+    """The epoch from which each version's new states are followed: that which the ledgers had reached, and at the latest its start."""
+    replies = {change["version"]: json.loads(change["reply"]) for change in record.read("changes") if change["status"] == 200}
+    return {version: min(reply["start"], reply.get("states_from", inf)) for version, reply in replies.items()}
 
 
 def abandonments(record):
@@ -46,7 +53,7 @@ class Oracle:
         groups, self._is_open_ended = business.groups, bool(business.sources)  # Sources leave no gaps, and never close.
         sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
-        self._trace = Trace(groups, batches, business.first_epoch, version_starts(record))
+        self._trace = Trace(groups, batches, business.first_epoch, state_starts(record))
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)

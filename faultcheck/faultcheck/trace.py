@@ -25,7 +25,7 @@ def position_after(batch):
 
 class Trace:
     def __init__(self, groups, batches, first_epoch, starts=None):
-        """`batches` has each node's batches, in order, and `starts` each later version's first epoch."""
+        """`batches` has each node's batches, in order, and `starts` the first epoch of each later version's new states."""
         self.groups, self.batches, self.first_epoch, self._starts = groups, batches, first_epoch, starts
         self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
         self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
