@@ -6,9 +6,9 @@ A model that tested input at e2d2d397 gave it as a lead.
 
 **Cause.** The files are taken to cover all the time between their first record and their last, and each of those epochs is ended.
 
-**Fix.** A trace with an empty calendar year is refused, and the error names a line on each side. Years before `--first-epoch` do not count.
+**Fix.** A trace with eleven empty months on end is refused, which includes a year that is off by one, and the error names a line on each side. Years before `--first-epoch` do not count.
 
-**Cost.** A trace that truly has such a year must be split, or be given a tick. A stray line that is nearer still stretches a trace.
+**Cost.** A trace that truly has such a silence must be split, or be given a tick. A stray line that is nearer still stretches a trace.
 
 **Test.** `ExportedFilesTest.aStrayLineOfAnotherYearIsNamed`.
 

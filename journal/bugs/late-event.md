@@ -11,6 +11,7 @@ Found by a model that compared the manual with the promises at e2d2d397.
 - A journal keeps a list of its late events, also in its snapshot, since stores and checkpoints outlive the epochs.
 - A node tells each peer of them ahead of its next message, and hubs pass that on. So an owner knows that an event was late before any answer counts it.
 - Both cores still match it where it is saved. `Boundary` finds where a formula's truth could change as an event moves: at the ends of a plain window, and everywhere under an operator that reads order. If a late event that passes the atom's tests has crossed one, the verdict is `undecided`.
+- A late change of a state, or a late restatement, does the same to an instance that reads its key between the two epochs. A model that tested the first fix found that missing: a payout in the same late post as its freeze was `met`.
 
 | other ways | why not |
 | --- | --- |

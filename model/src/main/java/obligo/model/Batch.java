@@ -72,11 +72,16 @@ public record Batch(
     return marks.delays.size();
   }
 
-  /** Those of them that a rule can match, and that may belong to another epoch. */
+  /** Those of them that may belong to another epoch. An undeclared one was a restatement. */
   public List<DelayedEvent> delayed() {
     return IntStream.range(0, lateEvents())
-        .filter(i -> events.get(i).type() >= 0 && marks.delays.get(i).most > 0)
-        .mapToObj(i -> new DelayedEvent(epoch - marks.delays.get(i).most, epoch, events.get(i)))
+        .filter(i -> marks.delays.get(i).most > 0)
+        .mapToObj(
+            i ->
+                new DelayedEvent(
+                    epoch - marks.delays.get(i).most,
+                    epoch,
+                    events.get(i).type() < 0 ? null : events.get(i)))
         .toList();
   }
 

@@ -32,8 +32,9 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       return new Timed(sinceStartNs, writer, Event.UNDECLARED);
     }
 
+    /** A late one restates nothing, and stays in its batch to say how late it was. */
     boolean restates() {
-      return event.type() < 0;
+      return event.type() < 0 && sinceStartNs >= 0;
     }
   }
 
@@ -47,7 +48,7 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
     boolean isGap;
 
     void add(SourceRecord record, int writer, long startNs, boolean isLate) {
-      if (record.restates() && !isLate) {
+      if (record.restates()) {
         events.add(Timed.restatement(record.timeNs() - startNs, writer));
       }
       Event event = record.event();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -347,6 +348,22 @@ class CoverageTest {
       node.runUntil(node.nowMs + 100);
     }
     assertThat(node.gaps()).hasSize(200).endsWith(39_900L);
+  }
+
+  @Test
+  void aLateRestatementMayHaveChangedAnyKey() {
+    var node = new TestNode(ANY + ", 'states': 'reset'");
+    node.runUntil(20_000);
+    node.deliverEmptyPost("", 20_000);
+    assertThat(node.post("", record("reset", 1, 500)).late()).isOne();
+    node.runUntil(30_000);
+    assertThat(node.startsOf(Batch::restate)).isEmpty();
+    assertThat(
+            node.startsOf(
+                it ->
+                    it.delayed()
+                        .equals(List.of(new DelayedEvent(it.epoch() - 175, it.epoch(), null)))))
+        .containsExactly(18_000L);
   }
 
   @Test

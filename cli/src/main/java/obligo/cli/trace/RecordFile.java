@@ -7,7 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.Year;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Locale;
@@ -39,7 +39,7 @@ record RecordFile(
     long earliestMs,
     long latestMs,
     Map<Integer, Long> latestMsByNode,
-    Map<Year, Long> firstLineByYear,
+    Map<YearMonth, Long> firstLineByMonth,
     long disorderMs) {
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
@@ -57,7 +57,7 @@ record RecordFile(
     long earliestMs = Long.MAX_VALUE;
     long latestMs = 0;
     Map<Integer, Long> latestMsByNode = new HashMap<>();
-    Map<Year, Long> firstLineByYear = new HashMap<>();
+    Map<YearMonth, Long> firstLineByMonth = new HashMap<>();
     long disorderMs = 0;
     try (RecordReader records = open(path, maker)) {
       for (SourceRecord each = next(records, path); each != null; each = next(records, path)) {
@@ -66,7 +66,7 @@ record RecordFile(
           latestMs = Math.max(latestMs, each.timeMs());
           int node = source.nodes().size() == 1 ? source.nodes().getFirst() : each.node();
           latestMsByNode.merge(node, each.timeMs(), Math::max);
-          firstLineByYear.putIfAbsent(yearOf(each.timeMs()), records.line());
+          firstLineByMonth.putIfAbsent(monthOf(each.timeMs()), records.line());
           disorderMs = Math.max(disorderMs, latestMs - each.timeMs());
         }
       }
@@ -81,7 +81,7 @@ record RecordFile(
                 earliestMs,
                 latestMs,
                 latestMsByNode,
-                firstLineByYear,
+                firstLineByMonth,
                 disorderMs));
   }
 
@@ -92,8 +92,8 @@ record RecordFile(
         latestMsByNode.getOrDefault(SourceRecord.NO_NODE, 0L));
   }
 
-  static Year yearOf(long timeMs) {
-    return Year.from(Instant.ofEpochMilli(timeMs).atOffset(ZoneOffset.UTC));
+  static YearMonth monthOf(long timeMs) {
+    return YearMonth.from(Instant.ofEpochMilli(timeMs).atOffset(ZoneOffset.UTC));
   }
 
   private static String withoutEndings(Path path) {

@@ -3,7 +3,7 @@ package obligo.cli.trace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Year;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -50,7 +50,7 @@ public final class Trace implements AutoCloseable {
     EpochTimes times = Sources.timesOf(folder.ruleSet());
     long earliest = times.epochAt(all.stream().mapToLong(RecordFile::earliestMs).min().orElse(0));
     offset = asked.firstEpoch() == 0 ? new EpochOffset(earliest, asked.hasPast()) : asked;
-    requireNoEmptyYear(all, RecordFile.yearOf(times.startMs(offset.firstEpoch())));
+    requireNoEmptyYear(all, RecordFile.monthOf(times.startMs(offset.firstEpoch())));
     var covered = new CoveredEpochs(all, times, offset);
     files.forEach(
         (source, own) -> {
@@ -66,20 +66,20 @@ public final class Trace implements AutoCloseable {
   }
 
   /** The files are taken to cover all the time between their records, so a stray one misleads. */
-  private static void requireNoEmptyYear(List<RecordFile> files, Year first) {
-    NavigableMap<Year, String> places = new TreeMap<>();
+  private static void requireNoEmptyYear(List<RecordFile> files, YearMonth first) {
+    NavigableMap<YearMonth, String> places = new TreeMap<>();
     for (RecordFile file : files) {
-      file.firstLineByYear()
+      file.firstLineByMonth()
           .forEach(
-              (year, line) ->
+              (month, line) ->
                   places.putIfAbsent(
-                      year, "line %d of %s is of %s".formatted(line, file.path(), year)));
+                      month, "line %d of %s is of %s".formatted(line, file.path(), month)));
     }
     for (var each : places.tailMap(first).entrySet()) {
       var next = places.higherEntry(each.getKey());
-      if (next != null && next.getKey().isAfter(each.getKey().plusYears(1))) {
+      if (next != null && next.getKey().isAfter(each.getKey().plusMonths(11))) {
         throw new BadInput(
-            "%s and %s, but no record is of a year between. Mend the time that is wrong, or remove its line"
+            "%s and %s, but no record lies between. Mend the time that is wrong, or remove its line"
                 .formatted(each.getValue(), next.getValue()));
       }
     }

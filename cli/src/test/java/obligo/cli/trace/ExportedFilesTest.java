@@ -119,7 +119,7 @@ class ExportedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2000, 2099})
+  @ValueSource(ints = {2000, 2029, 2031, 2099})
   void aStrayLineOfAnotherYearIsNamed(int year) throws IOException {
     table("till", "type,n,ts", "sale,1,@00Z");
     table("bank", "type,n,ts", "tick,,@01Z", "tick,," + year + "-01-01T00:00:00Z");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Condition;
 import obligo.language.FieldTest;
@@ -13,6 +14,8 @@ import obligo.language.Formula;
 import obligo.language.Value;
 import obligo.language.Variable;
 import obligo.language.Window;
+import obligo.model.EventType;
+import obligo.model.Field;
 import obligo.model.Verdict;
 
 /**
@@ -26,7 +29,11 @@ import obligo.model.Verdict;
  * @param sign 1 if an event that is delayed across it can only make the formula truer, -1 if only
  *     falser, else 0
  */
-record Boundary(Formula.EventAtom atom, long first, long last, int sign) {
+record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean isOfAState) {
+  Boundary(Formula.EventAtom atom, long first, long last, int sign) {
+    this(atom, first, last, sign, false);
+  }
+
   private static final Window NOW = new Window(0, 0);
 
   /** What is asked of a formula's truths in the epochs of a window. */
@@ -95,8 +102,11 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign) {
       Use some = use.through(Use.SOME, at);
       Use every = use.through(Use.EVERY, at);
       switch (formula) {
-        // A late change of a state leaves a gap.
-        case Formula.Constant _, Formula.StateAtom _ -> {}
+        case Formula.Constant _ -> {}
+        case Formula.StateAtom atom -> {
+          addTurn(atom, atom.state().from(), atom.state().fromKey(), at);
+          addTurn(atom, atom.state().to(), atom.state().toKey(), at);
+        }
         case Formula.EventAtom atom -> add(atom, at, use);
         case Formula.Not(var operand) -> withSign(-1, () -> visit(operand, at, use.negated()));
         case Formula.Or(var operands) -> operands.forEach(it -> visit(it, at, some));
@@ -130,6 +140,17 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign) {
       }
     }
 
+    /** A late change leaves a gap where it is saved, but its key is wrong from its own epoch on. */
+    private void addTurn(Formula.StateAtom atom, EventType type, List<Field> key, Window epochs) {
+      List<FieldTest> tests =
+          IntStream.range(0, key.size())
+              .mapToObj(i -> onField(atom.tests().get(i), key.get(i)))
+              .toList();
+      var turn = new Formula.EventAtom(type, tests, atom.place());
+      found.add(
+          new Boundary(turn, epochs.from() + 1, plus(epochs.to(), 1), 0, /* isOfAState= */ true));
+    }
+
     private Window epochsOf(Variable event) {
       return bound.getOrDefault(event, NOW);
     }
@@ -154,6 +175,18 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign) {
         found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0));
       }
     }
+  }
+
+  /** An equality of a state's key, for the field of one of its two events. */
+  private static FieldTest onField(FieldTest test, Field field) {
+    return switch (test) {
+      case FieldTest.Constant it -> new FieldTest.Constant(field, it.comparison(), it.value());
+      case FieldTest.Bound it -> new FieldTest.Bound(field, it.comparison(), it.triggerField());
+      case FieldTest.General(Condition.Compare it) ->
+          new FieldTest.General(
+              new Condition.Compare(new Value.OwnField(field), it.comparison(), it.right()));
+      default -> throw new IllegalArgumentException("A state's key has only equalities: " + test);
+    };
   }
 
   private static boolean readsItsEpoch(Formula formula) {

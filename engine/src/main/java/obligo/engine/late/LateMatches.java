@@ -66,7 +66,9 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      if (isCrossed(each, epoch - basis.delay(), trigger, each.mayProve(verdict) ? basis : null)) {
+      Basis ofMatches = each.isOfAState() ? Basis.USUAL : basis;
+      if (isCrossed(
+          each, epoch - basis.delay(), trigger, each.mayProve(verdict) ? ofMatches : null)) {
         return trigger == null
             || LateTriggers.truthInAnyEpoch(rule.formula(), trigger) == Truth.UNKNOWN;
       }

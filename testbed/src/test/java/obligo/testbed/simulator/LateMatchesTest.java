@@ -93,6 +93,20 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactly(UNDECIDED, Verdict.BROKEN);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aStateIsUnknownFromWhenItsLateChangeHappened(Core core) {
+    StoringCluster nodes =
+        cluster(core, "once[20,20] held(id == x.id) at b\nstate held(id) from capture to leg");
+    nodes.seal(B, events(CAPTURE, 2, 4));
+    nodes.idle(50);
+    var turns = List.of(events(CAPTURE, 1, 2).getFirst(), events(LEG, 2, 3).getFirst());
+    nodes.end(B, late(new Batch(51, 0, turns, Batch.End.GAP, 51, false, false), 2, 30));
+    nodes.seal(A, events(AUTH, 1, 4));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, UNDECIDED, MET);
+  }
+
   /** A verdict that came before the late event did could not know of it. */
   @ParameterizedTest
   @EnumSource
