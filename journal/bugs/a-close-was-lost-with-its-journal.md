@@ -13,3 +13,6 @@ It does not end the lost epochs as a gap by itself, since their ledger may send 
 **Tests.** `LostSiteTest.aCloseIsNotAcknowledgedWhileOnlyItsSiteHasIt` and `.aNodeThatIsReplacedWithoutLoseSiteClosesWhereItHad`.
 
 **Cost.** Such a close waits for a commit of the control log, and gets status 503 while its site is cut off.
+
+**What the first fix missed.** A model that tested it refilled a local journal at once, and that never closed: it had not noticed its loss, and so never asked. A local journal now asks at every start.
+`LostSiteTest.aLocalJournalThatIsRefilledAtOnceClosesWhereItHad` shows it. It does not wait for the answer, so in its first seconds it can still take epochs that a ledger sends beyond its own close.

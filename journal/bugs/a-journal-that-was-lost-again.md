@@ -11,3 +11,14 @@ Found by the model that fixed [W122](w122-a-lost-site-that-was-replaced-twice.md
 **Test.** `LostSiteTest.aJournalThatIsLostAgainIsSentAgainFromTheEndOfTheGap`, for local and replicated journals.
 
 **Cost.** None beyond that record.
+
+## What this fix broke
+
+A model that tested it on real processes found two bugs.
+
+| how it showed | cause | fix, and test |
+| --- | --- | --- |
+| A successor that had closed at epoch 61, and was lost again, closed at 21, where the old gap ended. Its ledger could not send the rest again | It closed after the gap if it had ever closed | Only if the close lies within the gap. The test above now closes |
+| A source's successor was lost again before its first seal, and did not halt. With `--no-past`, 50 paid sales were `broken` | Posts that are not sealed leave no trace in the verdict log | A journal that finds the end recorded by another asks for the operator's word, and an HTTP source's gap again reaches the present. `LostSiteTest.aSourceThatIsLostAgainBeforeItsFirstSealHaltsAndEndsThatTimeAsAGap` |
+
+So if a successor's leader changes between the record and the gap, the next one waits for `accept-loss`.

@@ -36,6 +36,8 @@ class LostSiteTest {
   private static final List<String> OTHERS = List.of("c", "log-1", "log-2");
   private static final Map<String, List<String>> SEATS =
       Map.of("a", WEST, "b", List.of("b", "a", "log-0"), "c", OTHERS);
+  private static final Map<String, List<String>> ALONE =
+      Map.of("a", List.of("a"), "b", List.of("b"), "c", List.of("c"));
   private static final String RULES =
       """
       event ask(id: int)
@@ -121,7 +123,7 @@ class LostSiteTest {
   @EnumSource(names = {"LOCAL", "REPLICATED"})
   void aJournalThatIsLostAgainIsSentAgainFromTheEndOfTheGap(JournalMode mode) throws IOException {
     boolean isLocal = mode == JournalMode.LOCAL;
-    var seats = isLocal ? Map.of("a", List.of("a"), "b", List.of("b"), "c", List.of("c")) : SEATS;
+    var seats = isLocal ? ALONE : SEATS;
     try (var cluster =
         inThreeSites(new LocalServers(folder, Settings.DEFAULT.withJournal(mode), RULES), seats)) {
       startWithoutTheWest(cluster);
@@ -130,15 +132,11 @@ class LostSiteTest {
       replaceTheWest(cluster, 1);
       assertThat(positionOnceAccepted(cluster, "b")).isEqualTo(4);
       String both =
-          "{'node':'b','epoch':4,'events':[{'type':'ask','id':9},{'type':'reply','id':9}]}";
+          "{'node':'b','epoch':4,'events':[{'type':'ask','id':9},{'type':'reply','id':9}],'close':true}";
       save(cluster, both);
       Await.until("it is logged", () -> verdicts(cluster).contains("b 4.0 met"));
 
-      cluster.stopAtOnce(WEST);
-      for (String process : WEST) {
-        Folders.delete(Path.of(cluster.deployment().process(process).data(), "journal-1"));
-      }
-      WEST.forEach(cluster::start);
+      loseTheJournalOfB(cluster);
 
       if (!isLocal) {
         Await.until(
@@ -289,6 +287,50 @@ class LostSiteTest {
       askAt(cluster, "c", 4);
       Await.until("the successor answers", () -> verdicts(cluster).size() == 3);
     }
+  }
+
+  @Test
+  void aSourceThatIsLostAgainBeforeItsFirstSealHaltsAndEndsThatTimeAsAGap() throws IOException {
+    String source =
+        "{'from':'http','at':'b','time':'/ts','unit':'ms','id':'/id','lateness':'100ms','writers':['w']}";
+    try (LocalServers cluster = inThreeSites(LocalServers.withSources(folder, source))) {
+      startWithoutTheWest(cluster);
+      long first = cluster.deployment().settings().timetable().firstEpoch();
+      save(
+          cluster,
+          "{'node':'c','epoch':%d,'through':%d,'events':[{'type':'ask','id':1}]}"
+              .formatted(first, first + 3));
+      Await.until("b has a stand-in", () -> verdicts(cluster).size() == 1);
+      replaceTheWest(cluster, 1);
+      int endOfTheGap = positionOf(cluster, "b");
+
+      loseTheJournalOfB(cluster);
+
+      cluster.awaitInStatus("has lost epochs");
+      assertThat(positionOnceAccepted(cluster, "b") - endOfTheGap).isPositive();
+    }
+  }
+
+  @Test
+  void aLocalJournalThatIsRefilledAtOnceClosesWhereItHad() throws IOException {
+    var local = new LocalServers(folder, Settings.DEFAULT.withJournal(JournalMode.LOCAL), RULES);
+    try (var cluster = inThreeSites(local, ALONE).startAll()) {
+      save(cluster, "{'node':'b','epoch':0,'close':true}");
+      loseTheJournalOfB(cluster);
+
+      save(cluster, "{'node':'b','epoch':0}");
+
+      askAt(cluster, "c", 0);
+      Await.until("the close decides it", () -> verdicts(cluster).size() == 1);
+    }
+  }
+
+  private static void loseTheJournalOfB(LocalServers cluster) throws IOException {
+    cluster.stopAtOnce(WEST);
+    for (String process : WEST) {
+      Folders.delete(Path.of(cluster.deployment().process(process).data(), "journal-1"));
+    }
+    WEST.forEach(cluster::start);
   }
 
   @Test

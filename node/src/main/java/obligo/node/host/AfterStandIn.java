@@ -26,8 +26,8 @@ import obligo.storage.Transport;
  *   <li>it has saved that gap, and closed again if it had closed.
  * </ol>
  *
- * <p>The operator gave those epochs up with the site. If later ones are missing too, the journal
- * has been lost again, and that is a {@link JournalLoss} like any other.
+ * <p>The operator gave those epochs up with the site. If a successor has gone on before, the
+ * journal has been lost again, and that is a {@link JournalLoss} like any other.
  */
 final class AfterStandIn {
   private static final String ENDING =
@@ -47,6 +47,9 @@ final class AfterStandIn {
 
   private CompletableFuture<?> ending = CompletableFuture.completedFuture(null);
   private volatile boolean isDone;
+
+  /** Whether it has found that no earlier successor has gone on. */
+  private volatile boolean isTheFirst;
 
   AfterStandIn(
       JournalReplica replica,
@@ -71,6 +74,7 @@ final class AfterStandIn {
     }
     if (lost.haveLostTheirMajority(seats)) {
       isDone = false;
+      isTheFirst = false;
       stopped.clear();
     } else if (isPending() && count(lost::isSuccessor) > 0) {
       int generations = lost.generationsOf(seats);
@@ -139,16 +143,26 @@ final class AfterStandIn {
     }
     Position next = journal.savedHere().next();
     long end = missing.map(gap -> Math.max(leastEnd, gap.last()) + 1).orElse(next.epoch());
-    if (!recordResumption(end)) {
+    long closedAt = replica.cluster.offset().external(ends.closedAt().orElse(0));
+    if (ends.read() && ends.resumedAt().isEmpty()) {
+      isTheFirst = true;
+    }
+    if (!recordResumption(ends.closedAt().isPresent() ? Math.max(end, closedAt) : end)) {
       return Optional.of(ENDING);
     }
     Optional<String> secondLoss =
-        missing.filter(it -> it.last() >= resumedAt()).flatMap(_ -> unacceptedLoss.get());
+        missing
+            .filter(it -> !isTheFirst || it.last() >= resumedAt())
+            .flatMap(_ -> unacceptedLoss.get());
     if (secondLoss.isPresent()) {
       return secondLoss;
     }
-    List<Batch> batches = new ArrayList<>(GapJournal.gaps(next, resumedAt() - 1));
-    if (ends.closedAt().isPresent() && !journal.savedHere().closed()) {
+    List<Batch> batches = new ArrayList<>();
+    if (next.epoch() < resumedAt()) {
+      batches.addAll(GapJournal.gaps(next, Math.max(leastEnd, resumedAt() - 1)));
+    }
+    // A later close is a successor's, whose epochs may be sent again.
+    if (ends.closedAt().isPresent() && closedAt <= resumedAt() && !journal.savedHere().closed()) {
       batches.add(Batch.closing(batches.isEmpty() ? next : batches.getLast().next()));
     }
     isDone = batches.isEmpty();

@@ -25,7 +25,10 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
     if (journal.savedHere().closed()) {
       ends.recordClose(openEpoch());
     } else if (replica.source().isEmpty()) {
-      if (replica.lostEpochs().isPresent() || journal.recovery().acceptedBefore() > 0) {
+      // A local journal can be filled again before it has noticed its loss.
+      if (replica.group().seats().size() == 1
+          || replica.lostEpochs().isPresent()
+          || journal.recovery().acceptedBefore() > 0) {
         var _ = ends.read();
       }
       closeIfDue();
