@@ -344,6 +344,9 @@ class CommandsTest {
     String moved = before.processesOn("m2").getFirst().name();
     String identity = Files.readString(secrets.identity(moved));
 
+    assertThat(run("replace", data.deploymentFile(), "m2", "m9", "--host=no host").status())
+        .isEqualTo(2);
+    assertThat(secrets.identity(moved)).as("after a refusal").hasContent(identity);
     assertThat(run("replace", data.deploymentFile(), "m2", "m9", "--host=10.0.0.9").status())
         .isZero();
 

@@ -196,11 +196,14 @@ public record Deployment(
     if (processesOn(machine).isEmpty()) {
       throw new BadInput("the deployment has no machine named " + machine);
     }
-    return withProcesses(
-        process ->
-            process.machine().equals(machine)
-                ? process.on(newMachine, newHost).inNextGeneration()
-                : process);
+    Deployment after =
+        withProcesses(
+            process ->
+                process.machine().equals(machine)
+                    ? process.on(newMachine, newHost).inNextGeneration()
+                    : process);
+    Checks.check(after);
+    return after;
   }
 
   public Deployment withProcesses(UnaryOperator<ProcessSpec> change) {
