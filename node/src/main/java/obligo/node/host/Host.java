@@ -132,6 +132,7 @@ public final class Host implements AutoCloseable {
             lost.generations(),
             false);
     calls = new RpcProtocol(copy);
+    monitoring.askForCallsBy(this::askForACall);
     clockCalls = new ClockCalls(calls, timeOfDayMs);
     clock =
         new AgreedClock(
@@ -150,6 +151,12 @@ public final class Host implements AutoCloseable {
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
     monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
+  }
+
+  private void askForACall(String process) {
+    if (peers().contains(process)) {
+      CallBacks.ask(lost.sparing(calls), process);
+    }
   }
 
   /** The processes that this one talks to on the copy port in any case. */
@@ -295,6 +302,9 @@ public final class Host implements AutoCloseable {
       String caller, byte[] request, Store opened, SourceTime time) {
     if (OriginCalls.takes(request)) {
       return OriginCalls.serve(request, time);
+    }
+    if (CallBacks.takes(request)) {
+      return CallBacks.serve(caller, monitoring);
     }
     if (ClockCalls.takes(request)) {
       return clockCalls.serve();

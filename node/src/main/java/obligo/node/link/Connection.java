@@ -54,6 +54,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return dialledFor != null;
   }
 
+  /** Whether the peer's machine has stopped acknowledging. One lost packet does not count. */
+  boolean isStuck() {
+    return TcpInfo.of(channel).filter(info -> info.retransmits() > 1).isPresent();
+  }
+
   /** Sends a frame, unless too much is waiting. Frames sent together share a record. */
   boolean send(Frame frame) {
     if (!channel.isActive() || !channel.isWritable() || closeIfDistrusted()) {

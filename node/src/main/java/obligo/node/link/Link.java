@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The way to one other process. It is dialled when there is something to send, and whichever end
  * dialled, both use the one connection, so that acknowledgements can ride on data.
+ *
+ * <p>A firewall may pass only the connections that one end dials. So if what is sent gets nowhere,
+ * the other end dials.
  */
 final class Link {
   /** Two connections that are made this close together are taken for both ends dialling at once. */
@@ -16,6 +19,7 @@ final class Link {
 
   private static final long MIN_PAUSE_MS = 25;
   private static final long MAX_PAUSE_MS = 400;
+  private static final long REVIEW_AFTER_MS = 1_000;
   private static final int MAX_WAITING_FRAMES = 256;
 
   private final Links links;
@@ -27,6 +31,8 @@ final class Link {
   private boolean dialling;
   private boolean movedSinceDial;
   private long pauseMs;
+  private boolean isReviewDue;
+  private long turnedNanos = System.nanoTime() - CROSSING.toNanos();
 
   Link(Links links, String peer) {
     this.links = links;
@@ -39,6 +45,7 @@ final class Link {
 
   /** Sends the frame now or once connected, or says that there is no room for it. */
   boolean send(Frame frame) {
+    reviewSoon();
     if (current != null) {
       return current.send(frame);
     }
@@ -58,6 +65,36 @@ final class Link {
     } else if (!dialling) {
       dialling = true;
       links.after(pauseMs, this::dial);
+    }
+  }
+
+  /** Dials even if there is a connection, which the new one then replaces. */
+  void dialAnew() {
+    if (!dialling) {
+      dialling = true;
+      movedSinceDial = false;
+      links.dial(this);
+    }
+  }
+
+  private void reviewSoon() {
+    if (!isReviewDue && links.canBeCalledBack()) {
+      isReviewDue = true;
+      links.after(REVIEW_AFTER_MS, this::review);
+    }
+  }
+
+  private void review() {
+    isReviewDue = false;
+    if ((current != null && !current.isStuck())
+        || System.nanoTime() - turnedNanos < CROSSING.toNanos()) {
+      return;
+    }
+    turnedNanos = System.nanoTime();
+    if (current == null || current.dialled()) {
+      links.askForACall(peer);
+    } else {
+      dialAnew();
     }
   }
 

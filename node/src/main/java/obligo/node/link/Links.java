@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import obligo.node.deployment.Port;
@@ -80,6 +82,7 @@ public final class Links implements AutoCloseable {
   private @Nullable Protocol protocol;
   private @Nullable InetSocketAddress listenAddress;
   private volatile Predicate<String> expected = _ -> false;
+  private volatile Optional<Consumer<String>> callBack = Optional.empty();
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
 
   /**
@@ -124,6 +127,23 @@ public final class Links implements AutoCloseable {
   /** Drops the connection to a process that has moved. */
   public void hangUp(String peer) {
     run(() -> to(peer).hangUp());
+  }
+
+  /** Sets how a peer that cannot be reached is asked to {@link #dialAnew}. That must not block. */
+  public void askForCallsBy(Consumer<String> request) {
+    callBack = Optional.of(request);
+  }
+
+  public void dialAnew(String peer) {
+    run(() -> to(peer).dialAnew());
+  }
+
+  boolean canBeCalledBack() {
+    return callBack.isPresent();
+  }
+
+  void askForACall(String peer) {
+    callBack.ifPresent(request -> request.accept(peer));
   }
 
   @Override

@@ -13,6 +13,7 @@ record TcpInfo(ByteBuffer struct) {
 
   private static final RawUnixChannelOption OPTION =
       new RawUnixChannelOption("obligo.TCP_INFO", 6, 11, 208);
+  private static final int RETRANSMITS_AT = 2;
   private static final int OPTIONS_AT = 5;
   private static final int SEGMENT_BYTES_AT = 16;
   private static final int ROUND_TRIP_MICROS_AT = 68;
@@ -39,6 +40,11 @@ record TcpInfo(ByteBuffer struct) {
     return new DatagramSession.Path(
         Math.max(struct.getInt(SEGMENT_BYTES_AT), LEAST_SEGMENT_BYTES),
         Math.ceilDiv(struct.getInt(ROUND_TRIP_MICROS_AT), 1000));
+  }
+
+  /** How often in a row it has sent data again for want of an acknowledgement. */
+  int retransmits() {
+    return Byte.toUnsignedInt(struct.get(RETRANSMITS_AT));
   }
 
   int segmentsOut() {

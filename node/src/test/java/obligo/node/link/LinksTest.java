@@ -132,6 +132,22 @@ class LinksTest {
   }
 
   @Test
+  void aPeerThatCannotBeDialledIsAskedToDial() {
+    Links a = network.links("a", network.secrets, Network.DIGEST, it -> it.equals("b") ? "c" : it);
+    Links b = network.links("b");
+    a.askForCallsBy(_ -> b.dialAnew("a"));
+    Wire wire = packets(a).wire(A);
+    packets(b);
+
+    Await.until(
+        "it is heard",
+        () -> {
+          wire.send(B, bytes("hello"));
+          return !heard.isEmpty();
+        });
+  }
+
+  @Test
   void theMeterCountsHeadersAndAcknowledgements() {
     assumeTrue(Sockets.LINUX);
     Links a = network.linksWithoutDatagrams("a");
