@@ -98,6 +98,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [Cursors that name their history](cursors-that-name-their-history.md)
 - [Format versions, and records that cannot be read](format-versions.md)
 - [Backups](backups.md)
+- [Rare faults of storage](rare-faults-of-storage.md)
 - [Losing a site](losing-a-site.md)
 
 ## Changing a running cluster

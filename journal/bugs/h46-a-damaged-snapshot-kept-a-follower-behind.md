@@ -11,4 +11,6 @@ An older file in its place counts as damaged too, since a tester of this fix sho
 
 **Test.** `JournalTest.aFollowerThatIsFarBehindCatchesUpThoughItsLeadersSnapshotIsDamaged` and `SnapshotTest.anOlderFileInThePlaceOfTheLastOneIsNotIntact`.
 
-**Cost.** The leader reads the file again, at most five times a second, while a follower fetches it. If the third replica is already away, the follower still waits for it.
+**Cost.** The leader reads the file again, at most five times a second, while a follower fetches it.
+
+**If the third replica was already away,** the follower still waited for it, and the set saved nothing. A replica now keeps a snapshot of up to 256 KiB in its heap, and a leader with nobody to hand over to writes it again. `TooManyFaultsTest` shows that. A larger one still waits.

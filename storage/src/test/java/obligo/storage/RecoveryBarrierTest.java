@@ -46,6 +46,27 @@ class RecoveryBarrierTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "give-up-on-dead", fails = "all that was saved")
+  void itSurvivesIfTheOtherOfTheTwoIsGivenUp() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      rollBackOneOfTheTwoThatSaved(cluster);
+      List.of(1, 2).forEach(seat -> cluster.store(seat).giveUpOn("p0"));
+      assertThat(position(cluster)).as("all that was saved").isEqualTo(savedUpTo(6));
+    }
+  }
+
+  @Test
+  @KnownBug(value = "move-on-two", fails = "all that was saved")
+  void orIfThatStartsEmptyOnAnotherMachine() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      rollBackOneOfTheTwoThatSaved(cluster);
+      cluster.wipe(0);
+      cluster.start(0);
+      assertThat(position(cluster)).as("all that was saved").isEqualTo(savedUpTo(6));
+    }
+  }
+
   /** Leaves seat 0 down, as the only one with epochs 3 to 5. */
   private static void rollBackOneOfTheTwoThatSaved(Cluster<Journal> cluster) throws IOException {
     feed(cluster, 0, 3);

@@ -41,6 +41,7 @@ public final class ReplicaFolder {
   private static final Pattern ARCHIVED =
       Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+|summary\\d+)");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
+  private static final int LARGEST_SPARE_BYTES = 256 << 10;
 
   private final Path root;
   private final Path archive;
@@ -52,6 +53,10 @@ public final class ReplicaFolder {
   private final FileSyncs syncs = new FileSyncs(DurableFiles::sync);
   private final FolderSyncs logNames;
   private final EntrySizes entrySizes = new EntrySizes();
+
+  /** The snapshot's bytes, if they are few. */
+  private Optional<byte[]> spare = Optional.empty();
+
   private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
 
@@ -159,6 +164,22 @@ public final class ReplicaFolder {
     }
   }
 
+  /** Writes a small snapshot again from memory. Returns whether it has. */
+  public boolean mendSnapshot() throws IOException {
+    if (spare.isPresent()) {
+      DurableFiles.replace(snapshotFile(), spare.get());
+    }
+    return spare.isPresent();
+  }
+
+  private void remember(Snapshot saved) {
+    snapshot = saved.withoutState();
+    spare =
+        Optional.of(saved)
+            .filter(it -> !it.isNone() && it.state().size() <= LARGEST_SPARE_BYTES)
+            .map(it -> it.encode().toByteArray());
+  }
+
   public long freeBytes() {
     return root.toFile().getUsableSpace();
   }
@@ -199,7 +220,7 @@ public final class ReplicaFolder {
     new HeldLog(held, log).putBack();
     Damaged damaged = new Damaged();
     Snapshot loaded = load(damaged, trustsTheSnapshot);
-    snapshot = loaded.withoutState();
+    remember(loaded);
     // The snapshot's name may not be durable yet, and the log that it replaces is about to go.
     DurableFiles.sync(root);
     recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged, syncs).run();
@@ -272,7 +293,7 @@ public final class ReplicaFolder {
     DurableFiles.sync(archive);
     shelf.syncNames();
     DurableFiles.replace(snapshotFile(), next.encode());
-    snapshot = next.withoutState();
+    remember(next);
     shelf.deleteOutlived(next.shelf(), before);
     if (catalog.first().count() > 0) {
       keepInArchive(verdict -> verdict >= catalog.first().count());

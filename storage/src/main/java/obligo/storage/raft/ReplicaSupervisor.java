@@ -241,7 +241,7 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
       askAround(running);
       pledger.review(running.hasASilentFollower());
       reviewHeadStart(running);
-      checkSnapshot();
+      checkSnapshot(running);
       succession.review(running, isFitToLead());
       if (!trimming.isOn()) {
         cut(running, purger);
@@ -274,12 +274,16 @@ public final class ReplicaSupervisor implements Archive.Repairs, AutoCloseable {
     room = Room.of(disk.freeBytes(), settings.reserveBytes());
   }
 
-  private void checkSnapshot() {
+  private void checkSnapshot(Member running) throws IOException {
     if (isSnapshotWanted.getAndSet(false)) {
       boolean wasDamaged = isSnapshotDamaged;
       isSnapshotDamaged = !disk.isSnapshotIntact();
       if (isSnapshotDamaged && !wasDamaged) {
         LOG.warn("{} is damaged. Until the next is saved, another seat leads", disk.snapshotFile());
+      }
+      // A sounder disk should lead, but the only other one that answers may be waiting for this.
+      if (isSnapshotDamaged && running.hasASilentFollower()) {
+        isSnapshotDamaged = !disk.mendSnapshot();
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -143,6 +144,20 @@ class ArchiveTest {
       long chunkBytes = Files.size(disk.chunkFile(2));
       assertThat(archive.seal(5 * chunkBytes).first().count()).isEqualTo(6);
       assertThat(archive.seal(4 * chunkBytes).first().count()).isEqualTo(12);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "W57-rest", fails = "the verdicts of a sound chunk")
+  void theSoundChunksBeneathItCanStillBeRead() throws IOException {
+    ReplicaFolder disk = disk("torn");
+    try (Archive archive = archive("torn", LongStream.range(0, 20).toArray())) {
+      disk.giveUp(disk.filesListedIn(archive.seal(Long.MAX_VALUE).roots().getFirst()).get(1), 20);
+
+      List<Long> epochs = new ArrayList<>();
+      new VerdictBlock(archive.read(6, 0).getFirst().bytes())
+          .replay((_, _, epoch, _, _, _) -> epochs.add(epoch));
+      assertThat(epochs).as("the verdicts of a sound chunk").containsExactly(6L);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.control.ControlState;
 import obligo.formats.ByteReader;
+import obligo.golden.KnownBug;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
@@ -123,14 +124,52 @@ class AcceptedLossTest {
     assertThat(state.cuts()).containsExactly(0L, 170L);
   }
 
+  @Test
+  @KnownBug(value = "accepted-cut", fails = "that was open at the loss")
+  void anInstanceThatCouldNotYetHaveBeenDecidedKeepsItsVerdict() {
+    cluster.trade(20);
+    Copy copy = cluster.copy(0);
+    cluster.trade(100);
+
+    loseAndAccept(copy);
+    cluster.trade(2_000);
+    cluster.rest();
+
+    assertThat(cluster.verdicts("kept", 1, 0, 10)).containsExactly(MET);
+    assertThat(cluster.verdicts("kept", 0, 0, 10))
+        .as("that was open at the loss")
+        .containsExactly(MET);
+  }
+
+  @Test
+  @KnownBug(value = "judged-twice", fails = "logged again")
+  void noEpochIsJudgedTwiceThoughNoJournalKnowsHowFarItHadCome() {
+    cluster.trade(20);
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(200);
+    assertThat(cluster.verdicts("paid", 0, 210, 211)).hasSize(1);
+
+    cluster.virtual.control().restoreBeforeAWitness(control);
+    loseAndAcceptAt(20, log);
+    cluster.trade(20);
+
+    assertThat(cluster.verdicts("paid", 0, 210, 211)).as("logged again").isEmpty();
+  }
+
   private void loseAndAccept(Copy... copies) {
+    loseAndAcceptAt(cluster.epoch(), copies);
+  }
+
+  /** The journals say that they have not ended that epoch. */
+  private void loseAndAcceptAt(long present, Copy... copies) {
     List<Logged> before = new ArrayList<>(cluster.logged());
     cluster.restore(copies);
     before.removeAll(new HashSet<>(cluster.logged()));
     lost.addAll(before);
     restartHaltedHubs(copies);
     cluster.rest();
-    cluster.virtual.control().acceptLoss(cluster.epoch());
+    cluster.virtual.control().acceptLoss(present);
     restartHaltedHubs(copies);
     cluster.rest();
   }
