@@ -75,6 +75,8 @@ Once, `up --core new` took 3 million holds and 45,659 captures of them. The owne
 
 ### Not built
 
+A [prototype](u11-instances-with-no-deadline-held-up-other-rules.md) had the old core shelve too. `soItDoesUnderTheOldCoreWithATinyHeap` still stopped, at epoch 1,598 of 4,000. The likely cause is that five shelves' tails, of up to 160 kB each, are more than that log's room.
+
 A hub's runs (H56) and the instances of rules that do not last stay in the heap, since their owners hold them too. The log does not slow an owner when its disk is short.
 
 ## Found on the way

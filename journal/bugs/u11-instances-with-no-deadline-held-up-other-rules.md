@@ -55,7 +55,7 @@ It costs up to 1.6% more of the heap while a slice is added. A successor with a 
 `status` said of a monitor that postpones that it "cannot work". That line now says "needs attention", whatever the reason.
 
 **What is left.** A postponed instance gets no verdict until earlier ones are decided or abandoned, even if its own events prove one. `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` shows that, and is expected to fail.
-To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk, which was not tried.
+To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk: see below.
 Epochs are still resumed in order, so one with too many of them open for another slice holds up the later ones. `SlicedEpochTest.aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen` shows that, and is expected to fail.
 
 The log knows nothing of a postponed instance. So if a local journal is lost and its ledger declares a gap, those of the lost events get no verdict, where open ones get `undecided`.
@@ -74,7 +74,24 @@ These are the verdicts that came in that test, of 18,000 for each rule:
 So postponing stays. It loses only those instances that would have fitted in the room which it keeps for the other rules.
 No cure within the log's heap can be whole: a verdict names its instance, the lost ones can be any subset of the events, and their number has no bound.
 A bare list of them would only move the limit, and not far, since a compacted entry takes just 4 or 5 bytes. To refuse the ledger instead can stop the cluster with no fault at all, as said above.
-What remains is to keep that list on the log's disks, and to give it back to an owner that finds a gap. That needs a new kind of file in snapshots, copies and restores, and was not tried.
+What remains is to keep that list on the log's disks.
+
+**That was built as a prototype, and left out.** The default core moved lasting instances to the new core's [shelf](../mechanisms/verdict-records.md#the-shelf) once they had borrowed a quarter of the room, or the log was short.
+It gave them turns a page at a time, with their triggers from the journal. Nothing was then postponed. These are the 18,000 instances of the tests above, in virtual time:
+
+| 512 KiB at | verdicts after the journal was lost | one that is met alone took | all, met at once, took |
+| --- | --- | --- | --- |
+| the node | 18,000 | 220 s | under 10 s |
+| the log | 18,000 | under 10 s | under 10 s |
+| both | 17,980, as for the rule with a deadline | 1,790 s | under 10 s |
+
+So this is the way to a cure. But the prototype was not safe to keep:
+
+- Instances that a checkpoint holds cannot be shelved, since the journal has dropped their events. It stepped over them, which the new core never does, and a switch of cores from such a shelf was not tried.
+- It gave verdicts without the check for late events that the pending set makes, so it could give one that rests on a late event.
+- It kept no residuals, so each turn read the settler's journal from the instance's epoch.
+- Nothing limited the shelf, while no journal is trimmed beyond its oldest instance. A full heap would become a full disk.
+- 15 cases of `PostponementTest` no longer reached postponement, which stored clusters can still be in.
 
 **A peer that they filled made all their node's rules 7 s late.** `RoomAtPeers` began only once the peer had been full for 2 s, and then shrank the turns by an eighth every 2 s. Now it begins when the peer says that it is tight, turns that no longer fit are cut short,
 and their obligations are cancelled at once. `theOtherRulesKeepUpThoughAPeerIsFilled` failed before this. On real processes, 1.8 million sales that are never refunded then caused no refusal in 180 s, and the other rules were at most 1.1 s late.
