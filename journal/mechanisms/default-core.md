@@ -381,7 +381,7 @@ A monitor that falls behind must not make more work for anybody, or it would nev
 - **A node's settler goes before its owner.** Settling is the smaller part, and other nodes wait for it. So a busy node makes only its own instances late, and its backlog waits in its journal.
 - **The past stays in memory while an owner is behind.** Messages say how far that is. `Retention` then has settlers and routers keep up to eight times `lag_epochs`, where they usually keep two and a half times.
   An owner that is more than seven times `lag_epochs` behind is served from the journals, which the members of a group [feed again](#obligations-that-are-older-than-the-feeds).
-- **Owners wait for a slow hub.** If a hub leaves a message unread for 1.4 s, `Backpressure` stops the owner from starting epochs, and then lets it catch up at twice the usual speed. It does not take that hub's nodes for lagging.
+- **Owners wait for a slow hub.** If a hub leaves a message unread for 1.4 s, `Backpressure` stops the owner from starting epochs, and then lets it catch up at twice the usual speed, or 4,000 instances a second if that is more. It does not take that hub's nodes for lagging.
 - **A peer that is behind gets fewer and larger messages.** Once it has left one unread for 0.9 s, it is sent two a second.
 - **A hub reads a bounded amount in each step**, in the order of arrival, so it still answers probes. Meanwhile `WatermarkSlack` lets its watermarks wait until nearly all nodes share one pair.
 - **No rendezvous closes while something is behind**, since less is then asked than the events call for.

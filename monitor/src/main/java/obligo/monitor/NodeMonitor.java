@@ -544,7 +544,7 @@ public final class NodeMonitor implements Monitor {
       policy.setOriginOf(epoch.epoch());
       long instances = owner.declare(epoch, end, budget.instancesASlice(), selection);
       routes.measure(epoch.epoch(), settler.eventsAnEpoch());
-      routes.backpressure().countEpoch();
+      routes.backpressure().countEpoch(instances);
       // One that is behind for want of room gains nothing by being left alone.
       backlog.note(!wasFull && journal.next() - next > Retention.USUAL_LAG_EPOCHS, policy.nowMs());
       eventsDeclared += epoch.events().size();

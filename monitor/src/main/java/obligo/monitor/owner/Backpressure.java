@@ -23,6 +23,9 @@ public final class Backpressure {
 
   private static final int CAUTIOUS_SPEED = 2;
 
+  /** However many epochs they are spread over, so few are little work for a hub. */
+  private static final int CAUTIOUS_INSTANCES_A_MS = 4;
+
   private final Layout layout;
   private final Transport transport;
   private final FlushPolicy policy;
@@ -41,12 +44,13 @@ public final class Backpressure {
     return !isAHubBehind() && (!isCautious() || nextEpochAtMs <= policy.nowMs());
   }
 
-  public void countEpoch() {
+  public void countEpoch(long instances) {
     long sinceMs = policy.nowMs() - 2L * policy.epochMs();
-    nextEpochAtMs =
-        isCautious()
-            ? Math.max(nextEpochAtMs, sinceMs) + policy.epochMs() / CAUTIOUS_SPEED
-            : sinceMs;
+    long pauseMs = policy.epochMs() / CAUTIOUS_SPEED;
+    if (!mayAPeerBeCrowded()) {
+      pauseMs = Math.min(pauseMs, Math.ceilDiv(instances, CAUTIOUS_INSTANCES_A_MS));
+    }
+    nextEpochAtMs = isCautious() ? Math.max(nextEpochAtMs, sinceMs) + pauseMs : sinceMs;
   }
 
   /**
