@@ -6,7 +6,7 @@ Found by a model that wrote 249 variants of a folder's files at 32e096cd: rules,
 
 **Cause.** Such a node was covered for as long as the other nodes' files.
 
-**Fix.** A node none of whose records has a time is a gap throughout, and the report says so.
+**Fix.** A node none of whose records has a time is a gap throughout, and the report says so. An empty file beside others is refused, which a model that tested this fix found missing.
 
 **Tests.** `ExportedFilesTest.aFileWithNoRecordsProvesNoAbsence` fails without the fix. `TraceTest.silenceAfterAFilesEndIsAbsenceOnlyWhereTheClockSeals` had rested on an empty file. Its file now has one tick, and its assertions are the same.
 

@@ -17,4 +17,3 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 - A torn copy of a state store that 0.2.0 wrote goes unnoticed ([W124](w124-a-store-ahead-of-its-log.md)).
 - A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
 - Clients that are not ours, such as `curl`, [accept a revoked certificate](the-python-client-accepted-a-revoked-key.md) until the authority is replaced.
-- A reader's `find` over all nodes can delay verdicts by seconds.

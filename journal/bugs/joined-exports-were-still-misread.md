@@ -6,6 +6,6 @@ Found by a model that tested the clients at 32e096cd.
 
 **Cause.** A later header was known only by the cells under the first header's type and time. A row inside a cell was known only if it had every cell.
 
-**Fix.** A header is any row with no time that names those two columns, anywhere and in any case. A row inside a cell need only reach them.
+**Fix.** A header is any row with no time that names two of the columns, in any case and with any separators. A row inside a cell need only reach the type and the time.
 
 **Tests.** Two cases of `ExportedFilesTest` fail without the fix: `aLaterHeaderIsKnownWhereverItHasTheTypeAndTime` and `strayQuotesAreNoticedInRowsThatLeaveOutTheirLastCell`.

@@ -283,7 +283,8 @@ public final class LiveSource {
       steady.skipTo(post.arrivedMs, writersClock.lagMs());
       writersClock.startAgain();
     }
-    noteProgress(post, statedMs, nowMs);
+    noteProgress(
+        post, statedMs, placed.counts().repeated() > 0 && placed.counts().saved() == 0, nowMs);
     if (post.isLast) {
       steady.left(post.writer);
     }
@@ -299,10 +300,10 @@ public final class LiveSource {
     return withPosition(placed, moved);
   }
 
-  private void noteProgress(Post post, long reachedMs, long nowMs) {
+  private void noteProgress(Post post, long reachedMs, boolean isRepeat, long nowMs) {
     if (source.isByClock() && reachedMs > 0 && !post.writer.equals(NO_WRITER)) {
       long arrivedMs = writersTimeMs(Math.min(post.arrivedMs, nowMs));
-      steady.posted(post.writer, arrivedMs, Math.min(reachedMs, arrivedMs));
+      steady.posted(post.writer, arrivedMs, Math.min(reachedMs, arrivedMs), isRepeat);
     }
   }
 
@@ -367,7 +368,7 @@ public final class LiveSource {
       outages.refused(nowMs + source.timing().retryMs());
     } else {
       frontiers.hasBacklog(oldestMs, nowMs);
-      noteProgress(post, oldestMs, nowMs);
+      noteProgress(post, oldestMs, false, nowMs);
     }
     throw new NoRoomForRecords(Kind.OPEN_EPOCHS, why);
   }
@@ -623,7 +624,7 @@ public final class LiveSource {
   private Optional<String> whyHeld() {
     if (awaitsTheOperator()) {
       return Optional.of(
-          "its data was restored, and it cannot know all its writers. Once each can reach it and has sent its backlog, run ./obligo skip with this node and --as gap");
+          "its data was restored or lost, and it cannot know all its writers. Once each can reach it and has sent its backlog, run ./obligo skip with this node and --as gap");
     }
     return source.isByArrival() ? Optional.empty() : hold.reason();
   }

@@ -46,6 +46,7 @@ public final class RecordCsv implements RecordReader {
   /** What databases write for a missing value. */
   private static final String NULL = "\\N";
 
+  private static final Pattern BETWEEN_NAMES = Pattern.compile("[,;|\t\"]");
   private static final Pattern THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}\\.[0-9]{3}");
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[0-9](\\.[0-9]{1,20})?[eE]\\+[0-9]{1,2}");
@@ -241,18 +242,18 @@ public final class RecordCsv implements RecordReader {
     return field.type() == FieldType.INT && field.declared().scale() < (separator == ',' ? 1 : 3);
   }
 
-  /** A row that has no time, and names the columns of the type and the time, is a header. */
+  /** A row that has no time, and names two of the columns by whatever separators, is a header. */
   private boolean isAnotherHeader() {
-    Source.Shape shape = maker.shape();
-    return namesTheColumnOf(shape.type())
-        && namesTheColumnOf(shape.time())
-        && !maker.isTime(Objects.requireNonNullElse(part(shape.time()), ""))
+    return maker.shape().time() != null
+        && !maker.isTime(Objects.requireNonNullElse(part(maker.shape().time()), ""))
+        && row.stream()
+                .flatMap(BETWEEN_NAMES::splitAsStream)
+                .map(String::strip)
+                .filter(name -> !name.isEmpty() && header.stream().anyMatch(name::equalsIgnoreCase))
+                .distinct()
+                .count()
+            > 1
         && !row.stream().map(String::strip).toList().equals(header);
-  }
-
-  private boolean namesTheColumnOf(@Nullable JsonPointer pointer) {
-    return pointer != null
-        && row.stream().map(String::strip).anyMatch(nameOf(pointer)::equalsIgnoreCase);
   }
 
   private @Nullable String part(@Nullable JsonPointer pointer) {

@@ -69,7 +69,6 @@ final class SteadyWriters {
   }
 
   private final long patienceMs;
-  private final long latenessMs;
   private final Map<String, Run> runs = new TreeMap<>();
   private final Set<String> changed = new TreeSet<>();
 
@@ -80,22 +79,15 @@ final class SteadyWriters {
 
   SteadyWriters(Source.Timing timing) {
     patienceMs = Math.max(LONGEST_PAUSE_MS, timing.maxLatenessMs());
-    latenessMs = timing.latenessMs();
   }
 
   /** A post that was held up on its way has reached less than its arrival. */
-  void posted(String writer, long arrivedMs, long postReachedMs) {
+  void posted(String writer, long arrivedMs, long postReachedMs, boolean isRepeat) {
     firstPostMs = OptionalLong.of(firstPostMs.orElse(arrivedMs));
     changed.add(writer);
     Run run = runs.get(writer);
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
-    if (run != null
-        && (run.isGivenUp() || !run.isSteady())
-        && postReachedMs == run.reachedMs
-        && arrivedMs - reachedMs > latenessMs) {
-      // It has had to send a post again, so it may have more that wait behind that one.
-      runs.put(writer, new Run(GIVEN_UP, arrivedMs, reachedMs));
-    } else if (run != null && run.isGivenUp()) {
+    if (run != null && run.isGivenUp()) {
       runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS, arrivedMs, reachedMs));
     } else if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       long lastMs = Math.max(run.lastMs, arrivedMs);
@@ -107,6 +99,11 @@ final class SteadyWriters {
       runs.put(writer, new Run(arrivedMs - lengthMs, arrivedMs, reachedMs));
     } else if (run != null || runs.size() < MOST_WRITERS) {
       runs.put(writer, new Run(arrivedMs, arrivedMs, reachedMs));
+    }
+    if (isRepeat) {
+      // Others of its posts may wait behind this one.
+      runs.computeIfPresent(
+          writer, (_, it) -> it.isSteady() ? it : new Run(GIVEN_UP, it.lastMs, it.reachedMs));
     }
   }
 

@@ -38,10 +38,21 @@ class NewWritersTest {
     assertThat(node.gaps()).isEmpty();
   }
 
-  private void sendsItsFirstPostAgain() {
-    for (int timeMs : new int[] {20_000, 23_000, 25_000}) {
+  @Test
+  void oneThatKeepsSendingItAgainLeavesAGap() {
+    for (int timeMs = 20_000; timeMs < 28_000; timeMs += 1000) {
       node.runUntil(timeMs);
       node.post("w", sale(1, 20_000));
+    }
+    node.runUntil(100_000);
+
+    assertThat(node.gaps()).contains(29_000L);
+  }
+
+  private void sendsItsFirstPostAgain() {
+    for (int timeMs : new int[] {20_000, 20_500}) {
+      node.runUntil(timeMs);
+      node.post("w", sale(1, 20_300));
     }
   }
 }

@@ -118,6 +118,7 @@ public final class Trace implements AutoCloseable {
 
   private Map<Source, List<RecordFile>> survey(Vocabulary vocabulary) {
     Map<Source, List<RecordFile>> files = new LinkedHashMap<>();
+    Map<Source, Path> empty = new LinkedHashMap<>();
     for (Path entry : entries()) {
       Source source = sourceOf(entry).orElse(null);
       if (source == null) {
@@ -136,7 +137,13 @@ public final class Trace implements AutoCloseable {
           new RecordMaker(source, vocabulary, folder.ruleSet().states(), vocabulary.schema(), 0);
       List<RecordFile> own = files.computeIfAbsent(source, _ -> new ArrayList<>());
       for (Path file : Files.isDirectory(entry) ? FolderListing.entries(entry) : List.of(entry)) {
-        RecordFile.survey(file, !file.equals(entry), source, maker).ifPresent(own::add);
+        RecordFile.survey(file, !file.equals(entry), source, maker)
+            .ifPresentOrElse(own::add, () -> empty.put(source, file));
+      }
+      if (empty.containsKey(source) && !own.isEmpty()) {
+        throw new BadInput(
+            empty.get(source)
+                + " has no record with a time, as if its export had failed; export it again, or move it away");
       }
     }
     return files;

@@ -53,10 +53,23 @@ class ExportedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ts,level,type,n", "seq,ts,type,n", "TS,TYPE,M,N"})
+  @ValueSource(strings = {"ts,level,type,n", "seq,ts,type,n", "TS,TYPE,M,N", "time,type,m,n"})
   void aLaterHeaderIsKnownWhereverItHasTheTypeAndTime(String header) throws IOException {
     table("bank", "ts,type,n,m", "@00Z,paid,1,2", header);
     assertThatThrownBy(this::verdicts).hasMessageContaining("line 3: it names other columns");
+  }
+
+  @Test
+  void soIsOneWithOtherSeparators() throws IOException {
+    table("bank", "type,n,ts", "paid,1,@00Z", "type;n;ts", "paid;2;@01Z");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("line 3: it names other columns");
+  }
+
+  @Test
+  void anEmptyFileBesideOthersIsNamed() throws IOException {
+    table("bank/a", "type,n,ts", "paid,1,@00Z");
+    write("trace/bank/b.csv", "");
+    assertThatThrownBy(this::verdicts).hasMessageContaining("b.csv has no record with a time");
   }
 
   @Test
