@@ -97,3 +97,9 @@ That is the likely cause, but no run on idle cores has ruled out the load. It is
 
 `site-lost` failed only by lateness, with 18 processes and a build on its four cores. The cases that were read of the first two checks came before any fault, when the longest wait was 8.9 s.
 Those of the third were up to 40 ms over five epochs. It has yet to run on idle cores.
+
+## A source with `"cut"`
+
+`kafka-cut` has the faults of `kafka`, a lateness of 4 s, and in each topic a partition that nobody writes. Its first run, with seed 895401, had 111,115 instances. No verdict was wrong, missing or repeated. It failed `on-time-again` after every process was killed, [as `kafka` did](bugs/a-failover-was-taken-for-an-outage-of-kafka.md).
+
+Its record was then spoilt, so that a node seemed to have sealed 5.5 s further while the broker was down. That failed `only-what-was-sent-is-saved`. A build that gives producers no time after an outage was **not** caught: its one run failed only for lateness. So that wait still rests on `UnseenTopicTimeTest`.

@@ -75,8 +75,8 @@ class Broker:
         self._process.kill()
         self._process.wait()
 
-    def start_clients(self, topics):
-        clients = self._java(HOME / "Clients.java", ADDRESS, CLIENTS_PORT, WRITERS, SINK, *topics, stdout=subprocess.PIPE)
+    def start_clients(self, topics: list[str], partitions: int):
+        clients = self._java(HOME / "Clients.java", ADDRESS, CLIENTS_PORT, partitions, SINK, *topics, stdout=subprocess.PIPE)
         if not clients.stdout.readline():
             raise SystemExit(f"Kafka did not start: see {self._folder / 'log'}")
         return clients
@@ -107,7 +107,9 @@ class KafkaDriver(SourceDriver):
     def __init__(self, deployment, *arguments):
         super().__init__(deployment, *arguments)
         self._topics, self.broker = deployment.business.topics, Broker(deployment.folder)
-        self._clients = self.broker.start_clients(self._topics)
+        self._cuts = "cut" in deployment.business.sources.values()
+        idle_partitions = 1 if self._cuts else 0
+        self._clients = self.broker.start_clients(self._topics, WRITERS + idle_partitions)
 
     def _writer_type(self, node):
         return Producer if node in self._topics else Writer
@@ -116,11 +118,13 @@ class KafkaDriver(SourceDriver):
         return [*super()._audience(), SinkReader("sink", self._clients, self.deployment, self.recorder, self._seed)]
 
     def _settle(self):
-        """The producers end with the consumer, whose process they share."""
+        """The producers end with the consumer, whose process they share. A cut would take that for idleness, so the broker ends first."""
         super()._settle()
         for node in self._topics:
             self.ledgers[node].silent = True
         time.sleep(1)
+        if self._cuts:
+            self.broker.kill()
 
 
 class KafkaNemesis(Nemesis):
@@ -140,5 +144,6 @@ class KafkaNemesis(Nemesis):
 
 
 K = KafkaNemesis
-KAFKA_FAULTS = {"kafka": [*each(K.kill, ["settlement"]), *each(K.pause, ["log", "settlement"]), K.kill_connectors, K.kill_broker,
-                          partial(K.kill_many, count=None)]}
+FAULTS = [*each(K.kill, ["settlement"]), *each(K.pause, ["log", "settlement"]), K.kill_connectors, K.kill_broker,
+          partial(K.kill_many, count=None)]
+KAFKA_FAULTS = {"kafka": FAULTS, "kafka-cut": FAULTS}

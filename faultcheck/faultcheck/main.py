@@ -135,7 +135,8 @@ def parse_options():
 def kinds_of_source(options):
     """One region takes posts from any writer, and so seals by the clock."""
     groups = topology(options.nodes)["groups"]
-    kinds = {**dict.fromkeys(groups["regions"], "named"), **dict.fromkeys(groups["settlement"], "kafka" if options.sources == "kafka" else "named")}
+    of_a_topic = "cut" if options.scenario == "kafka-cut" else "kafka"
+    kinds = {**dict.fromkeys(groups["regions"], "named"), **dict.fromkeys(groups["settlement"], of_a_topic if options.sources == "kafka" else "named")}
     return {**kinds, groups["regions"][0]: "any"} if options.sources else {}
 
 

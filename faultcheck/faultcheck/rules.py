@@ -19,6 +19,7 @@ LOGIN_DECLARATIONS = """\
 event login(user: int, risk: int)
 event blocked(user: int)
 """
+TOPIC_KINDS = ("kafka", "cut")  # of sources. The second has "idle": "cut"
 
 
 def same(field):
@@ -105,7 +106,7 @@ class Business:
     rule_seed: int = 0
     loans: int = 0
     money: int = 0
-    sources: dict = field(default_factory=dict)  # node -> "named", "any" or "kafka"
+    sources: dict = field(default_factory=dict)  # node -> "named", "any" or one of TOPIC_KINDS
     grows: bool = False
     age: int = 0  # the empty epochs before the first. Rules of every epoch would have too many instances in them
 
@@ -118,7 +119,7 @@ class Business:
 
     @property
     def topics(self):
-        return [node for node, kind in self.sources.items() if kind == "kafka"]
+        return [node for node, kind in self.sources.items() if kind in TOPIC_KINDS]
 
     @property
     def busy(self):

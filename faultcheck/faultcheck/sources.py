@@ -13,10 +13,12 @@ from datetime import datetime, timedelta, timezone
 from .delay_checks import GRACE_S
 from .driver import Driver
 from .ledger import TRY_AGAIN, encode
+from .rules import TOPIC_KINDS
 from .trace import position_after
 from .web import Caller
 
 EPOCH_US, LATENESS_US = 100_000, 1_000_000
+CUT_LATENESS_US = 4_000_000  # A cut waits for no producer, so this must cover their delays too.
 HELD_US = 600_000  # the longest that a writer holds a record back
 WRITERS = 2
 TIMEOUT_S, RETRY_S = 1.5, 3
@@ -27,10 +29,14 @@ def present_epoch():
     return time.time_ns() // 1000 // EPOCH_US
 
 
+def lateness_us(kind: str) -> int:
+    return CUT_LATENESS_US if kind == "cut" else LATENESS_US
+
+
 def source_settings(node, kind):
-    common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "lateness": f"{LATENESS_US // 1000}ms", "states": "off"}
-    if kind == "kafka":
-        return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties"}
+    common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "lateness": f"{lateness_us(kind) // 1000}ms", "states": "off"}
+    if kind in TOPIC_KINDS:
+        return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties", **({"idle": "cut"} if kind == "cut" else {})}
     return {"from": "http", **common, "id": "/meta/id", "retry": f"{RETRY_S}s",
             "writers": "any" if kind == "any" else [f"w{number}" for number in range(WRITERS)]}
 
@@ -103,7 +109,7 @@ class Source(threading.Thread):
         self._record({"node": node, "epoch": self._sealed, "through": self._sealable - 1, "offset": 0, "end": "seal", "events": []}, at=0)
 
     def lag_s(self):
-        return time.time() - (self._sealed * EPOCH_US + LATENESS_US) / 1e6
+        return time.time() - (self._sealed * EPOCH_US + lateness_us(self._kind)) / 1e6
 
     def run(self):
         for thread in [*self._writers, threading.Thread(target=self._watch, daemon=True)]:
@@ -120,25 +126,25 @@ class Source(threading.Thread):
         r = self._random
         for index, event in enumerate(batch["events"]):
             time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(batch["events"])
-            for _ in range(2 if self._kind != "kafka" and r.random() < 0.02 else 1):
+            for _ in range(2 if self._kind not in TOPIC_KINDS and r.random() < 0.02 else 1):
                 r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, event)
         self.drawn_us = (batch["epoch"] + 1) * EPOCH_US
 
     def note_what_may_be_sealed(self):
         """Named writers must all have passed an epoch by the lateness. Any others need only have sent all its events."""
         with self._lock:
-            passed = min(writer.stated for writer in self._writers) - (HELD_US if self._kind == "any" else LATENESS_US)
+            passed = min(writer.stated for writer in self._writers) - (HELD_US if self._kind in ("any", "cut") else LATENESS_US)
             while self._sealable < passed // EPOCH_US:
                 self._record(self._workload.batch(self.node, self._sealable - self._workload.first_epoch))
                 self._sealable += 1
 
     def _record(self, batch, **at):
-        due = (position_after(batch)[0] * EPOCH_US + LATENESS_US) / 1e6 - self._unix_origin
+        due = (position_after(batch)[0] * EPOCH_US + lateness_us(self._kind)) / 1e6 - self._unix_origin
         self._recorder.write(f"batches-{self.node}", due=due, batch=batch, **at)
 
     def note_what_is_owed(self):
         with self._lock:
-            passed = (min(writer.acknowledged for writer in self._writers) - LATENESS_US) // EPOCH_US
+            passed = (min(writer.acknowledged for writer in self._writers) - lateness_us(self._kind)) // EPOCH_US
             if passed > max(self._owed, self._workload.first_epoch):
                 self._recorder.write(f"passed-{self.node}", kind="send", status=200, first=(self._owed, 0), end=(passed, 0))
                 self._owed = passed

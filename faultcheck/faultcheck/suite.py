@@ -106,6 +106,7 @@ FEATURES = {
     "move": "--scenario move --nodes 5 --rate 400",
     "rotate": "--scenario rotate --nodes 5 --rate 400 --lean --calm 7",
     "kafka": "--scenario kafka --nodes 4 --rate 300 --lean",
+    "kafka-cut": "--scenario kafka-cut --nodes 4 --rate 300 --lean",
 }
 SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
           "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS, "sites": SITES,
