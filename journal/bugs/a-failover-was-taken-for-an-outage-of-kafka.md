@@ -10,7 +10,7 @@
 
 With that alone, the same seed failed `back-in-time` again, with 7.1 s: the new leader took 4 s to its first seal. So a connector that stands by now reads the topic's end once, to load its classes, and a reader connects before it fetches. The next run held `back-in-time`, with 3.8 s. Both ran on four busy cores, under different loads from other work, so they do not show what each change gains.
 
-That run failed `on-time-again` after every process was killed. Its topics were sealed up to the present 43 s after the kill. But a source over HTTP sealed 67 s of epochs at once 23 s later, and its node's verdicts took 8.6 s more.
+That run failed `on-time-again` after every process was killed. Its topics were sealed up to the present 43 s after the kill. But a source over HTTP sealed 67 s of epochs at once 23 s later, and its node's verdicts took 8.6 s more, for [a cause in the default core](light-epochs-waited-for-a-hub-that-had-been-behind.md).
 
 **Test.** `UnseenTopicTimeTest.aFailoverIsNoOutageAsFarAsTheNextReaderWatchedTheBrokers`, and `TopicReadingTest.aWatchVouchesOnlyForTheTimeSinceTheBrokersLastOutage`.
 

@@ -12,6 +12,6 @@
 
 **Cost.** One more entry for each such verdict that is read back.
 
-**Still open.** The connector knows only the first rules. So a field that was added to a type which was itself added later still gives a repeat. That is from reading the code, and has no test.
+**A sibling.** A field of a type that was itself added still gave a repeat, since the connector knew only the first rules. It now asks for each verdict's version, and leaves out such a type's optional fields. `anUndoneFieldOfAnAddedEventGivesNoSecondVerdict` shows it.
 
 **Also considered.** To go by the index alone wherever the versions differ would lose an alarm when indexes move unnoticed, as when late events are on time in the second reading.

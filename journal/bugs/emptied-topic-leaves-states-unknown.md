@@ -6,12 +6,12 @@
 
 **Cause.** `FirstOffsets` reported a loss wherever messages were deleted and no old one was left. The gap covered the only epoch that turns the states off. At the reader's first look, such a partition is the same as one whose first event of the cluster's time was deleted.
 
-**Fix.** `up` and `place` ask the brokers where each partition's old messages end, and only then fix the first epoch. The answer is the file `workload/offsets-at-birth`, which `pack` and `backup` copy. Messages that are gone from before those offsets are no loss. The reproduction now gives 20 `met`.
+**Fix.** `up` and `place` ask the brokers where each partition's old messages end, and only then fix the first epoch. The answer is the file `workload/offsets-at-birth`, which `pack` and `backup` copy. Messages that are gone from before those offsets are no loss. If the answer came during the first epoch, that one is a gap, and states begin off all the same, as over HTTP. The reproduction now gives 20 `met`.
 
 **Test.** `TopicReadingTest.messagesThatWereDeletedBeforeTheClusterBeganAreNoLoss`.
 
 **Cost.** Making such a cluster starts one more JVM, and waits up to 10 s for brokers that do not answer.
 
-**Where the gap stays.** If the brokers did not answer, or the first epoch began before they did: because it was set in the past, or lasts over a second. A deleted message may then have been the cluster's, and nothing shows otherwise.
+**Where the gap stays.** If the brokers did not answer, or the first epoch was set in the past. A deleted message may then have been the cluster's, and nothing shows otherwise.
 
 **Also considered.** To leave out the gap, or to turn the states off after it, would bring back W107's wrong verdicts.

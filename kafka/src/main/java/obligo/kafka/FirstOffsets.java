@@ -39,6 +39,8 @@ final class FirstOffsets {
   /** No event of the cluster's lies before a message that is older than this. */
   private final long oldBeforeMs;
 
+  private long keptFromMs;
+
   FirstOffsets(Clients clients, TopicFacts facts, Source source, long beginningMs) {
     this.clients = clients;
     this.facts = facts;
@@ -60,7 +62,10 @@ final class FirstOffsets {
         long kept = Objects.requireNonNull(oldest.get(number));
         long start = searchBack(consumer, number, kept, guess);
         // With no old message left before the start, only the birth shows the deleted ones old.
-        boolean followsLoss = kept > birth.oldBefore(topicId, number, beginningMs) && start <= kept;
+        boolean followsLoss = kept > birth.oldBefore(topicId, number) && start <= kept;
+        if (kept > 0 && start <= kept) {
+          keptFromMs = birth.askedMs();
+        }
         parts.add(Part.leap(number, TopicPost.NO_OFFSET, start, followsLoss));
         if (System.nanoTime() - beganNanos > LONGEST_SEARCH.toNanos()) {
           break;
@@ -70,9 +75,17 @@ final class FirstOffsets {
     return parts;
   }
 
+  /** See {@link TopicPost#keptFromMs}. */
+  long keptFromMs() {
+    return keptFromMs;
+  }
+
   private OffsetsAtBirth offsetsAtBirth() {
     try {
-      return OffsetsAtBirth.in(clients.folder());
+      OffsetsAtBirth birth = OffsetsAtBirth.in(clients.folder());
+      return birth.askedMs() < beginningMs + source.times().epochMs()
+          ? birth
+          : OffsetsAtBirth.UNKNOWN;
     } catch (IOException | BadInput e) {
       throw new BadInput(
           "%s cannot be read. Copy it from another machine, or delete it, which may leave a gap"

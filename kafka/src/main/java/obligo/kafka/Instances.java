@@ -3,8 +3,10 @@ package obligo.kafka;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import obligo.formats.Sha256;
 import obligo.kafka.RuleBases.Basis;
@@ -107,19 +109,19 @@ final class Instances {
 
   /** For a verdict that is read back from the topic, whose rules may have been undone. */
   List<Instance> namesOf(byte[] line) {
-    return namesOf(READER.readTree(line), null);
+    return namesOf(READER.readTree(line), false);
   }
 
   /** For a verdict that the log has now. */
   List<Instance> namesOfLogged(byte[] line) {
-    JsonNode verdict = READER.readTree(line);
-    return namesOf(verdict, isReadAgain(verdict) ? basisOf(verdict) : null);
+    return namesOf(READER.readTree(line), true);
   }
 
   /** A trigger with added fields gets a second name without them, since a restore may undo them. */
-  private List<Instance> namesOf(JsonNode verdict, @Nullable Basis basis) {
+  private List<Instance> namesOf(JsonNode verdict, boolean isLogged) {
+    Basis basis = isLogged && isReadAgain(verdict) ? basisOf(verdict) : null;
     Instance it = Instance.of(verdict, basis);
-    JsonNode bare = withoutAddedFields(verdict.path("trigger"));
+    JsonNode bare = withoutAddedFields(verdict, isLogged);
     if (bare.equals(verdict.path("trigger"))) {
       return List.of(it);
     }
@@ -128,21 +130,36 @@ final class Instances {
         it, new Instance(it.rule, it.node, it.epoch, it.index, digest, it.version, basis));
   }
 
-  private JsonNode withoutAddedFields(JsonNode trigger) {
-    return first
-        .type(trigger.path("type").asString(""))
-        .<JsonNode>map(type -> onlyFieldsOf(type, "", trigger))
+  /** Of a type that was itself added, any optional field may be a later addition. */
+  private JsonNode withoutAddedFields(JsonNode verdict, boolean isLogged) {
+    JsonNode trigger = verdict.path("trigger");
+    String name = trigger.path("type").asString("");
+    Optional<EventType> original = first.type(name);
+    if (original.isPresent()) {
+      return only(field -> original.get().field(field).isPresent(), "", trigger);
+    } else if (!isLogged || name.isEmpty()) {
+      return trigger;
+    }
+    return bases
+        .eventsOf(verdict.required("version").asInt())
+        .type(name)
+        .<JsonNode>map(
+            type ->
+                only(
+                    field -> type.field(field).filter(it -> !it.isOptional()).isPresent(),
+                    "",
+                    trigger))
         .orElse(trigger);
   }
 
-  private static ObjectNode onlyFieldsOf(EventType type, String prefix, JsonNode members) {
+  private static ObjectNode only(Predicate<String> fields, String prefix, JsonNode members) {
     ObjectNode kept = JsonMapper.shared().createObjectNode();
     for (var member : members.properties()) {
       String name = prefix + member.getKey();
-      if (name.equals("type") || type.field(name).isPresent()) {
+      if (name.equals("type") || fields.test(name)) {
         kept.set(member.getKey(), member.getValue());
       } else {
-        ObjectNode nested = onlyFieldsOf(type, name + ".", member.getValue());
+        ObjectNode nested = only(fields, name + ".", member.getValue());
         if (!nested.isEmpty()) {
           kept.set(member.getKey(), nested);
         }
@@ -189,7 +206,7 @@ final class Instances {
     } else if (isAtItsIndex) {
       return isMet;
     }
-    if (!isMet && differsOnlyInAddedFields(instance, verdict.get("trigger"))) {
+    if (!isMet && differsOnlyInAddedFields(instance, verdict)) {
       return !mayHaveMoved(verdict);
     }
     return hadTheOtherKind(instance, verdict);
@@ -227,8 +244,8 @@ final class Instances {
     return bases.of(verdict.required("rule").asString(), verdict.required("version").asInt());
   }
 
-  private boolean differsOnlyInAddedFields(Instance instance, JsonNode trigger) {
-    String bare = withoutAddedFields(trigger).toString();
+  private boolean differsOnlyInAddedFields(Instance instance, JsonNode verdict) {
+    String bare = withoutAddedFields(verdict, true).toString();
     return LongStream.of(
             Instance.digestOf(instance.epoch, bare),
             Instance.digestOf(instance.epoch, bare + HAD_MORE_FIELDS))

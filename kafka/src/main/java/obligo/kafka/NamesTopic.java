@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 record NamesTopic(WrittenTopic topic, String id) {
   private static final Logger LOG = LoggerFactory.getLogger(NamesTopic.class);
+  private static final String SUFFIX = ".names";
   private static final Map<String, String> SETTINGS =
       Map.of(
           "cleanup.policy", "delete",
@@ -31,7 +34,7 @@ record NamesTopic(WrittenTopic topic, String id) {
 
   /** Makes it if it is missing. Empty if the brokers do not let this sink have one. */
   static Optional<NamesTopic> beside(WrittenTopic verdicts) throws InterruptedException {
-    String name = verdicts.name() + ".names";
+    String name = verdicts.name() + SUFFIX;
     Admin admin = verdicts.admin();
     try {
       Uuid id;
@@ -46,12 +49,28 @@ record NamesTopic(WrittenTopic topic, String id) {
           new NamesTopic(new WrittenTopic(verdicts.clients(), admin, name), id.toString()));
     } catch (InvalidConfigurationException | PolicyViolationException | TopicExistsException e) {
       // The first includes a lack of rights, and the last is a topic that it may not see.
-      LOG.warn(
-          "The sink may not have the topic {}, so it will stop after a restore if {} has dropped verdicts from after the backup: {}",
-          name,
-          verdicts.name(),
-          e.getMessage());
+      warn(verdicts.name(), e);
       return Optional.empty();
     }
+  }
+
+  /** Returns whether a sink has failed for want of the right to read or write it. */
+  static boolean warnIfRefused(String verdicts, Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof TopicAuthorizationException refusal
+          && refusal.unauthorizedTopics().equals(Set.of(verdicts + SUFFIX))) {
+        warn(verdicts, refusal);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void warn(String verdicts, Exception refusal) {
+    LOG.warn(
+        "The sink may not have the topic {}, so it will stop after a restore if {} has dropped verdicts from after the backup: {}",
+        verdicts + SUFFIX,
+        verdicts,
+        refusal.getMessage());
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import obligo.client.Operator;
 import obligo.formats.Json;
 import obligo.formats.TopologyJson;
@@ -14,6 +15,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
 import obligo.language.Rules;
+import obligo.model.Schema;
 
 /** Asks the cluster what its verdicts rest on, which a restore may undo. */
 final class RuleBases {
@@ -33,7 +35,7 @@ final class RuleBases {
     }
   }
 
-  private record Version(int types, Map<String, Integer> meanings) {}
+  private record Version(Schema events, Map<String, Integer> meanings) {}
 
   private final SequencedMap<Integer, Version> versions = new LinkedHashMap<>();
   private final IntFunction<RuleSet> rules;
@@ -46,14 +48,14 @@ final class RuleBases {
     this.declaredTypes = declaredTypes;
   }
 
-  static RuleBases of(Operator cluster) {
+  static RuleBases of(Supplier<Operator> cluster) {
     return new RuleBases(
         number -> {
-          Json version = Json.parse(cluster.get("/v1/rules/" + number));
+          Json version = Json.parse(cluster.get().get("/v1/rules/" + number));
           return Rules.compile(
               RuleSetJson.sources(version), TopologyJson.from(version.get("topology")));
         },
-        () -> cluster.vocabulary().schema().types().size());
+        () -> cluster.get().vocabulary().schema().types().size());
   }
 
   Basis of(String rule, int number) {
@@ -61,19 +63,28 @@ final class RuleBases {
       newestTypes = Math.max(newestTypes, declaredTypes.getAsInt());
       askedNanos = System.nanoTime();
     }
+    Version version = version(number);
+    int types = version.events.types().size();
+    return new Basis(
+        types >= newestTypes ? types : UNSETTLED, version.meanings.getOrDefault(rule, 0));
+  }
+
+  Schema eventsOf(int number) {
+    return version(number).events;
+  }
+
+  private Version version(int number) {
     Version version = versions.computeIfAbsent(number, this::load);
     if (versions.size() > MOST_VERSIONS) {
       versions.pollFirstEntry();
     }
-    return new Basis(
-        version.types >= newestTypes ? version.types : UNSETTLED,
-        version.meanings.getOrDefault(rule, 0));
+    return version;
   }
 
   private Version load(int number) {
     RuleSet set = rules.apply(number);
     return new Version(
-        set.schema().types().size(),
+        set.schema(),
         set.rules().stream()
             .collect(toMap(Rule::name, it -> (it.trigger() + " " + it.formula()).hashCode())));
   }

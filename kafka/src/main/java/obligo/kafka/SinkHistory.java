@@ -136,7 +136,7 @@ final class SinkHistory {
   void write(byte[] verdict) {
     if (!written.hasThatOf(verdict)) {
       var _ = producer.send(new ProducerRecord<>(verdicts.name(), verdict));
-      names.ifPresent(_ -> unnamed.addAll(written.namesOf(verdict)));
+      names.ifPresent(_ -> unnamed.addAll(written.namesOfLogged(verdict)));
     }
     if (unnamed.size() + written.equalTriggers().unsaved().size() >= INSTANCES_IN_A_MESSAGE) {
       sendNamesAndPairs();

@@ -34,9 +34,7 @@ final class TopicReading implements AutoCloseable {
   private static final long POST_BYTES = 3 << 20;
   private static final long BUFFER_BYTES = 8 << 20;
 
-  /** Of all buffers together, though each may exceed its share by a large message. */
-  private static final long MOST_BYTES = 32 << 20;
-
+  private static final long LEAST_BYTES_OF_ALL_BUFFERS = 32 << 20;
   private static final long LEAST_BYTES_OF_A_PART = 64 << 10;
   private static final int MOST_SHARES_IN_A_BUFFER = 3;
   private static final int POSTS_OF_A_REHEARSAL = 10;
@@ -48,9 +46,9 @@ final class TopicReading implements AutoCloseable {
   /** A partition that waits is offered again this often, since its flaw may have been mended. */
   private static final long OFFER_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** {@code hasAnswers} says whether the leader of every partition has just answered. */
-  private record Fetched(List<Part> parts, boolean hasAnswers) {
-    static final Fetched NOTHING = new Fetched(List.of(), false);
+  /** {@code ends} is empty unless the leader of every partition has just answered. */
+  private record Fetched(List<Part> parts, List<Long> ends) {
+    static final Fetched NOTHING = new Fetched(List.of(), List.of());
   }
 
   private final Clients clients;
@@ -112,9 +110,9 @@ final class TopicReading implements AutoCloseable {
     } else if (!saved.id().equals(id) || id.isEmpty()) {
       fetched = Fetched.NOTHING;
     } else if (!unbegun.isEmpty()) {
-      fetched = new Fetched(firstOffsets.of(id, unbegun), false);
+      fetched = new Fetched(firstOffsets.of(id, unbegun), List.of());
     } else {
-      fetched = new Fetched(fetch(saved), true);
+      fetched = fetch(saved);
     }
     // This comes last, so that it knows every partition that was written to before those messages,
     // and any setting under which some were removed from among them.
@@ -137,8 +135,10 @@ final class TopicReading implements AutoCloseable {
                 + state.unwritable(),
         saved.id(),
         new TopicPost.Description(topic, id, partitions, isCompacted),
-        fetched.hasAnswers && isWritable ? saved.nowMs() : 0,
+        !fetched.ends.isEmpty() && isWritable ? saved.nowMs() : 0,
         watch.watchedForMs(),
+        firstOffsets.keptFromMs(),
+        fetched.ends,
         fetched.parts);
   }
 
@@ -161,7 +161,7 @@ final class TopicReading implements AutoCloseable {
     }
   }
 
-  private List<Part> fetch(TopicPosition saved) throws InterruptedException {
+  private Fetched fetch(TopicPosition saved) throws InterruptedException {
     makeRoom(saved);
     follow(saved);
     boolean offersAll = System.nanoTime() - offeredAllNanos > OFFER_AGAIN_NANOS;
@@ -173,6 +173,14 @@ final class TopicReading implements AutoCloseable {
     }
     postedNanos = System.nanoTime();
     Map<Integer, ListOffsetsResultInfo> ends = facts.ends(buffers.keySet());
+    List<Long> offsets =
+        new TreeMap<>(ends).values().stream().map(ListOffsetsResultInfo::offset).toList();
+    return new Fetched(nextParts(saved, wanted, ends), offsets);
+  }
+
+  private List<Part> nextParts(
+      TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends)
+      throws InterruptedException {
     List<Part> losses = setBack(saved, ends);
     try {
       poll(wanted);
@@ -266,10 +274,18 @@ final class TopicReading implements AutoCloseable {
   private void makeRoom(TopicPosition saved) {
     List<Integer> waiting =
         buffers.keySet().stream().filter(number -> saved.partitions().get(number).waits()).toList();
-    if (bufferedBytes(waiting) > MOST_BYTES - POST_BYTES) {
+    if (bufferedBytes(waiting) > mostBytes() - POST_BYTES) {
       buffers.clear();
       consumer.unsubscribe();
     }
+  }
+
+  /** Of all buffers together, since each may exceed its share by a large message. */
+  private long mostBytes() {
+    long ofTheirShares =
+        POST_BYTES + MOST_SHARES_IN_A_BUFFER * LEAST_BYTES_OF_A_PART * buffers.size();
+    return Math.max(
+        LEAST_BYTES_OF_ALL_BUFFERS, Math.min(ofTheirShares, Runtime.getRuntime().maxMemory() / 8));
   }
 
   private void follow(TopicPosition saved) {
@@ -296,7 +312,7 @@ final class TopicReading implements AutoCloseable {
         wanted.stream().map(number -> new TopicPartition(topic, number)).toList();
     consumer.pause(consumer.assignment());
     consumer.resume(grown);
-    for (int count = -1; count != 0 && bufferedBytes(buffers.keySet()) < MOST_BYTES; ) {
+    for (int count = -1; count != 0 && bufferedBytes(buffers.keySet()) < mostBytes(); ) {
       consumer.pause(
           grown.stream().filter(it -> !buffer(it.partition()).takesMore(share)).toList());
       values.renew();

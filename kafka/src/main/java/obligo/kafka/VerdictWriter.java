@@ -54,6 +54,8 @@ final class VerdictWriter implements Runnable {
   /** It then tries no more, since each attempt would fence its successor. */
   private boolean isSuperseded;
 
+  private boolean mayKeepNames = true;
+
   VerdictWriter(
       Sink sink,
       SinkHistory.Origin origin,
@@ -84,6 +86,7 @@ final class VerdictWriter implements Runnable {
                   .formatted(cursors.name(), e.getMessage()));
         } catch (KafkaException | BadInput | Unavailable | JacksonException e) {
           note(clients.describe(e));
+          mayKeepNames &= !NamesTopic.warnIfRefused(sink.topic().name(), e);
         }
         Thread.sleep(BETWEEN_REPORTS);
       }
@@ -97,7 +100,7 @@ final class VerdictWriter implements Runnable {
     try {
       cursors.createAll(admin);
       var topic = new WrittenTopic(clients, admin, sink.topic().name());
-      Optional<NamesTopic> names = NamesTopic.beside(topic);
+      Optional<NamesTopic> names = mayKeepNames ? NamesTopic.beside(topic) : Optional.empty();
       Producer<byte[], byte[]> producer = clients.producer(origin.sinks());
       try (var scratch = new ScratchMap(scratchFolder)) {
         producer.initTransactions();
@@ -121,7 +124,7 @@ final class VerdictWriter implements Runnable {
             origin.sourceNodes(),
             origin.topicNodes(),
             () -> new Operator(cluster.get()).get("/v1/status"));
-    var bases = RuleBases.of(watcher.seats());
+    var bases = RuleBases.of(watcher::seats);
     var history =
         new SinkHistory(
             topic,

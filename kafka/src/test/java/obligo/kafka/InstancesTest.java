@@ -46,8 +46,8 @@ class InstancesTest {
       Stream.of(
               RULES.formatted("", 1),
               RULES.formatted("", 9),
-              RULES.formatted("event scan()", 1),
-              RULES.formatted("event scan()", 9),
+              RULES.formatted("event scan(id: text)", 1),
+              RULES.formatted("event scan(id: text, shop: int?)", 9),
               RULES.formatted("", 1))
           .map(text -> Rules.compile(text, new Topology(List.of("a", "t"), Map.of())))
           .toList();
@@ -141,6 +141,17 @@ class InstancesTest {
     written.namesOf(broken(2, epoch, old)).forEach(written::add);
     assertThat(written.hasThatOf(broken(2, epoch, old))).isTrue();
     assertThat(written.hasThatOf(broken(version, epoch, now))).isEqualTo(leftOut);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, true", "y, false"})
+  void anUndoneFieldOfAnAddedEventGivesNoSecondVerdict(String id, boolean leftOut) {
+    written.namesOfLogged(ofAScan(broken(4, 4, "'id':'x','shop':7"))).forEach(written::add);
+    assertThat(written.hasThatOf(ofAScan(broken(3, 4, "'id':'" + id + "'")))).isEqualTo(leftOut);
+  }
+
+  private static byte[] ofAScan(byte[] verdict) {
+    return new String(verdict, UTF_8).replace("ask", "scan").getBytes(UTF_8);
   }
 
   @ParameterizedTest

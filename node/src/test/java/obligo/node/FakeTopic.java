@@ -46,6 +46,13 @@ final class FakeTopic {
       parts.add(new TopicPost.Part(0, known.offset(), messages.size(), 0, false, 0, rest));
     }
     return new TopicPost(
-        "", position.id(), new TopicPost.Description(node, "id", 1, false), 0, 0, parts);
+        "",
+        position.id(),
+        new TopicPost.Description(node, "id", 1, false),
+        0,
+        0,
+        0,
+        List.of(),
+        parts);
   }
 }

@@ -2,12 +2,15 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The outages whose producers are still waited for. Any time in which nobody saw the brokers answer
  * counts as one, since they may have been down with the reader. A producer keeps its records
  * meanwhile, and may connect again later than the reader or another producer does. So until it has
  * had its time, neither the end of a partition nor a newer record shows the outage to be complete.
+ * Nor does it until all that was written by then has been read.
  */
 final class BrokerOutages {
   private static final long SHORTEST_MS = TopicPost.MOST_MS_BETWEEN_ANSWERS;
@@ -33,6 +36,12 @@ final class BrokerOutages {
   private long servedMs;
 
   private long lastSeenMs;
+
+  /** The start of the outages whose producers have had their time, and may not have been read. */
+  private long unreadFromMs = Long.MAX_VALUE;
+
+  /** Where the partitions ended after that time. */
+  private List<Long> endsToRead = List.of();
 
   BrokerOutages(long retryMs, long lastSeenMs) {
     this.retryMs = retryMs;
@@ -62,22 +71,44 @@ final class BrokerOutages {
       awaited.add(new Outage(lastSeenMs, endsMs, servedMs + LONGEST_WAIT_MS));
       servedMs += Math.max(0, afterMs - byMs);
     }
-    awaited.removeIf(it -> it.endsAtServedMs <= servedMs);
     lastSeenMs = afterMs;
+  }
+
+  /**
+   * Ends the outages that are over.
+   *
+   * @param ends those of the partitions at the last answer
+   * @param isRead whether a partition is read up to an offset, or as far as it can be before a seal
+   */
+  void noteReading(List<Long> ends, BiPredicate<Integer, Long> isRead) {
+    if (unreadFromMs == Long.MAX_VALUE) {
+      List<Outage> over = awaited.stream().filter(it -> it.endsAtServedMs <= servedMs).toList();
+      awaited.removeAll(over);
+      unreadFromMs = over.stream().mapToLong(Outage::beganMs).min().orElse(Long.MAX_VALUE);
+      endsToRead = over.isEmpty() ? List.of() : ends;
+    }
+    // A topic that has been replaced since may be shorter.
+    if (IntStream.range(0, Math.min(ends.size(), endsToRead.size()))
+        .allMatch(it -> isRead.test(it, Math.min(ends.get(it), endsToRead.get(it))))) {
+      unreadFromMs = Long.MAX_VALUE;
+    }
   }
 
   /** An operator has given up whatever producers still keep. */
   void giveUpUntil(long nowMs) {
     awaited.clear();
+    unreadFromMs = Long.MAX_VALUE;
     lastSeenMs = nowMs;
   }
 
   boolean isAnyAwaited() {
-    return !awaited.isEmpty();
+    return awaited.stream().anyMatch(it -> it.endsAtServedMs > servedMs);
   }
 
   /** Producers have had their chance to send all that they had before this time. */
   long watchedUntilMs() {
-    return awaited.stream().mapToLong(Outage::beganMs).reduce(lastSeenMs, Math::min);
+    return awaited.stream()
+        .mapToLong(Outage::beganMs)
+        .reduce(Math.min(lastSeenMs, unreadFromMs), Math::min);
   }
 }

@@ -595,6 +595,10 @@ public final class LiveSource {
     return context;
   }
 
+  FirstWatch firstWatch() {
+    return firstWatch;
+  }
+
   Offsets offsets() {
     return offsets;
   }

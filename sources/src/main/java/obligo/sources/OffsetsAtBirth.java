@@ -29,10 +29,10 @@ public record OffsetsAtBirth(long askedMs, Map<String, List<Long>> byTopicId) {
 
   public static final OffsetsAtBirth UNKNOWN = new OffsetsAtBirth(0, Map.of());
 
-  /** The messages before this offset are no events of a cluster that begins at that time. */
-  public long oldBefore(String topicId, int partition, long beginningMs) {
+  /** The messages before this offset were old when the cluster was made. */
+  public long oldBefore(String topicId, int partition) {
     List<Long> offsets = byTopicId.getOrDefault(topicId, List.of());
-    return askedMs <= beginningMs && partition < offsets.size() ? offsets.get(partition) : 0;
+    return partition < offsets.size() ? offsets.get(partition) : 0;
   }
 
   public byte[] toBytes() {

@@ -3,6 +3,7 @@ package obligo.sources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * are on one machine and of one build, so this has no version.
  *
  * <pre>
- * post    = problem knownId name id partitions isCompacted answeredAfter watchedFor count part*
+ * post    = problem knownId name id partitions isCompacted answeredAfter watchedFor keptFrom count end* count part*
  * part    = partition from next leaderEpoch followsLoss idleAt count message*
  * message = offset leaderEpoch timestamp isTooLarge hasValue value?
  * </pre>
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param answeredAfterMs a time of the node's after which every partition was open to producers, or
  *     0
  * @param watchedForMs for how long they have been seen to be so, with no outage, up to this post
+ * @param keptFromMs when the cluster was made, if a partition had lost all its older messages by
+ *     then. Or 0
+ * @param ends where each partition ended after {@code answeredAfterMs}, if that is not 0
  */
 public record TopicPost(
     String problem,
@@ -32,6 +36,8 @@ public record TopicPost(
     Description topic,
     long answeredAfterMs,
     long watchedForMs,
+    long keptFromMs,
+    List<Long> ends,
     List<Part> parts) {
   public static final String CONTENT_TYPE = "application/vnd.obligo.topic";
 
@@ -82,7 +88,8 @@ public record TopicPost(
 
   /** One that only asks for the position. */
   public static TopicPost saying(String problem) {
-    return new TopicPost(problem, "", new Description("", "", 0, false), 0, 0, List.of());
+    return new TopicPost(
+        problem, "", new Description("", "", 0, false), 0, 0, 0, List.of(), List.of());
   }
 
   public byte[] toBytes() {
@@ -92,6 +99,9 @@ public record TopicPost(
     out.writeBool(topic.isCompacted);
     out.writeVarint(answeredAfterMs);
     out.writeVarint(watchedForMs);
+    out.writeVarint(keptFromMs);
+    out.writeVarint(ends.size());
+    ends.forEach(out::writeVarint);
     out.writeVarint(parts.size());
     for (Part part : parts) {
       out.writeVarint(part.partition);
@@ -128,6 +138,8 @@ public record TopicPost(
     var topic = new Description(name, id, partitions, in.readBool());
     long answeredAfterMs = in.readAtMost(Long.MAX_VALUE);
     long watchedForMs = in.readAtMost(Long.MAX_VALUE / 2);
+    long keptFromMs = in.readAtMost(Long.MAX_VALUE);
+    List<Long> ends = Stream.generate(in::readVarint).limit(in.readBelow(partitions + 1)).toList();
     memory.accept(bytes.length);
     List<Part> parts = new ArrayList<>();
     for (int count = in.readBelow(partitions + 1); count > 0; count--) {
@@ -142,7 +154,8 @@ public record TopicPost(
               readMessages(in, memory)));
     }
     in.expectEnd();
-    return new TopicPost(problem, knownId, topic, answeredAfterMs, watchedForMs, parts);
+    return new TopicPost(
+        problem, knownId, topic, answeredAfterMs, watchedForMs, keptFromMs, ends, parts);
   }
 
   private static List<Message> readMessages(ByteReader in, LongConsumer memory) {

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import obligo.sources.Offsets.Mark;
 
@@ -64,6 +65,12 @@ public final class TopicSource {
   /** Every message that is known to be lost was written before this time. */
   private long lastLossMs;
 
+  /** When the node was first asked to close, and where the partitions ended soon after. */
+  private long closingMs = Long.MAX_VALUE;
+
+  private List<Long> lastEnds = List.of();
+  private long answeredMs;
+
   /** For a source of one node that has begun. {@code journal} must save each entry, in order. */
   public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, long nowMs) {
     this.live = live;
@@ -97,12 +104,31 @@ public final class TopicSource {
     }
     boolean isReadable = post.topic().id().equals(offsets.id()) && !post.topic().isCompacted();
     describe(post.topic(), nowMs);
-    if (isReadable && post.answeredAfterMs() > 0) {
+    boolean hasAnswers = isReadable && post.answeredAfterMs() > 0;
+    if (hasAnswers) {
       outages.noteAnswers(nowMs - post.watchedForMs(), Math.min(post.answeredAfterMs(), nowMs));
       offsets.setWatchedUntil(outages.watchedUntilMs());
     }
+    if (context.source().times().epochAt(post.keptFromMs()) == context.firstEpoch()) {
+      live.firstWatch().beginsBy(post.keptFromMs());
+    }
+    boolean hasRoom = takeInStep(isReadable ? parts : List.of(), nowMs);
+    if (hasAnswers) {
+      answeredMs = nowMs;
+      lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
+      long horizonMs = horizonMs();
+      outages.noteReading(
+          post.ends(),
+          (number, end) ->
+              !hasRoom || offsets.of(number).offset() >= end || isHeldUp(number, horizonMs));
+      offsets.setWatchedUntil(outages.watchedUntilMs());
+    }
+  }
+
+  /** Returns false if only a seal can make room for more. */
+  private boolean takeInStep(List<TopicRecords> parts, long nowMs) {
     List<Progress> all = new ArrayList<>();
-    for (TopicRecords part : isReadable ? parts : List.<TopicRecords>of()) {
+    for (TopicRecords part : parts) {
       all.add(new Progress(part));
     }
     try {
@@ -115,7 +141,15 @@ public final class TopicSource {
     } catch (NoRoomForRecords _) {
       // The source has noted why, for its status. The rest waits in Kafka.
       refusedMs = nowMs;
+      return false;
     }
+    return !sealsLag();
+  }
+
+  private boolean isHeldUp(int partition, long horizonMs) {
+    return flaws.containsKey(partition)
+        || second.holdsUp(Integer.toString(partition))
+        || (withMore.contains(partition) && greatestMs(partition) > horizonMs);
   }
 
   private void describe(TopicPost.Description topic, long nowMs) {
@@ -132,6 +166,7 @@ public final class TopicSource {
     }
     if (offsets.describe(topic)) {
       flaws.clear();
+      lastEnds = List.of();
       withMore.clear();
       frontiers.keepOnly(offsets.writers());
       journal.accept(live.noteOffsets(offsets.writers(), nowMs));
@@ -158,10 +193,7 @@ public final class TopicSource {
                         offsets.of(number).offset(),
                         offsets.of(number).leaderEpoch(),
                         offsets.of(number).read(),
-                        allWait
-                            || flaws.containsKey(number)
-                            || second.holdsUp(Integer.toString(number))
-                            || (withMore.contains(number) && greatestMs(number) > horizonMs)))
+                        allWait || isHeldUp(number, horizonMs)))
             .toList());
   }
 
@@ -182,12 +214,33 @@ public final class TopicSource {
 
   /** Stops waiting for the partitions that have nothing to read. The epochs up to now are gaps. */
   public void declareGap(long nowMs) {
+    giveUp(partition -> !withMore.contains(partition), nowMs);
+  }
+
+  /**
+   * Returns whether the node may close: once it has saved all that the topic held when this was
+   * first called, or the topic cannot be read. Until then, no idle partition holds up the others.
+   */
+  public boolean prepareToClose(long nowMs) {
+    closingMs = Math.min(closingMs, nowMs);
+    if (nowMs - Math.max(closingMs, answeredMs) > READER_IS_SILENT_AFTER_MS) {
+      return true;
+    } else if (lastEnds.isEmpty()) {
+      return false;
+    }
+    IntPredicate isRead =
+        it -> it >= lastEnds.size() || offsets.of(it).offset() >= lastEnds.get(it);
+    giveUp(isRead, nowMs);
+    return IntStream.range(0, offsets.partitions()).allMatch(isRead);
+  }
+
+  private void giveUp(IntPredicate isIdle, long nowMs) {
     live.noteLoss(nowMs);
     live.writersClock().startAgain();
     outages.giveUpUntil(nowMs);
     offsets.setWatchedUntil(outages.watchedUntilMs());
     for (int partition = 0; partition < offsets.partitions(); partition++) {
-      if (!withMore.contains(partition) && !second.needsItReadOn(Integer.toString(partition))) {
+      if (isIdle.test(partition) && !second.needsItReadOn(Integer.toString(partition))) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
       }
     }

@@ -138,7 +138,18 @@ final class TestNode {
       List<TopicPost.Part> parts) {
     var post =
         new TopicPost(
-            "", topic().position(clock()).id(), described, answeredAfterMs, watchedForMs, parts);
+            "",
+            topic().position(clock()).id(),
+            described,
+            answeredAfterMs,
+            watchedForMs,
+            0,
+            List.of(),
+            parts);
+    return feed(post);
+  }
+
+  TopicPosition feed(TopicPost post) {
     TopicPost sent = TopicPost.parse(post.toBytes(), _ -> {});
     RecordJson json = Shop.json(context.source());
     topic()

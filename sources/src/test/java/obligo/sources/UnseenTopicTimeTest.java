@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import obligo.golden.Golden;
+import obligo.model.Batch;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
 import obligo.sources.TopicPost.Part;
@@ -82,6 +84,69 @@ class UnseenTopicTimeTest {
     assertThat(node.sealedUntilMs() > 130_000).isEqualTo(sealsAtOnce);
   }
 
+  @ParameterizedTest(name = "watched for {0} ms")
+  @ValueSource(longs = {0, 45_000})
+  void anOutageLastsUntilWhatWasWrittenDuringItsWaitHasBeenRead(long watchedForMs) {
+    TestNode node = begun(CUT, 1);
+    idleUntil(node, 0, 130_000);
+    node.failOverFor(65_000);
+    for (int offset = 0; offset < 200; offset++) {
+      String line = offset == 199 ? sale(1, 131_000) : record("tick", 0, 150_000);
+      answer(node, watchedForMs, List.of(200L), part(0, offset, List.of(line)));
+    }
+    assertThat(node.sealedEvents()).containsExactly("1@131000");
+    assertThat(node.sealedUntilMs()).isEqualTo(148_000);
+  }
+
+  @Test
+  void anOutageEndsThoughAnIdlePartitionKeepsAnotherFromItsEnd() {
+    TestNode node = begun(TOPIC, 2);
+    node.feed(2, List.of(part(1, 0, List.of(sale(1, 9_000)))));
+    while (node.nowMs < 90_000) {
+      answer(node, node.nowMs, List.of(1L, 1L), part(0, 0, List.of(sale(2, 50_000))));
+    }
+    assertThat(node.sealedUntilMs()).isEqualTo(7_000);
+  }
+
+  @Test
+  void anOutageEndsThoughItsBacklogExceedsTheRoomForOpenEpochs() {
+    TestNode node = begun(TOPIC, 1);
+    node.failOverFor(86_400_000);
+    for (int post = 0; post < 30 && node.sealedUntilMs() == 0; post++) {
+      int offset = (int) node.feed(1, List.of()).partitions().getFirst().offset();
+      var lines = IntStream.range(offset, offset + 10_000).mapToObj(it -> sale(it, it * 100L));
+      answer(node, node.nowMs, List.of(800_000L), part(0, offset, lines.toList()));
+    }
+    assertThat(node.sealedUntilMs()).isPositive();
+  }
+
+  @Test
+  void aNodeClosesOnlyOnceItHasSavedWhatAnIdlePartitionHeldBack() {
+    TestNode node = begun(TOPIC, 2);
+    Part waiting = part(0, 0, List.of(sale(1, 50_000)));
+    for (int request = 0; request < 2; request++) {
+      assertThat(node.topic().prepareToClose(node.clock())).isFalse();
+      answer(node, 0, List.of(1L + request, 0L), waiting);
+    }
+    assertThat(node.topic().prepareToClose(node.clock())).isTrue();
+    assertThat(node.status().records().saved()).isOne();
+  }
+
+  @Test
+  void aNodeWhoseTopicIsGoneCanStillClose() {
+    TestNode node = begun(TOPIC, 1);
+    assertThat(node.topic().prepareToClose(node.clock())).isFalse();
+    node.runUntil(node.nowMs + 10_001);
+    assertThat(node.topic().prepareToClose(node.clock())).isTrue();
+  }
+
+  /** Half a second passes after the post. */
+  private static void answer(TestNode node, long watchedForMs, List<Long> ends, Part part) {
+    var topic = new Description("t", "id", ends.size(), false);
+    node.feed(new TopicPost("", "id", topic, node.clock(), watchedForMs, 0, ends, List.of(part)));
+    node.runUntil(node.nowMs + 500);
+  }
+
   @Test
   void aReaderThatIsAlwaysSlowStillSeals() {
     TestNode node = begun(CUT, 1);
@@ -129,6 +194,23 @@ class UnseenTopicTimeTest {
     node.feed(1, List.of(part(0, 23, List.of(record("tick", 0, 45_000)))));
     node.runUntil(61_000);
     assertThat(node.gaps()).contains(10_000L, 35_000L);
+  }
+
+  @Test
+  void aFirstEpochInWhichATopicWasFoundEmptiedIsAGapAfterWhichStatesBeginOff() {
+    var node = new TestNode("'topic': 't', 'lateness': '2s', 'states': 'off'");
+    node.runUntil(60_000);
+    node.feed(1, List.of());
+    var leap = Part.leap(0, TopicPost.NO_OFFSET, 7, false);
+    node.feed(new TopicPost("", "id", ONE, 0, 0, Shop.NOON_MS + 50, List.of(), List.of(leap)));
+    node.failOverFor(0);
+    node.feed(1, List.of(part(0, 7, List.of(sale(1, 9_000)))));
+    node.runUntil(61_000);
+    assertThat(node.gaps()).containsExactly(0L);
+    assertThat(node.batches)
+        .filteredOn(Batch::restate)
+        .map(Batch::epoch)
+        .containsExactly(TestNode.FIRST_EPOCH + 1);
   }
 
   @Test

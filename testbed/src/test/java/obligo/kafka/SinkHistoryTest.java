@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import obligo.formats.Cursor;
 import obligo.formats.Json;
+import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Schema;
 import obligo.model.Topology;
@@ -58,9 +59,9 @@ class SinkHistoryTest {
   @Test
   void aSinkGoesOnThoughItsTopicHasDroppedVerdictsFromAfterTheBackup() throws Exception {
     WrittenTopic topic = create("dropped");
-    run(topic, Start.PLAIN, "0 x");
+    run(topic, Start.PLAIN, broken(0, "x"));
     dropAll(topic);
-    run(topic, Start.AFTER_A_RESTORE, "0 x", "1 y");
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"), broken(1, "y"));
     assertThat(triggersIn(topic)).containsExactly("y");
   }
 
@@ -68,8 +69,8 @@ class SinkHistoryTest {
   void verdictsWhoseNamesWereNotKeptAreReadFromTheTopicOrElseStopTheSink() throws Exception {
     WrittenTopic topic = create("unnamed");
     run(topic, Start.PLAIN);
-    run(topic, Start.WITHOUT_NAMES, "0 x");
-    run(topic, Start.AFTER_A_RESTORE, "0 x", "1 y");
+    run(topic, Start.WITHOUT_NAMES, broken(0, "x"));
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"), broken(1, "y"));
     assertThat(triggersIn(topic)).containsExactly("x", "y");
 
     dropAll(topic);
@@ -80,11 +81,24 @@ class SinkHistoryTest {
   @Test
   void aVerdictStandsForOnlyOneMovedEventThoughTheSinkRestarts() throws Exception {
     WrittenTopic topic = create("moved");
-    run(topic, Start.PLAIN, "2 x");
-    run(topic, Start.AFTER_A_RESTORE, "0 x");
+    run(topic, Start.PLAIN, broken(2, "x"));
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"));
     assertThat(triggersIn(topic)).containsExactly("x");
-    run(topic, Start.PLAIN, "1 x");
+    run(topic, Start.PLAIN, broken(1, "x"));
     assertThat(triggersIn(topic)).containsExactly("x", "x");
+  }
+
+  @Test
+  void aRuleThatARestoreHasUndoneGivesAMetInstanceNoSecondVerdict() throws Exception {
+    WrittenTopic topic = create("undone");
+    run(topic, Start.PLAIN, "'version':2,'index':0,'verdict':'met'");
+    dropAll(topic);
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"), broken(1, "y"));
+    assertThat(triggersIn(topic)).containsExactly("y");
+  }
+
+  private static String broken(int index, String id) {
+    return "'version':1,'index':%d,'verdict':'broken','trigger':{'id':'%s'}".formatted(index, id);
   }
 
   private WrittenTopic create(String name) throws Exception {
@@ -97,13 +111,12 @@ class SinkHistoryTest {
     return topic;
   }
 
-  /** The backup is from before the topic's first verdict. Each has an index and an id. */
+  /** The backup is from before the topic's first verdict. */
   private void run(WrittenTopic topic, Start start, String... verdicts) throws Exception {
     try (var scratch = new ScratchMap(folder.resolve("scratch"));
         var producer = topic.clients().producer(List.of())) {
       producer.initTransactions();
-      var rules = Rules.compile("event ask(id: text)", new Topology(List.of("t"), Map.of()));
-      Schema events = rules.schema();
+      Schema events = rules(1).schema();
       Set<String> nodes = Set.of("t");
       var history =
           new SinkHistory(
@@ -113,7 +126,7 @@ class SinkHistoryTest {
               new Instances(
                   scratch,
                   new ResealedEpochs(nodes, nodes, () -> ""),
-                  new RuleBases(_ -> rules, () -> 1),
+                  new RuleBases(SinkHistoryTest::rules, () -> 1),
                   events),
               producer);
       Cursor ofTheBackup = Cursor.notBegun(1);
@@ -124,13 +137,21 @@ class SinkHistoryTest {
       producer.beginTransaction();
       for (String each : verdicts) {
         history.write(
-            "{'rule':'r','node':'t','version':1,'epoch':4,'index':%s,'verdict':'broken','trigger':{'id':'%s'}}"
-                .formatted((Object[]) each.split(" ", -1))
+            "{'rule':'r','node':'t','epoch':4,%s}"
+                .formatted(each)
                 .replace('\'', '"')
                 .getBytes(UTF_8));
       }
       history.commit();
     }
+  }
+
+  /** Each version has a wider window. */
+  private static RuleSet rules(int version) {
+    return Rules.compile(
+        "event ask(id: text) rule r on x: ask at t expect eventually[0, %ds] ask at t"
+            .formatted(version),
+        new Topology(List.of("t"), Map.of()));
   }
 
   private void dropAll(WrittenTopic topic) throws Exception {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import obligo.formats.Folders;
 import obligo.language.Rules;
 import obligo.model.Topology;
+import obligo.sources.OffsetsAtBirth;
 import obligo.sources.ReadMessages;
 import obligo.sources.Source;
 import obligo.sources.Sources;
@@ -94,6 +95,12 @@ class TopicReadingTest {
     long beginningMs = System.currentTimeMillis();
     deleteBefore("emptied", 2);
     assertThat(beginsWithALoss("emptied", beginningMs)).isFalse();
+    long askedMs = OffsetsAtBirth.in(folder).askedMs();
+    try (TopicReading reading = reading("emptied", askedMs - 50)) {
+      TopicPost post = awaitPost(reading, TopicPost.NO_OFFSET, 0, it -> !it.parts().isEmpty());
+      assertThat(post.parts().getFirst().followsLoss()).isFalse();
+      assertThat(post.keptFromMs()).isEqualTo(askedMs);
+    }
     assertThat(beginsWithALoss("emptied", bornMs - 2 * HOUR_MS)).isTrue();
 
     write("emptied", beginningMs, 1, at(beginningMs));

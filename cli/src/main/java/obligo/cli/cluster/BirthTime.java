@@ -5,18 +5,16 @@ import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
-import obligo.model.EpochTimes;
 import obligo.sources.OffsetsAtBirth;
 
 /** A cluster that reads topics is born only once it has its {@link OffsetsAtBirth}, if it can. */
 final class BirthTime {
   private static final Duration LONGEST_SURVEY = Duration.ofSeconds(10);
-  private static final long LONGEST_WAIT_FOR_AN_EPOCH_MS = 1000;
 
   private BirthTime() {}
 
-  /** Asks the brokers, and gives a time whose epoch began after their answer, unless it is long. */
-  static long afterASurveyMs(Path workload, EpochTimes times) throws IOException {
+  /** Asks the brokers, and gives a time after their answer. */
+  static long afterASurveyMs(Path workload) throws IOException {
     Process survey =
         new ProcessBuilder(JavaCommand.birthSurvey(workload))
             .redirectOutput(Redirect.DISCARD)
@@ -26,9 +24,6 @@ final class BirthTime {
       if (!survey.waitFor(LONGEST_SURVEY)) {
         System.err.println(
             "Kafka does not answer from here. If a partition has been emptied, its node will begin with a gap");
-      }
-      if (times.epochMs() <= LONGEST_WAIT_FOR_AN_EPOCH_MS) {
-        Thread.sleep(times.epochMs());
       }
       return System.currentTimeMillis();
     } catch (InterruptedException _) {

@@ -144,7 +144,7 @@ public record DataFolder(Path path) {
     copy(workload);
     if (asked.firstEpoch() == 0 && !sources.nodesWithTopics().isEmpty()) {
       EpochTimes times = Sources.timesOf(workload.ruleSet());
-      long bornMs = BirthTime.afterASurveyMs(path.resolve(WORKLOAD), times);
+      long bornMs = BirthTime.afterASurveyMs(path.resolve(WORKLOAD));
       settings = settings.withTimetable(asked.forSources(bornMs, times));
     }
     DeploymentFile.write(placed.withSettings(settings), deploymentFile());

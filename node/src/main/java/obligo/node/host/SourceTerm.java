@@ -122,7 +122,7 @@ final class SourceTerm {
   }
 
   void beginClosing() {
-    isClosing = true;
+    isClosing = isClosing || topic == null || topic.prepareToClose(readClock());
   }
 
   boolean isOver() {
