@@ -7,6 +7,7 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -37,6 +38,8 @@ class LargeTurnTest {
       """;
   private static final long SMALL_KEY = -1;
   private static final long HOT_KEY = -2;
+  private static final long FIRST_OLDER_KEY = 10_000;
+  private static final int OLDER = 1_200;
 
   private final boolean isNear;
   private final SmallCluster cluster;
@@ -62,8 +65,7 @@ class LargeTurnTest {
   /** The settler has said that it must first read its journal, so that turn never ends. */
   @Test
   void norDoesItBesideATurnThatWaitsForADeadSettler() {
-    // The oldest stay in memory, so these come first. The last acknowledgements end them.
-    save(LongStream.range(10_000, 11_200).mapToObj(key -> event(REQ, key, 4)).toList());
+    openOlderOnes();
     save(List.of(event(REQ, SMALL_KEY, 3)));
     for (int epoch = 0; epoch < 300; epoch++) {
       cluster.seal(1, List.of());
@@ -96,14 +98,23 @@ class LargeTurnTest {
 
   private void openASmallAndALargeOne() {
     int held = fillTheRoom();
-    save(events(ACK, held / 4, i -> i));
+    save(events(ACK, held / 4 + OLDER, i -> i));
     cluster.idle(30, 0);
+    openOlderOnes();
     save(List.of(event(REQ, SMALL_KEY, 1)));
     save(List.of(event(REQ, HOT_KEY, 2)));
     for (int epoch = 0; epoch < 120; epoch++) {
       save(Collections.nCopies(320, event(ACK, HOT_KEY, 5)));
     }
+    List<Event> swap = new ArrayList<>(events(ACK, OLDER, i -> FIRST_OLDER_KEY + i));
+    swap.addAll(events(REQ, OLDER, i -> 2 * FIRST_OLDER_KEY + i));
+    save(swap);
     cluster.idle(50, 0);
+  }
+
+  /** The oldest stay in memory, so these make the next ones leave. */
+  private void openOlderOnes() {
+    save(LongStream.range(0, OLDER).mapToObj(i -> event(REQ, FIRST_OLDER_KEY + i, 4)).toList());
   }
 
   private boolean keepsTheRoom() {

@@ -96,13 +96,12 @@ class ThreeFullNodesTest {
    */
   private int fill(int type, int most, int... nodes) {
     var sending = new HashSet<>(IntStream.of(nodes).boxed().toList());
+    boolean isRefused = ON_OLD_CORE && (type == REQ || deadline <= LONGEST_NEAR_WINDOW);
     int saved = 0;
     while (!sending.isEmpty()) {
       for (int node = ASKER; node <= FULL.length; node++) {
         List<Event> events = events(type, 200, _ -> keys++);
-        if (sending.contains(node)
-            && ((ON_OLD_CORE && deadline <= LONGEST_NEAR_WINDOW) || saved < most)
-            && cluster.offer(node, events)) {
+        if (sending.contains(node) && (isRefused || saved < most) && cluster.offer(node, events)) {
           saved += events.size();
         } else {
           sending.remove(node);

@@ -6,11 +6,13 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +82,29 @@ class TurnsTest {
           .as("room in epoch %d", epoch)
           .isTrue();
       cluster.idle(1, B);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void soManyThatTheirLedgerIsRefusedStayWithinTheirShare(int rate) {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            "rule long on r: req at a expect always[0,864000] not ack(k == r.k, n > 0) at b",
+            SMALL);
+    long empty = Scales.bytesReachedFrom(cluster.monitor(A));
+    while (cluster.offer(A, events(REQ, rate, i -> rate * cluster.nextEpoch(A) + i))) {
+      cluster.idle(1, B);
+      assertThat(cluster.nextEpoch(A)).isLessThan(10_000);
+    }
+
+    // A match that decides nothing has every instance rewritten.
+    cluster.seal(B, events(ACK, rate * (int) cluster.nextEpoch(A), i -> i));
+    for (int spell = 0; spell < 5; spell++) {
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(A)) - empty)
+          .isLessThan(HeapShare.INSTANCES.of(SMALL.heapBytes()) / 2 * 3);
+      cluster.idle(400, A, B);
     }
   }
 
