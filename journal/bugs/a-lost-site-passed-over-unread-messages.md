@@ -10,4 +10,4 @@
 
 **Test.** `SecondReadingTest`.
 
-**What is left.** The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and now counts again as a late event, which raises an alert. So does history that a source with `"cut"` was still catching up on. The topic and the verdict log are the same whether or not such a message was read, if it is no trigger, so one of the two errors must remain, and a repeat is the one that shows. With `--journal sites` no offsets are lost.
+**Still open.** `aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain` shows it. The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and now counts again as a late event, which raises an alert. So does history that a source with `"cut"` was still catching up on. The topic and the verdict log are the same whether or not such a message was read, if it is no trigger, so one of the two errors must remain, and a repeat is the one that shows. With `--journal sites` no offsets are lost.

@@ -12,4 +12,4 @@
 
 **Cost.** The first verdicts after an outage wait until its backlog is read.
 
-**What is left.** If that backlog has over 200,000 events, or fills the room for open epochs, only a seal lets the source read on. The outage then ends, and a kept record that lies further on is late. To make a gap of it instead would leave every long stop of the cluster undecided.
+**Still open.** `aKeptRecordIsInTimeThoughTheBacklogBeforeItExceedsTheRoom` shows it. If that backlog has over 200,000 events, or fills the room for open epochs, only a seal lets the source read on. The outage then ends, and a kept record that lies further on is late. To make a gap of it instead would leave every long stop of the cluster undecided.

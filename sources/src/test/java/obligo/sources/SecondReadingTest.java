@@ -7,6 +7,7 @@ import static obligo.sources.TopicSourceTest.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.sources.TopicPost.Message;
 import obligo.sources.TopicPost.Part;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,20 @@ class SecondReadingTest {
     node.topic().declareGap(node.clock());
     node.feed(1, List.of(part(0, 0, List.of(sale(1, 4_000)))));
     assertThat(saved(node)).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "second-reading", fails = "saved again")
+  void aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain() {
+    List<Part> parts = List.of(part(0, 0, List.of(TICK, sale(1, 4_000))));
+    TestNode lost = TopicSourceTest.begun(TOPIC + ", 'max_lateness': '2s'", 1);
+    lost.feed(1, parts);
+    lost.runUntil(61_000);
+    assertThat(lost.sealedEvents()).containsExactly("1@4000");
+
+    TestNode node = readingAgain(TOPIC, 1);
+    node.feed(1, parts);
+    assertThat(saved(node)).as("saved again").isZero();
   }
 
   private static Part written(int partition, long offset, String line, long writtenMs) {
