@@ -20,3 +20,6 @@ No backup can be whole then, since acknowledged events are only on disks that ca
 **Tests.** `BackupTest.aBackupNeedsNoJournalThatIsLostWithItsSite` and `.aPartialBackupIsMadeWhileAJournalIsAwayAndDisplacesNoWholeOne`. The second replaces the marked test, which only pinned.
 
 **Cost.** `--keep N` can leave N whole backups and N partial ones. Earlier releases do not list partial backups, and delete their files.
+
+**What this fix broke.** A model that tested it filled the backups' disk with partial ones, and `--keep 1` freed nothing, since only whole ones counted before a backup. All count now.
+And if a write fails while there are more than `--keep`, the partial ones go, as long as the newest whole one is sound. `BackupTest.partialBackupsGiveWayOnceNothingMoreCanBeWritten` shows it.

@@ -84,18 +84,32 @@ final class Backup {
    * would never let another succeed. No backup goes unless the newest is whole.
    */
   void makeRoom(int keep) throws IOException, InterruptedException {
-    List<String> earlier = folder.namesOfWholeOnes();
-    boolean mayPrune = earlier.size() > keep;
-    if (mayPrune) {
-      Manifest newest = folder.manifest(earlier.getLast());
-      mayPrune =
-          newest.lineage().equals(lineage()) && new BackupCheck(folder, newest).faults().isEmpty();
-    }
     try {
-      folder.keep(mayPrune ? keep : Integer.MAX_VALUE);
+      folder.keep(mayPrune(keep) ? keep : Integer.MAX_VALUE);
     } catch (BadInput damaged) {
       System.err.println("nothing was deleted beforehand: " + damaged.getMessage());
     }
+  }
+
+  /** The disk has filled. Returns whether partial backups beyond those to keep have made room. */
+  boolean dropPartialOnes(int keep) throws IOException, InterruptedException {
+    List<String> whole = folder.namesOfWholeOnes();
+    if (whole.isEmpty() || whole.equals(folder.names()) || !mayPrune(keep)) {
+      return false;
+    }
+    System.err.println("deleting the partial backups, to make room");
+    folder.keepOnly(whole);
+    return true;
+  }
+
+  private boolean mayPrune(int keep) throws IOException, InterruptedException {
+    List<String> all = folder.names();
+    if (all.size() <= keep) {
+      return false;
+    }
+    List<String> whole = folder.namesOfWholeOnes();
+    Manifest best = folder.manifest((whole.isEmpty() ? all : whole).getLast());
+    return best.lineage().equals(lineage()) && new BackupCheck(folder, best).faults().isEmpty();
   }
 
   /** Returns the manifest once all its files are in the folder. */

@@ -1,6 +1,7 @@
 package obligo.cli.backup;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +80,7 @@ public final class BackupCommand implements Subcommand {
     var backup = new Backup(cluster, Connection.to(cluster), folder, (long) rateMib << 20);
     try (var _ = folder.lock()) {
       backup.makeRoom(keep);
-      Manifest manifest = backup.take(attempts);
+      Manifest manifest = takeMakingRoom(backup);
       if (!showFaults(folder, manifest).isEmpty()) {
         throw new IOException(
             "no backup was made, since those files are damaged. Delete any that are in %s, and for the others rebuild their leader from its peers"
@@ -95,6 +96,17 @@ public final class BackupCommand implements Subcommand {
             "this backup is partial: it lacks the journals of %s, which no process can give. Make another once ./obligo status shows them"
                 .formatted(String.join(", ", lacking)));
       }
+    }
+  }
+
+  private Manifest takeMakingRoom(Backup backup) throws IOException, InterruptedException {
+    try {
+      return backup.take(attempts);
+    } catch (UncheckedIOException cannotWrite) {
+      if (!backup.dropPartialOnes(keep)) {
+        throw cannotWrite;
+      }
+      return backup.take(attempts);
     }
   }
 

@@ -175,12 +175,14 @@ record BackupFolder(Path path) {
    * partial backup takes a whole one's place.
    */
   void keep(int count) throws IOException {
-    List<String> names = names();
-    List<String> kept =
-        Stream.of(names, namesOfWholeOnes())
+    keepOnly(
+        Stream.of(names(), namesOfWholeOnes())
             .flatMap(all -> all.reversed().stream().limit(count))
-            .distinct()
-            .toList();
+            .toList());
+  }
+
+  void keepOnly(List<String> kept) throws IOException {
+    List<String> names = names();
     Set<Path> needed = new HashSet<>();
     for (String name : kept) {
       manifest(name).files().forEach(entry -> needed.add(pathOf(entry.sha256())));

@@ -247,6 +247,30 @@ class BackupTest {
   }
 
   @Test
+  void partialBackupsGiveWayOnceNothingMoreCanBeWritten() throws Exception {
+    try (var shop = Shop.create(at("old"), Settings.DEFAULT)) {
+      var _ = backUp(shop, _ -> {});
+      List<String> whole = backups().names();
+      var backup = new Backup(shop.data, shop.connection, backups(), Long.MAX_VALUE);
+      backups().addPartial(backup.take(Backup.ATTEMPTS));
+      shop.sendBefore(20, 5, () -> true);
+      // Files in the places of the folders make new writes fail, as a full disk does.
+      for (int part = 0; part < 256; part++) {
+        Path place = at("backups/files/%02x".formatted(part));
+        if (Files.notExists(place)) {
+          Files.createFile(place);
+        }
+      }
+
+      assertThat(run("backup", at("backups"), "--data", at("old"))).contains("in the way");
+      assertThat(backups().names()).as("with no --keep").hasSize(2);
+      assertThat(run("backup", at("backups"), "--data", at("old"), "--keep", 1))
+          .contains("in the way");
+      assertThat(backups().names()).isEqualTo(whole);
+    }
+  }
+
+  @Test
   void noPackLacksRestoredDataInSilence() throws Exception {
     try (var _ = Shop.create(at("old"), Settings.DEFAULT)) {
       assertThat(run("backup", at("backups"), "--data", at("old"))).isEmpty();
