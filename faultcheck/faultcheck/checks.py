@@ -10,7 +10,7 @@ from .attack_checks import check_attacks
 from .delay_checks import check_delays
 from .kafka import PASSWORD
 from .ledger import TRY_AGAIN
-from .oracle import abandonments, version_starts
+from .oracle import abandonments, state_starts, version_starts
 from .reason_checks import false_reasons
 from .record import received_by
 from .restore_checks import check_backups, check_put_back
@@ -239,7 +239,7 @@ def check(deployment, record, owed):
     for stream in record.streams("subscriber-"):
         check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations, until)
     batches = {node: [entry["batch"] for entry in record.batches(node)] for node in deployment.seats}
-    trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch, version_starts(record))
+    trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch, state_starts(record))
     check_state_starts(record, violations)
     check_abandoned(record, owed, first_heard, violations)
     check_lost_epochs(owed, first_heard, violations)
