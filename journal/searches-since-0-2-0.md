@@ -32,3 +32,16 @@ No search had a cluster that was days old, or idle cores for the promises of tim
 | 6 | 54b22610 | 0 s | 0 | 0 | 108, 321 ms | 6.8 | 5.5% |
 
 So in its one finished run the fixed build gave all 23 million verdicts rightly and on time. These runs cannot say which build is faster.
+
+We ran it again with 270 s for each run, at e2d2d397 and bc09eafb. No verdict was wrong, of 23 million in each.
+
+| run | commit | late | median, 99.9th percentile | cores | bytes |
+| --- | --- | --- | --- | --- | --- |
+| 1 | e2d2d397 | 44,742 | 119, 638 ms | 8.3 | 5.9% |
+| 2 | bc09eafb | 0 | 115, 325 ms | 7.7 | 5.6% |
+| 3 | e2d2d397 | 0 | 120, 328 ms | 7.9 | 5.6% |
+| 4 | bc09eafb | 0 | 117, 324 ms | 7.7 | 5.6% |
+| 5 | e2d2d397 | 0 | 117, 324 ms | 7.4 | 5.6% |
+| 6 | bc09eafb | 0 | 116, 324 ms | 7.6 | 5.6% |
+
+So the fixes cost this workload nothing that three runs can show. `orders` has not been compared.

@@ -11,3 +11,4 @@ A module that has tests and runs none fails the build, so a profile that stops m
 
 In the second run a test timed out, and its failed handshakes showed another cluster on its ports. Each JVM takes free ports upwards from a random start, and a process that a test has stopped leaves its ports looking free.
 Two `./obligo up` at once had the same race. Whoever chooses a process's ports now holds a fourth as a sign (`PortClaims`).
+A sign goes with the program that chose it, and one full run still found a port of `StoredClustersTest` taken, probably by a cluster that was resumed. Where it may, `./verify` now gives each JVM of tests a network namespace.
