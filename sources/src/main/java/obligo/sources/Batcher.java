@@ -9,12 +9,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchLimits;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
+import obligo.model.EventType;
 import obligo.sources.EpochLimits.Usage;
 import obligo.sources.EpochPart.Content;
 import obligo.sources.EpochPart.Timed;
@@ -92,6 +94,11 @@ public final class Batcher {
     long from = hasNotedTypes ? afterOpen : nextEpoch;
     knownTypes.note(context.newest().get().types().size(), hasPassedOver ? from : 0);
     hasNotedTypes = true;
+    addedTypes().forEach(type -> passedOverTypes.noteDeclared(type.name()));
+  }
+
+  private Stream<EventType> addedTypes() {
+    return context.newest().get().types().stream().skip(context.first().types().size());
   }
 
   PassedOverTypes passedOverTypes() {
@@ -354,8 +361,7 @@ public final class Batcher {
   /** A seal would then prove the absence of events that were only passed over. */
   private boolean mayRulesLookFor(Set<Integer> passedOver, long epoch) {
     return !passedOver.isEmpty()
-        && context.newest().get().types().stream()
-            .skip(context.first().types().size())
+        && addedTypes()
             .filter(type -> knownTypes.vouchesFor(type.id(), epoch))
             .anyMatch(type -> passedOver.contains(type.name().hashCode()));
   }

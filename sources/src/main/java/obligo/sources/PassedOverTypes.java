@@ -1,5 +1,6 @@
 package obligo.sources;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -16,8 +17,16 @@ final class PassedOverTypes {
 
   private final SequencedMap<Integer, Long> lastEpochs = new LinkedHashMap<>();
 
+  /** These are never forgotten, so that {@link #OTHERS} cannot hold their rules back for ever. */
+  private final Map<Integer, Long> ofDeclared = new HashMap<>();
+
+  void noteDeclared(String type) {
+    ofDeclared.putIfAbsent(type.hashCode(), lastEpochOf(type, lastEpochs));
+  }
+
   void note(int type, long epoch) {
-    lastEpochs.putLast(type, Math.max(epoch, lastEpochs.getOrDefault(type, epoch)));
+    ofDeclared.computeIfPresent(type, (_, last) -> Math.max(epoch, last));
+    lastEpochs.putLast(type, Math.max(epoch, lastEpochOf(type, lastEpochs)));
     while (lastEpochs.size() > MOST) {
       long forgotten = lastEpochs.pollFirstEntry().getValue();
       lastEpochs.putLast(OTHERS, Math.max(forgotten, lastEpochs.getOrDefault(OTHERS, forgotten)));
@@ -25,10 +34,16 @@ final class PassedOverTypes {
   }
 
   Map<Integer, Long> lastEpochs() {
-    return Map.copyOf(lastEpochs);
+    Map<Integer, Long> all = new HashMap<>(lastEpochs);
+    all.putAll(ofDeclared);
+    return Map.copyOf(all);
   }
 
   static long lastEpochOf(String type, Map<Integer, Long> lastEpochs) {
-    return lastEpochs.getOrDefault(type.hashCode(), lastEpochs.getOrDefault(OTHERS, -1L));
+    return lastEpochOf(type.hashCode(), lastEpochs);
+  }
+
+  private static long lastEpochOf(int type, Map<Integer, Long> lastEpochs) {
+    return lastEpochs.getOrDefault(type, lastEpochs.getOrDefault(OTHERS, -1L));
   }
 }

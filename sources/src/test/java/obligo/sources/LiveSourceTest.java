@@ -438,6 +438,38 @@ class LiveSourceTest {
     assertThat(node.gaps()).containsExactly(300L);
   }
 
+  @Test
+  void otherTypesCountAgainstOneOnlyUntilItIsDeclared() {
+    var node = new TestNode(ANY);
+    node.post("", record("refund", 1, 300));
+    node.post("", manyUndeclaredTypesAt(300));
+    declareRefunds(node);
+    node.runUntil(20_000);
+    node.post("", manyUndeclaredTypesAt(20_000));
+    node.runUntil(21_000);
+    assertThat(node.status().lastEpochWithout("refund")).isEqualTo(TestNode.FIRST_EPOCH + 3);
+
+    node.failOverFor(0);
+    node.runUntil(30_000);
+    node.post("", manyUndeclaredTypesAt(30_000));
+    assertThat(node.status().lastEpochWithout("refund")).isLessThan(TestNode.FIRST_EPOCH + 210);
+  }
+
+  @Test
+  void anOlderRecordOfAForgottenTypeDoesNotHideANewerOne() {
+    var node = new TestNode(ANY);
+    node.post("", record("refund", 1, 900));
+    node.post("", manyUndeclaredTypesAt(300));
+    node.post("", record("refund", 2, 400));
+    assertThat(node.status().lastEpochWithout("refund")).isEqualTo(TestNode.FIRST_EPOCH + 9);
+  }
+
+  private static String manyUndeclaredTypesAt(long timeMs) {
+    return IntStream.range(0, 100)
+        .mapToObj(n -> record("line" + n, (int) timeMs + n, timeMs))
+        .collect(Collectors.joining());
+  }
+
   private static void declareRefunds(TestNode node) {
     List<EventType> types = new ArrayList<>(node.newest.types());
     types.add(EventType.of(types.size(), "refund", new LinkedHashMap<>()));
