@@ -118,6 +118,15 @@ class ChecksTest(Spoiling):
         self.assertTrue(all(i.epoch < 20 for i in either))
         self.assertTrue(any(i.rule == "crew_ships_some_day" and i.epoch < 20 and i not in either for i in owed))
 
+    def test_a_new_state_that_begins_in_an_epoch_that_was_wholly_or_partly_saved_before_the_change(self) -> None:
+        saved = sorted((x["at"], x["end"]) for node in SHAPE["nodes"] for x in self.streams[f"exchanges-{node}"])
+        for epoch in range(0, 40, 4):
+            begun_at = next(at for at, end in saved if end > (epoch, 0))
+            reply = json.dumps({"version": 2, "start": 999, "states_from": epoch})
+            for later, caught in [(-0.01, []), (0.01, ["verdicts-are-right"])]:
+                self.streams["changes"] = [{"version": 2, "status": 200, "reply": reply, "asked_at": begun_at + later}]
+                self.assert_caught(*caught)
+
     def test_a_subscription_that_outlives_its_token(self):
         self.streams["revocations"] = [{"status": 200, "cut": False, "then": 401}]
         self.assert_caught("only-those-who-belong")

@@ -151,11 +151,11 @@ def check_stories(record, owed, violations):
 
 
 def check_state_starts(record: Any, violations: Any) -> None:
-    """The oracle takes the cluster's word for where new states begin. That may not be an epoch that had ended before the change."""
-    ended = [(x["at"], x["end"][0]) for stream in record.streams("exchanges-") for x in record.read(stream) if x["kind"] == "send" and x["status"] == 200]
+    """The oracle takes the cluster's word for where new states begin. That may not be an epoch that a ledger had begun before the change."""
+    saved = [(x["at"], x["end"]) for stream in record.streams("exchanges-") for x in record.read(stream) if x["kind"] == "send" and x["status"] == 200]
     for change in record.read("changes"):
         reply = json.loads(change["reply"]) if change["status"] == 200 else {}
-        if reply.get("states_from", inf) < reply.get("start", inf) and any(at < change["asked_at"] and epoch > reply["states_from"] for at, epoch in ended):
+        if reply.get("states_from", inf) < reply.get("start", inf) and any(at < change["asked_at"] and end > [reply["states_from"], 0] for at, end in saved):
             violations.add("verdicts-are-right", f"{change} has new states begin in the past")
 
 
