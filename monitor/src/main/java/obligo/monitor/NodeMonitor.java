@@ -567,6 +567,7 @@ public final class NodeMonitor implements Monitor {
 
   private boolean mayDeclare() {
     return producer.logHasRoom()
+        && !hasHadItsPartOfTheLog()
         && !producer.awaitsAVersion(policy.nowMs())
         && budget.hasRoomForASlice(producer.pending().openInstances(nextEpoch()))
         && instanceRoom.hasRoomToDeclare(producer.pending())
@@ -575,6 +576,17 @@ public final class NodeMonitor implements Monitor {
         && !sessions.awaitCredit()
         && (isLive() || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
+  }
+
+  /**
+   * The last of the log's room is for nodes whose instances fit in memory. Instances with no
+   * deadline are postponed instead.
+   */
+  private boolean hasHadItsPartOfTheLog() {
+    return producer.logIsShort()
+        && owner != null
+        && owner.lasting().areWaiting()
+        && !owner.lasting().mayEndlessWait();
   }
 
   /** Whether the past that the owner needs would leave memory if the settler went on. */

@@ -50,7 +50,7 @@ final class PendingWindow {
     if (isHalfUsed(declared) && declared > writtenThrough) {
       return 0;
     }
-    boolean wantsRoom = !isOpen(declared) || (isShort && !pending.postponed().isEmpty());
+    boolean wantsRoom = !isOpen(declared) || isShort;
     return wantsRoom && unacknowledged.isEmpty() ? askAtMs : Long.MAX_VALUE;
   }
 

@@ -6,6 +6,7 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
 import obligo.golden.KnownBug;
 import obligo.golden.OldCoreOnly;
@@ -155,6 +156,33 @@ class TurnsTest {
       assertThat(cluster.monitor(A).status().costly()).isEmpty();
     }
     assertThat(cluster.pressure(A).crowdedPeer()).isPresent();
+  }
+
+  @Test
+  void theyLeaveRoomInTheLogForANeighbourWhoseInstancesFit() {
+    var cluster =
+        new SmallCluster(
+            IntStream.range(0, 14).mapToObj(node -> "n" + node).toList(),
+            """
+            rule long on r: req at all expect eventually[0,864000] ack(k == r.k) at here
+            rule prompt on r: req at n1 expect not ack at here
+            """,
+            SMALL);
+    for (int epoch = 0; epoch < 10 * EPOCHS; epoch++) {
+      long first = (long) RATE * epoch;
+      cluster.seal(A, events(REQ, RATE, i -> first + i));
+      cluster.tick();
+    }
+    assertThat(cluster.pressure(A).nextEpoch()).isLessThan(cluster.nextEpoch(A) - 100);
+
+    for (int epoch = 0; epoch < 30; epoch++) {
+      long first = (long) RATE * epoch;
+      cluster.seal(B, events(REQ, RATE, i -> first + i));
+      cluster.tick();
+    }
+    cluster.idle(50, B);
+
+    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(30 * RATE);
   }
 
   /** No batch is refused meanwhile, and the other rule is on time. */
