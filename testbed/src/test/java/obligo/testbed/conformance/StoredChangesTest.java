@@ -75,7 +75,9 @@ class StoredChangesTest {
     "level-4/grown, false",
     "level-4/grown, true",
     "level-5/grown, false",
-    "level-5/grown, true"
+    "level-5/grown, true",
+    "level-6/grown, false",
+    "level-6/grown, true"
   })
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -144,7 +146,9 @@ class StoredChangesTest {
         "level-4/lost-site-old",
         "level-4/lost-site-new",
         "level-5/lost-site-old",
-        "level-5/lost-site-new"
+        "level-5/lost-site-new",
+        "level-6/lost-site-old",
+        "level-6/lost-site-new"
       })
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -168,7 +172,9 @@ class StoredChangesTest {
         "level-4/lost-site-old",
         "level-4/lost-site-new",
         "level-5/lost-site-old",
-        "level-5/lost-site-new"
+        "level-5/lost-site-new",
+        "level-6/lost-site-old",
+        "level-6/lost-site-new"
       })
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {

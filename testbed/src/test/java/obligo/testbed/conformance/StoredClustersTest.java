@@ -48,7 +48,9 @@ class StoredClustersTest {
     "level-4/replicated, replicated, old",
     "level-4/stored, replicated, new",
     "level-5/replicated, replicated, old",
-    "level-5/stored, replicated, new"
+    "level-5/stored, replicated, new",
+    "level-6/replicated, replicated, old",
+    "level-6/stored, replicated, new"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {

@@ -81,7 +81,9 @@ class StoredSourcesTest {
         "level-4/sources-old",
         "level-4/sources-new",
         "level-5/sources-old",
-        "level-5/sources-new"
+        "level-5/sources-new",
+        "level-6/sources-old",
+        "level-6/sources-new"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
