@@ -64,6 +64,17 @@ These are **still weak**:
 - The fault check has no source by `arrival`, none over HTTP without ids, and no seldom writer.
 - What [the last check](the-last-check.md) left out has still not run, nor has what was never run before it.
 
+## Tests that later fixes changed
+
+The models that tested the fixes after 32e096cd also read each changed test. These had become weaker:
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `InstancesTest` | It called a method that the sink did not, and so hid the return of W126 | The sink is mended |
+| `LargeTurnTest` | It passed without the fix that it guards | Both cases fail without it again |
+| `LateTriggersTest` | Its events have a delay of 0, which the check of late matches passes over | `LateMatchesTest` has real delays, but its random cases accept any `undecided` |
+| `ConsoleListsTest` | It restarts the log, and so never uses the times of logging | `FiguresAgreeTest` does, without a browser |
+
 ## What the fault check has gained
 
 | addition | run, on five cores | seen to fail with |
@@ -72,6 +83,8 @@ These are **still weak**:
 | a switch of cores, with a crash during it | `switch` 80988 and `switch-local` 664496 held | not tried |
 | stored instances | `crash-stored` 751864 held. `disk-stored` has not run | not tried |
 | a cluster that is three days old | `backup-old` 983607 and `site-lost-old` 285513 held | not tried. Our first two runs could not begin, since we had not raised `max_lead_epochs` |
+
+Three runs **still fail**, each by lateness alone and on cores that were full: `growth` 626474, `kafka-cut`, and `kafka` 579586. The last now keeps `back-in-time`, with 3.3 s, but took 5.5 s for `on-time-again` after everything was killed.
 
 At 32e096cd, on five cores that builds shared, `amnesia` 928148 failed by lateness alone. `pause --sources http` 750921 found [a bug](bugs/a-new-writer-was-not-waited-for.md).
 It also had extra instances in three epochs, just before writers fell silent for over a minute. We take those for repeats that came after `repeats_within`, and have not shown it.

@@ -15,8 +15,16 @@ Each search was by a model that had written none of the code, on real processes 
 | the fixes of replication and sites | restarts beside a dead machine, old disks, three sites lost in turn, copied disks | 1 hang |
 | the fixes of Kafka and `backtest` | three brokers under faults, restores, 21 traces against 0.2.0 | 1 loss, 4 wrong answers, 1 hang |
 | the fixes of the new core | upgrades with stored instances, busy keys, added fields, short retention, restores | 2 wrong answers |
+| the core, at 32e096cd | 490,000 instances under kills, pauses, cuts and bad disks. Of the promises, 57 held, 11 broke by these finds, and 133 were not checked | 3 wrong answers, 1 hang, 1 other |
+| clients, at 32e096cd | Kafka and HTTP under faults, restores with a sink, `backtest`, the console in a browser | 2 losses, 7 wrong answers, 1 hang |
+| the operator's tools, at 32e096cd | a cluster of three days and a backup of thirty; moves with sources and a sink; `accept-loss` | 1 loss, 2 wrong answers, 1 hang, 1 other |
+| the fixes of late events and writers | 48,600 verdicts with late events, resent posts, traces | 5 wrong answers |
+| the later fixes of Kafka, and of changes | upgrades, large messages, abandoning, added nodes | 1 loss, 2 wrong answers, 1 hang |
+| the later fixes of sites and backups | data of 0.2.0, second losses, partial backups, secrets | 2 losses, 1 wrong answer, 1 hang |
+| the fix of H65 | eight shapes of rule, failovers of full nodes | 1 hang |
+| the last fixes of late events and added types | random late events, logs with many types | 1 loss, 2 wrong answers, 2 others |
 
-No search had a cluster that was days old, or idle cores for the promises of time. None moved a process that had a Kafka source, and none attacked the console's fixes in a browser.
+No search had idle cores for the promises of time. None killed a command half-way, and these last ones hardly tested security or alerts.
 
 ## What the fixes cost
 

@@ -2,14 +2,16 @@
 
 Each is the remainder of a fixed bug, or was seen once. Most were found by reading, by the model that made the fix. None has a marked test.
 
-## Sources and Kafka
+## Sources
 
+- A rule that was removed before a late trigger came gets no instance for it.
+- A named writer's first record starts its source's history, however old it is ([stale record](stale-first-record.md)).
+- On the default core, a key that is off is `undecided` in the epoch in the middle of which a trace begins. That came with the fix of [the first restatement](first-restatement.md).
 
 ## Lost sites and restores
 
-- After `lose-site`, a Kafka message that was later than the lateness, and judged just before the loss, [can count again as late](a-lost-site-passed-over-unread-messages.md).
 - A second restore of one backup learns of revoked tokens from the first cluster's folder. Give it the newer cluster's file with `--tokens`.
-- `restore` looks for the old cluster only at the backup's addresses.
+- A local journal that has lost its close can take epochs beyond it for a moment after it starts.
 
 ## Others
 
