@@ -27,11 +27,18 @@ Found by a model that compared the manual with the promises at e2d2d397.
 
 - Version 7 of the journal, and a new kind of message between monitors. Each replica of a journal and each monitor keeps up to 4 MiB of late events.
 - An instance whose boundary was crossed is `undecided`, where a run over the sorted records would decide it.
-- Tests that name a bound event other than the trigger are taken to pass. For a rule with steps that counts only if the instance has a match in the late event's epoch, or has been folded. A first version made every open instance of such a rule `undecided`.
+- Tests that name a bound event other than the trigger are taken to pass. For a rule with steps that counts only if the instance has a match in the late event's epoch, or has been folded, or if the event may have left a window and one more match could overturn the verdict. A first version made every open instance of such a rule `undecided`.
 - Beyond the 4 MiB, about 16,000 events, the oldest lose their fields, and then count against every instance with a boundary in their time, unless a match could only have spoken against its verdict.
+
+## Two mistakes in the fix
+
+A model that tested the fix at f746f37c found both, with no fault. `LateMatchesTest` shows them.
+
+- **A step that was saved after its window** gave a false `broken` or `met`. It left no match in the instance, which was taken to show that it had another key. That holds only at a window's start. A step's window now has boundaries where it may start and where it may end, and at the end no match is needed. So a late step of another key that crosses there still hides a verdict that rests on an absence. Comparing it with the bound events would mend that, and was not tried.
+- **A beat that moved within the window** of `historically beat` gave a false `broken`. Boundaries at the two ends are enough only where some epoch must have a match. Where each must, each now has one.
 
 ## What is open
 
 A verdict that is given before the event has come misses it. No design can mend that.
 
-An owner keeps its list in memory. If it has stored a late match, fails over, and decides that instance before it has heard from that node again, the verdict stands. That was found by reading, and has no test.
+An owner keeps its list in memory. If it has stored a late match, fails over, and decides that instance before it has heard from that node again, the verdict stands. That was found by reading. A marked test in `LateMatchesTest` gets a false `met` on the new core when the node is away and both the owner and its hub restart. If the hub stays, the verdict is `undecided`. No fix has been tried. One would store the list with the instances.

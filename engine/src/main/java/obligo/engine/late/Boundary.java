@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Condition;
@@ -28,12 +29,10 @@ import obligo.model.Verdict;
  *
  * @param sign 1 if an event that is delayed across it can only make the formula truer, -1 if only
  *     falser, else 0
+ * @param byAbsence the verdicts that such an event can falsify without being among their matches
  */
-record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean isOfAState) {
-  Boundary(Formula.EventAtom atom, long first, long last, int sign) {
-    this(atom, first, last, sign, false);
-  }
-
+record Boundary(Formula.EventAtom atom, long first, long last, int sign, Set<Verdict> byAbsence) {
+  private static final Set<Verdict> EITHER = Set.of(Verdict.MET, Verdict.BROKEN);
   private static final Window NOW = new Window(0, 0);
 
   /** What is asked of a formula's truths in the epochs of a window. */
@@ -91,6 +90,9 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean
 
     private int sign = 1;
 
+    /** How much later the visited epochs may lie, since they count from a bound event. */
+    private long slack;
+
     private void withSign(int factor, Runnable visit) {
       int outer = sign;
       sign *= factor;
@@ -133,11 +135,19 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean
         case Formula.Some(var window, var variable, var atom, var body) -> {
           Window epochs = ahead(at, window);
           visit(atom, epochs, readsItsEpoch(body) || names(body, variable) ? Use.EACH : some);
-          bound.put(variable, epochs);
-          visit(body, epochs, Use.EACH);
+          bound.put(variable, new Window(epochs.from(), plus(epochs.to(), slack)));
+          visitFrom(variable, body);
         }
-        case Formula.From(var event, var operand) -> visit(operand, epochsOf(event), Use.EACH);
+        case Formula.From(var event, var operand) -> visitFrom(event, operand);
       }
+    }
+
+    private void visitFrom(Variable event, Formula formula) {
+      Window epochs = epochsOf(event);
+      long outer = slack;
+      slack = plus(epochs.to(), -epochs.from());
+      visit(formula, new Window(epochs.from(), epochs.from()), Use.EACH);
+      slack = outer;
     }
 
     /** A late change leaves a gap where it is saved, but its key is wrong from its own epoch on. */
@@ -147,8 +157,11 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean
               .mapToObj(i -> onField(atom.tests().get(i), key.get(i)))
               .toList();
       var turn = new Formula.EventAtom(type, tests, atom.place());
-      found.add(
-          new Boundary(turn, epochs.from() + 1, plus(epochs.to(), 1), 0, /* isOfAState= */ true));
+      found.add(new Boundary(turn, epochs.from() + 1, latestEnd(epochs), 0, EITHER));
+    }
+
+    private long latestEnd(Window epochs) {
+      return plus(plus(epochs.to(), 1), slack);
     }
 
     private Window epochsOf(Variable event) {
@@ -164,15 +177,15 @@ record Boundary(Formula.EventAtom atom, long first, long last, int sign, boolean
     }
 
     private void add(Formula.EventAtom atom, Window epochs, Use use) {
-      long end = plus(epochs.to(), 1);
-      if (use == Use.EACH) {
-        found.add(new Boundary(atom, epochs.from(), end, 0));
+      Set<Verdict> byAbsence = sign == 0 ? EITHER : Set.of(sign > 0 ? Verdict.BROKEN : Verdict.MET);
+      if (use == Use.EACH || (use == Use.EVERY && !isOne(epochs))) {
+        found.add(new Boundary(atom, epochs.from(), latestEnd(epochs), 0, byAbsence));
       } else {
-        found.add(new Boundary(atom, epochs.from(), epochs.from(), sign));
-        found.add(new Boundary(atom, end, end, 0));
+        found.add(new Boundary(atom, epochs.from(), plus(slack, epochs.from()), sign, Set.of()));
+        found.add(new Boundary(atom, plus(epochs.to(), 1), latestEnd(epochs), 0, byAbsence));
       }
       for (Window other : orderedAgainst(atom).map(this::epochsOf).toList()) {
-        found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0));
+        found.add(new Boundary(atom, other.from(), plus(other.to(), 1), 0, byAbsence));
       }
     }
   }

@@ -66,7 +66,7 @@ public final class LateMatches implements Doubts {
     }
     Rule rule = pending.rulebook().inForceAt(epoch).ruleSet().rules().get(number);
     for (Boundary each : boundaries.computeIfAbsent(rule, it -> Boundary.allOf(it.formula()))) {
-      Basis ofMatches = each.isOfAState() ? Basis.USUAL : basis;
+      Basis ofMatches = each.byAbsence().contains(verdict) ? Basis.USUAL : basis;
       if (isCrossed(
           each, epoch - basis.delay(), trigger, each.mayProve(verdict) ? ofMatches : null)) {
         return trigger == null

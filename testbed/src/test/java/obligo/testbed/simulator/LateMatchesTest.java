@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import obligo.engine.Core;
+import obligo.golden.KnownBug;
 import obligo.language.Formula;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -26,6 +27,7 @@ import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.RandomCase;
 import obligo.verdicts.pending.Doubts;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,27 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
   }
 
+  @Test
+  @KnownBug(value = "late-event", fails = "[MET]")
+  void aSuccessorKnowsThatAStoredMatchWasLateWhileItsNodeIsAway() {
+    StoringCluster nodes =
+        cluster(
+            Core.NEW,
+            "(eventually[0,1d] capture(id == x.id) at b) and eventually[0,1d] leg(id == 1) at c");
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 2)), 1, 10));
+    nodes.idle(700);
+    nodes.stop(B);
+    nodes.restart(HUB);
+    nodes.restart(A);
+    nodes.seal(StoringCluster.C, events(LEG, 1, 2));
+    nodes.idle(100);
+    nodes.restart(B);
+    nodes.idle(100);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
   void aLateStepLeavesOtherKeysAlone(int epochsToBeStored) {
@@ -80,6 +103,56 @@ class LateMatchesTest {
     nodes.seal(B, events(LEG, 2, 3));
     nodes.idle(50);
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "some[0,20] c: capture(id == x.id) at b then eventually[0,20]",
+        "every[0,20] c: capture(id == x.id) at b then always[0,20] not"
+      })
+  void aStepThatIsSavedAfterItsWindowIsNotAbsent(String start) {
+    StoringCluster nodes =
+        cluster(Core.NEW, "once[100,100] (" + start + " leg(ref == c.ref) at b)");
+    nodes.idle(20);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.idle(60);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(LEG, 1, 2)), 1, 55));
+    nodes.idle(30);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+  }
+
+  @Test
+  void aStepThatIsLateWithinItsWindowHidesNoMissingOne() {
+    StoringCluster nodes =
+        cluster(
+            Core.NEW,
+            "some[0,5] c: capture(id == x.id) at b then eventually[0,30] leg(ref == c.ref) at b");
+    nodes.idle(20);
+    nodes.seal(A, events(AUTH, 1, 3));
+    nodes.seal(B, events(CAPTURE, 1, 3));
+    nodes.idle(20);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(LEG, 1, 2)), 1, 5));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, Verdict.BROKEN);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBeatThatMovesWithinItsWindowIsNotAbsent(Core core) {
+    for (String start : List.of("historically[5,25]", "once[5,25] not")) {
+      StoringCluster nodes = cluster(core, start + " capture(id == x.id) at b");
+      for (int i = 0; i < 40; i++) {
+        List<Event> beats = new ArrayList<>(events(CAPTURE, 1, i == 25 ? 1 : 2));
+        beats.addAll(events(CAPTURE, 1, i == 27 ? 2 : 1));
+        nodes.end(B, late(Batch.sealed(nodes.epoch, beats), i == 27 ? 1 : 0, 2));
+      }
+      nodes.seal(A, events(AUTH, 1, 2));
+      nodes.idle(30);
+      assertThat(nodes.verdicts).as(start).containsExactly(UNDECIDED);
+    }
   }
 
   @ParameterizedTest
