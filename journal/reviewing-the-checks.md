@@ -84,7 +84,7 @@ The models that tested the fixes after 32e096cd also read each changed test. The
 | stored instances | `crash-stored` 751864 held. `disk-stored` has not run | not tried |
 | a cluster that is three days old | `backup-old` 983607 and `site-lost-old` 285513 held | not tried. Our first two runs could not begin, since we had not raised `max_lead_epochs` |
 
-Three runs **still fail**, each by lateness alone and on cores that were full: `growth` 626474, `kafka-cut`, and `kafka` 579586. The last now keeps `back-in-time`, with 3.3 s, but took 5.5 s for `on-time-again` after everything was killed.
+Four runs **still fail**, each by lateness alone and on cores that were full: `hubs --core new --loans 30` 602992, `growth` 626474, `kafka-cut`, and `kafka` 579586. The last now keeps `back-in-time`, with 3.3 s, but took 5.5 s for `on-time-again` after everything was killed.
 
 At 32e096cd, on five cores that builds shared, `amnesia` 928148 failed by lateness alone. `pause --sources http` 750921 found [a bug](bugs/a-new-writer-was-not-waited-for.md).
 It also had extra instances in three epochs, just before writers fell silent for over a minute. We take those for repeats that came after `repeats_within`, and have not shown it.

@@ -357,7 +357,7 @@ public final class NodeMonitor implements Monitor {
     return owner != null
         && durable != null
         && owner.awaitsAnAbsentNode()
-        && (durable.holdsUpABacklog() || owner.isFull() || producer.logIsFull());
+        && (durable.hasManyToCopy() || owner.isFull() || producer.logIsFull());
   }
 
   @Override

@@ -215,9 +215,13 @@ public final class DurablePath implements Handover {
    * they are copied. A monitor that keeps up with its ledger is never held up.
    */
   public boolean holdsUpABacklog() {
+    return isCopyingLeft && hasManyToCopy();
+  }
+
+  /** Also before the copying has begun. */
+  public boolean hasManyToCopy() {
     long age = context.durability().ageEpochs();
-    return isCopyingLeft
-        && pending.openInstances() > MOST_OPEN_IN_A_BACKLOG
+    return pending.openInstances() > MOST_OPEN_IN_A_BACKLOG
         && pending.firstIncomplete() < context.journal().next() - age;
   }
 

@@ -194,8 +194,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
   }
 
   /**
-   * How much longer the monitor has lately worked than rested. Short breaks do not reset it, and
-   * time in which it {@linkplain Monitor#isHeldUpByAnAbsentNode is held up} counts as rest.
+   * How much longer the monitor has lately worked than rested. Short breaks do not reset it, but
+   * being {@linkplain Monitor#isHeldUpByAnAbsentNode held up} does.
    */
   Duration workingFor() {
     return Duration.ofMillis(effort.surplusAt(nowMs()));
@@ -356,7 +356,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
     long startMs = nowMs();
-    effort = effort.change(startMs, !monitor.isHeldUpByAnAbsentNode());
+    effort =
+        monitor.isHeldUpByAnAbsentNode()
+            ? new Effort(0, startMs, false)
+            : effort.change(startMs, true);
     long dueMs = monitor.step(startMs);
     effort = effort.change(nowMs(), false);
     hasLease = monitor.hasLease();

@@ -1,0 +1,11 @@
+# Work for a silent ledger still got another refused
+
+Found by `SilentLedgerTest`, which failed now and then on busy cores.
+
+**How it showed.** On one core it failed four times of four: the ledger got 429 about 0.1 s after its monitor had begun to store instances.
+
+**Cause.** The monitor had just worked hard to park them. Being held up counted as rest, but that took a second to outweigh the work.
+
+**Fix.** Being held up clears the count at once. It also begins before the store is opened, since with only the first change one run in four still failed.
+
+**Tests.** `SilentLedgerTest`, unchanged, on one core.
