@@ -284,9 +284,19 @@ class TopicReadingTest {
     write(new ProducerRecord<>(topic, 0, timestampMs, null, value), copies);
   }
 
+  /**
+   * If a new partition refused the first batch and took the second, it would never take the first.
+   */
   private void write(ProducerRecord<String, String> message, int copies) throws Exception {
     try (var producer =
-        broker.producer(Map.of("compression.type", "gzip", "max.request.size", 30_000_000))) {
+        broker.producer(
+            Map.of(
+                "compression.type",
+                "gzip",
+                "max.request.size",
+                30_000_000,
+                "max.in.flight.requests.per.connection",
+                1))) {
       for (var sent : Collections.nCopies(copies, message).stream().map(producer::send).toList()) {
         sent.get();
       }
