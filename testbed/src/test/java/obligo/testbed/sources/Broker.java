@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,6 +32,10 @@ import org.apache.kafka.common.serialization.StringSerializer;
  */
 public final class Broker implements AutoCloseable {
   public static final String PASSWORD = "opensesame";
+
+  /** It counts, since a port that was chosen looks free until the broker starts. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(2000));
 
   private final Path folder;
   private final int plainPort = freePort();
@@ -176,7 +181,7 @@ public final class Broker implements AutoCloseable {
   /** Below the system's own range, or a client could take it while the broker is down. */
   private static int freePort() throws IOException {
     for (int tries = 0; ; tries++) {
-      int port = ThreadLocalRandom.current().nextInt(2000, 4000);
+      int port = 2000 + NEXT_PORT.getAndIncrement() % 2000;
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return port;
       } catch (IOException taken) {
