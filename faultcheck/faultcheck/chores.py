@@ -19,6 +19,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from . import network
+from .arrivals import arrival
 from .shop import NODES, PATIENCE_S, PROJECT, Broken, Shop, eventually, expect, obligo
 
 WATCH_S = 8
@@ -352,7 +353,7 @@ def feed(folder):
             eventually(lambda: verdicts(shop.verdicts()) == owed, f"verdicts {owed}")
 
 
-CHORES = {chore.__name__: chore for chore in (resume, health, roll, foreign, certificates, describe, watch, order, retire, tidy, feed)}
+CHORES = {chore.__name__: chore for chore in (resume, health, roll, foreign, certificates, describe, watch, order, retire, tidy, feed, arrival)}
 
 
 def main():

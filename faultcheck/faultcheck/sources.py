@@ -23,6 +23,7 @@ HELD_US = 600_000  # the longest that a writer holds a record back
 WRITERS = 2
 TIMEOUT_S, RETRY_S = 1.5, 3
 MOST_RECORDS_A_POST = 2000
+POSTS_TO_BE_KNOWN, SELDOM_S = 6, 2.5  # A seldom writer is silent for longer than the lateness, once its node knows it.
 
 
 def present_epoch():
@@ -37,8 +38,8 @@ def source_settings(node, kind):
     common = {"at": node, "type": "/meta/name", "fields": "/data", "time": "/meta/at", "lateness": f"{lateness_us(kind) // 1000}ms", "states": "off"}
     if kind in TOPIC_KINDS:
         return {"from": "kafka", **common, "topic": node, "properties": "kafka.properties", **({"idle": "cut"} if kind == "cut" else {})}
-    return {"from": "http", **common, "id": "/meta/id", "retry": f"{RETRY_S}s",
-            "writers": "any" if kind == "any" else [f"w{number}" for number in range(WRITERS)]}
+    return {"from": "http", **common, **({} if kind == "keyed" else {"id": "/meta/id"}), "retry": f"{RETRY_S}s",
+            "writers": "any" if kind in ("any", "seldom") else [f"w{number}" for number in range(WRITERS)]}
 
 
 def as_record(event, time_us):
@@ -55,6 +56,7 @@ class Writer(threading.Thread):
         self._deployment, self._caller, self._target = deployment, Caller(deployment), deployment.seats[source.node][0]
         self._waiting, self._lock = [], threading.Lock()  # of (when it is to be sent, its time, the record)
         self.stated = self.acknowledged = 0  # the greatest time that it has sent, and that is saved
+        self._posts = 0
 
     def owe(self, send_at, time_us, event):
         with self._lock:
@@ -70,6 +72,9 @@ class Writer(threading.Thread):
                     return
                 self.acknowledged = self.stated
                 self._source.note_what_is_owed()
+                self._posts += 1
+                if self._source.kind == "seldom" and self._number and self._posts > POSTS_TO_BE_KNOWN and len(records) < MOST_RECORDS_A_POST:
+                    time.sleep(SELDOM_S)
 
     def _take(self, until):
         with self._lock:
@@ -80,10 +85,11 @@ class Writer(threading.Thread):
         return records, until
 
     def _deliver(self, records):
+        key = {"Idempotency-Key": f"w{self._number}-{self._posts}"} if self._source.kind == "keyed" else None
         while not self._source.closed:
             node, began = self._source.node, self._recorder.now()
             reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}",
-                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S)
+                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, key)
             self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, records=len(records),
                                  stated=self.stated, status=reply.status, reply=reply.text)
             if reply.status not in TRY_AGAIN:
@@ -99,7 +105,7 @@ class Source(threading.Thread):
     def __init__(self, node, deployment, workload, recorder, writer_type):
         super().__init__(daemon=True)
         self.node, self._deployment, self._workload, self._recorder = node, deployment, workload, recorder
-        self._kind, self._random = deployment.business.sources[node], random.Random(f"{deployment.business.rule_seed} {node}")
+        self.kind, self._random = deployment.business.sources[node], random.Random(f"{deployment.business.rule_seed} {node}")
         self._caller, self._target, self._lock = Caller(deployment), deployment.seats[node][0], threading.Lock()
         self._writers = [writer_type(self, number, deployment, recorder) for number in range(WRITERS)]
         self.silent = self.closed = False
@@ -109,7 +115,7 @@ class Source(threading.Thread):
         self._record({"node": node, "epoch": self._sealed, "through": self._sealable - 1, "offset": 0, "end": "seal", "events": []}, at=0)
 
     def lag_s(self):
-        return time.time() - (self._sealed * EPOCH_US + lateness_us(self._kind)) / 1e6
+        return time.time() - (self._sealed * EPOCH_US + lateness_us(self.kind)) / 1e6
 
     def run(self):
         for thread in [*self._writers, threading.Thread(target=self._watch, daemon=True)]:
@@ -126,25 +132,25 @@ class Source(threading.Thread):
         r = self._random
         for index, event in enumerate(batch["events"]):
             time_us = batch["epoch"] * EPOCH_US + index * EPOCH_US // len(batch["events"])
-            for _ in range(2 if self._kind not in TOPIC_KINDS and r.random() < 0.02 else 1):
+            for _ in range(2 if self.kind not in (*TOPIC_KINDS, "keyed") and r.random() < 0.02 else 1):
                 r.choice(self._writers).owe(time_us + (r.randrange(HELD_US) if r.random() < 0.1 else 0), time_us, event)
         self.drawn_us = (batch["epoch"] + 1) * EPOCH_US
 
     def note_what_may_be_sealed(self):
         """Named writers must all have passed an epoch by the lateness. Any others need only have sent all its events."""
         with self._lock:
-            passed = min(writer.stated for writer in self._writers) - (HELD_US if self._kind in ("any", "cut") else LATENESS_US)
+            passed = min(writer.stated for writer in self._writers) - (HELD_US if self.kind in ("any", "seldom", "cut") else LATENESS_US)
             while self._sealable < passed // EPOCH_US:
                 self._record(self._workload.batch(self.node, self._sealable - self._workload.first_epoch))
                 self._sealable += 1
 
     def _record(self, batch, **at):
-        due = (position_after(batch)[0] * EPOCH_US + lateness_us(self._kind)) / 1e6 - self._unix_origin
+        due = (position_after(batch)[0] * EPOCH_US + lateness_us(self.kind)) / 1e6 - self._unix_origin
         self._recorder.write(f"batches-{self.node}", due=due, batch=batch, **at)
 
     def note_what_is_owed(self):
         with self._lock:
-            passed = (min(writer.acknowledged for writer in self._writers) - lateness_us(self._kind)) // EPOCH_US
+            passed = (min(writer.acknowledged for writer in self._writers) - lateness_us(self.kind)) // EPOCH_US
             if passed > max(self._owed, self._workload.first_epoch):
                 self._recorder.write(f"passed-{self.node}", kind="send", status=200, first=(self._owed, 0), end=(passed, 0))
                 self._owed = passed

@@ -102,6 +102,8 @@ FEATURES = {
     "crash-posts": f"--scenario crash {POSTED} --change-rules",
     "storm-posts": f"--scenario storm {POSTED} --seconds 100",
     "disk-posts": f"--scenario disk {POSTED} --calm 7",
+    "pause-keyed": f"--scenario pause {POSTED} --sources keyed",
+    "crash-keyed": f"--scenario crash {POSTED} --sources keyed",
     "growth": "--scenario growth --core new --nodes 4 --rate 200 --lean",
     "move": "--scenario move --nodes 5 --rate 400",
     "rotate": "--scenario rotate --nodes 5 --rate 400 --lean --calm 7",

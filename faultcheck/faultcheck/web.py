@@ -27,13 +27,13 @@ class Caller:
     def __init__(self, deployment):
         self._deployment, self._connections = deployment, {}
 
-    def call(self, process, path, token, body=None, timeout=2.0):
+    def call(self, process, path, token, body=None, timeout=2.0, headers=None):
         connection = self._connections.pop(process, None) or connect(self._deployment, process, timeout)
         try:
             connection.timeout = timeout
             if connection.sock:
                 connection.sock.settimeout(timeout)
-            connection.request("GET" if body is None else "POST", path, body, bearer(token))
+            connection.request("GET" if body is None else "POST", path, body, {**bearer(token), **(headers or {})})
             response = connection.getresponse()
             text = response.read().decode(errors="replace")
         except FAILURES as failure:
