@@ -10,7 +10,7 @@ import java.util.List;
  *     fields
  */
 public record EarlierIds(List<SourceRecord.Id> ids, boolean mayStillLead) {
-  static final EarlierIds NONE = new EarlierIds(List.of(), false);
+  public static final EarlierIds NONE = new EarlierIds(List.of(), false);
 
   /** What must be saved beside the record's id for such a leader to know a repeat of it. */
   List<SourceRecord.Id> toSave() {

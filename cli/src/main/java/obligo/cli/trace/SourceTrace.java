@@ -1,5 +1,7 @@
 package obligo.cli.trace;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Stream;
+import obligo.cli.trace.RecordSorter.Line;
 import obligo.model.Batch;
 import obligo.model.EpochTimes;
 import obligo.model.Schema;
@@ -43,6 +46,7 @@ final class SourceTrace implements AutoCloseable {
   private final Queue<Cursor> unfinished =
       new PriorityQueue<>(Comparator.comparingLong(Cursor::frontierMs));
   private final Map<Integer, Batcher> batchers = new HashMap<>();
+  private final RecordSorter sorter;
   private final LatenessReport report;
 
   SourceTrace(Source source, Schema schema, List<RecordFile> files, CoveredEpochs covered) {
@@ -76,6 +80,7 @@ final class SourceTrace implements AutoCloseable {
       cursors.add(new Cursor(file, listed >= 0 ? listed : writers.size() + cursors.size()));
     }
     unfinished.addAll(cursors);
+    sorter = new RecordSorter(times, schema);
     report = new LatenessReport(source, files);
   }
 
@@ -99,6 +104,9 @@ final class SourceTrace implements AutoCloseable {
       if (slowest.readMore()) {
         unfinished.add(slowest);
       }
+      while (sorter.hasAnyBefore(completeBefore())) {
+        placeInOrder(sorter.takeAnEpoch());
+      }
     }
     List<Batch> batches =
         batcher.nextEpoch() < gapsFrom
@@ -108,6 +116,42 @@ final class SourceTrace implements AutoCloseable {
       batcher.sealed(batches);
     }
     return batches;
+  }
+
+  /** The earliest of equal records is kept, and its id expires by the records' own times. */
+  private void placeInOrder(List<Line> lines) {
+    for (List<Line> ofANode : lines.stream().collect(groupingBy(Line::node)).values()) {
+      int from = 0;
+      for (int end = 1; end <= ofANode.size(); end++) {
+        Line first = ofANode.get(from);
+        if (end == ofANode.size()
+            || ofANode.get(end).writer() != first.writer()
+            || stampMs(ofANode.get(end)) != stampMs(first)) {
+          place(ofANode.subList(from, end), stampMs(first));
+          from = end;
+        }
+      }
+    }
+  }
+
+  private long stampMs(Line line) {
+    return (line.record().timeMs() - times.startMs(firstEpoch)) / MS_AT_A_TIME * MS_AT_A_TIME;
+  }
+
+  /** They are all of one node and one writer. */
+  private void place(List<Line> lines, long stampMs) {
+    IdentityHashMap<SourceRecord, Long> delaysMs = new IdentityHashMap<>();
+    lines.stream()
+        .filter(line -> line.delayMs() > 0)
+        .forEach(line -> delaysMs.put(line.record(), line.delayMs()));
+    report.add(
+        Objects.requireNonNull(batchers.get(lines.getFirst().node()))
+            .place(
+                lines.stream().map(Line::record).toList(),
+                lines.getFirst().writer(),
+                stampMs,
+                fresh -> report.delayed(delaysMs.getOrDefault(fresh, 0L)))
+            .counts());
   }
 
   private long completeBefore() {
@@ -126,12 +170,6 @@ final class SourceTrace implements AutoCloseable {
     private @Nullable RecordReader records;
     private long greatestMs;
 
-    /**
-     * The record that ended the last reading by its time. It waits until the other files have come
-     * as far, so that its id is kept from its own time on.
-     */
-    private @Nullable SourceRecord readAhead;
-
     Cursor(RecordFile file, int writer) {
       this.file = file;
       this.writer = writer;
@@ -148,44 +186,32 @@ final class SourceTrace implements AutoCloseable {
         records = RecordFile.open(file.path(), file.maker());
       }
       long beganMs = frontierMs();
-      Map<Integer, List<SourceRecord>> byNode = new HashMap<>();
-      IdentityHashMap<SourceRecord, Long> delaysMs = new IdentityHashMap<>();
+      List<Line> withoutIds = new ArrayList<>();
       SourceRecord record;
       int count = 0;
       do {
-        record = readAhead != null ? readAhead : RecordFile.next(records, file.path());
-        readAhead = null;
+        record = RecordFile.next(records, file.path());
         if (record == null) {
           close();
         } else if (record.timeNs() != SourceRecord.NO_TIME
             && times.epochAt(record.timeMs()) < firstEpoch) {
           report.leftOut();
-        } else if (record.timeMs() - file.disorderMs() - beganMs >= MS_AT_A_TIME) {
-          greatestMs = record.timeMs();
-          readAhead = record;
         } else {
           report.read(record);
-          if (record.timeMs() < greatestMs) {
-            delaysMs.put(record, greatestMs - record.timeMs());
-          }
           greatestMs = Math.max(greatestMs, record.timeMs());
           int node =
               batchers.containsKey(record.node()) ? record.node() : source.nodes().getFirst();
-          byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(record);
+          var line = new Line(record, node, writer, greatestMs - record.timeMs());
+          if (record.id() == null) {
+            withoutIds.add(line);
+          } else {
+            sorter.add(line);
+          }
         }
-      } while (record != null && ++count < RECORDS_AT_A_TIME && readAhead == null);
-
-      long stampMs = Math.max(0, beganMs - times.startMs(firstEpoch));
-      byNode.forEach(
-          (node, its) ->
-              report.add(
-                  Objects.requireNonNull(batchers.get(node))
-                      .place(
-                          its,
-                          writer,
-                          stampMs,
-                          fresh -> report.delayed(delaysMs.getOrDefault(fresh, 0L)))
-                      .counts()));
+      } while (record != null
+          && ++count < RECORDS_AT_A_TIME
+          && frontierMs() - beganMs < MS_AT_A_TIME);
+      withoutIds.stream().collect(groupingBy(Line::node)).values().forEach(its -> place(its, 0));
       return record != null;
     }
 

@@ -241,6 +241,18 @@ class TraceTest {
     assertThat(backtest()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 20, 600", "600, 20, 0", "20, 600, 0", "0, 600, 20"})
+  void repeatsAreFoundInTheOrderOfTimeAndNotOfLines(int first, int second, int third)
+      throws IOException {
+    write(
+        "trace/till.jsonl",
+        IntStream.of(first, second, third)
+            .mapToObj(seconds -> line("sale", 1, 1000L * seconds))
+            .collect(Collectors.joining()));
+    assertThat(backtest()).containsExactlyInAnyOrder("0.0 undecided", "6000.0 undecided");
+  }
+
   @Test
   void theListOfWritersOrdersRecordsOfOneTime() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['b', 'a']}]}");
