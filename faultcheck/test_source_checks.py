@@ -11,6 +11,13 @@ class SourceChecksTest(Spoiling):
     def end_openly(self, at):
         self.streams["phases"].insert(0, {"at": at, "phase": "open-ended"})
 
+    def test_a_whole_post_is_a_repeat_only_under_a_key_that_was_sent_before(self) -> None:
+        self.post(saved=0, repeated=10)
+        repeat = {**self.streams["posts-r0"][0], "key": "k"}
+        for earlier, caught in [("k", []), ("other", ["answers-as-documented"])]:
+            self.streams["posts-r0"] = [{"status": 0, "key": earlier}, repeat]
+            self.assert_caught(*caught)
+
     def test_a_post_that_is_accounted_for_passes(self):
         self.post()
         self.assert_caught()

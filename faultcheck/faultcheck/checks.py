@@ -87,9 +87,14 @@ def _check_status(node, exchange, may_conflict, violations):
 
 
 def check_posts(record, node, violations):
-    """Each post has one record of no declared type, and none that is later than the lateness."""
+    """Each post has one record of no declared type, and none that is later than the lateness. Under a key that was sent before, all may be repeats."""
+    keys = set()
     for post in record.read(f"posts-{node}"):
         counts = json.loads(post["reply"]) if post["status"] == 200 else None
+        is_resent = post.get("key") and post["key"] in keys
+        keys.add(post.get("key"))
+        if is_resent and counts and (counts["saved"], counts["late"], counts["repeated"]) == (0, 0, post["records"]):
+            continue
         if counts and counts["late"]:
             violations.add("no-seal-is-a-guess", f"{node}: {post}")
         elif post["status"] not in TRY_AGAIN and not (counts and counts["saved"] + counts["repeated"] == post["records"] - 1):

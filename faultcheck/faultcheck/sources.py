@@ -85,13 +85,13 @@ class Writer(threading.Thread):
         return records, until
 
     def _deliver(self, records):
-        key = {"Idempotency-Key": f"w{self._number}-{self._posts}"} if self._source.kind == "keyed" else None
+        key = f"w{self._number}-{self._posts}" if self._source.kind == "keyed" else None
         while not self._source.closed:
             node, began = self._source.node, self._recorder.now()
             reply = self._caller.call(self._target, f"/v1/nodes/{node}/events?writer=w{self._number}",
-                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, key)
+                                      self._deployment.tokens[f"ledger:{node}"], encode(records), TIMEOUT_S, key and {"Idempotency-Key": key})
             self._recorder.write(f"posts-{node}", kind="send", began=began, writer=self._number, process=self._target, records=len(records),
-                                 stated=self.stated, status=reply.status, reply=reply.text)
+                                 stated=self.stated, key=key, status=reply.status, reply=reply.text)
             if reply.status not in TRY_AGAIN:
                 return reply.status == 200
             self._target = reply.moved_to or self._random.choice(list(self._deployment.processes))
