@@ -6,7 +6,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 
 - A rule that was removed before a late trigger came gets no instance for it.
 - A named writer's first record starts its source's history, however old it is ([stale record](stale-first-record.md)).
-- On the default core, a key that is off is `undecided` in the epoch in the middle of which a trace begins. That came with the fix of [the first restatement](first-restatement.md).
 
 ## Lost sites and restores
 

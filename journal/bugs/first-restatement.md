@@ -8,6 +8,6 @@ Found by a model that tested the fixes of W110, W113 and W116.
 
 **Fix.** A source's batch can say that it lacks no change of a state, though it is a gap. Both cores follow states through such an epoch. A first fix sealed the epoch if no rule could look for its events, which left all other cases, and is deleted.
 
-**Cost.** Version 7 of the journal. Within that epoch itself, the default core knows only the keys that are on.
+**Cost.** Version 7 of the journal. It caused [a regression](first-epoch-off-keys.md).
 
 **Test.** `RestatementsTest`, `CoverageTest.historyCountsFromItsFirstRecord`, and the three tests of restatements in `ExportedFilesTest`.

@@ -9,7 +9,7 @@ Found by a model that compared the manual with the promises at e2d2d397.
 **Fix.** A stored batch says how late each of its late events is. For their own instances, see [late triggers](late-trigger-undecided.md). For those that match them:
 
 - A journal keeps a list of its late events, also in its snapshot, since stores and checkpoints outlive the epochs.
-- A node tells each peer of them ahead of its next message, and hubs pass that on. So an owner knows that an event was late before any answer counts it.
+- A node tells each peer of them ahead of its next message, and hubs pass that on. So an owner knows that an event was late before any answer counts it. [Two ways round that](late-match-forgotten.md) were closed later.
 - Both cores still match it where it is saved. `Boundary` finds where a formula's truth could change as an event moves: at the ends of a plain window, and everywhere under an operator that reads order. If a late event that passes the atom's tests has crossed one, the verdict is `undecided`.
 - A late change of a state, or a late restatement, does the same to an instance that reads its key between the two epochs. A model that tested the first fix found that missing: a payout in the same late post as its freeze was `met`.
 
@@ -40,5 +40,3 @@ A model that tested the fix at f746f37c found both, with no fault. `LateMatchesT
 ## What is open
 
 A verdict that is given before the event has come misses it. No design can mend that.
-
-An owner keeps its list in memory. If it has stored a late match, fails over, and decides that instance before it has heard from that node again, the verdict stands. That was found by reading. A marked test in `LateMatchesTest` gets a false `met` on the new core when the node is away and both the owner and its hub restart. If the hub stays, the verdict is `undecided`. No fix has been tried. One would store the list with the instances.

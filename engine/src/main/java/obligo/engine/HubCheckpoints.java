@@ -1,8 +1,11 @@
 package obligo.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import obligo.engine.global.GlobalOwner;
+import obligo.engine.late.LateMatches;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.verdicts.VerdictProducer;
@@ -22,6 +25,7 @@ final class HubCheckpoints {
   private final MonitorContext context;
   private final VerdictProducer producer;
   private final LongConsumer announceLowWatermark;
+  private @Nullable LateMatches late;
   private @Nullable Saving saving;
   private byte[] last = new byte[0];
   private long dueEpoch;
@@ -39,12 +43,13 @@ final class HubCheckpoints {
     return announced;
   }
 
-  void restore(GlobalOwner owner) {
+  void restore(GlobalOwner owner, LateMatches ofTheOwner) {
+    late = ofTheOwner;
     byte[] saved = producer.checkpoint().orElse(null);
     if (saved != null && Format.CHECKPOINT.isFormatOf(saved)) {
-      owner.inherit(Format.CHECKPOINT.open(saved));
+      owner.inherit(late.openHubCheckpoint(saved));
     } else if (saved != null) {
-      owner.resume(Format.HUB_CHECKPOINT.open(saved));
+      owner.resume(late.openHubCheckpoint(saved));
     }
   }
 
@@ -66,7 +71,9 @@ final class HubCheckpoints {
   private Saving save(GlobalOwner owner) {
     ByteWriter out = new ByteWriter();
     Format.HUB_CHECKPOINT.writeHeader(out);
-    long lowWatermark = owner.save(out, context.checkpointEpochs());
+    var residuals = new ByteWriter();
+    long lowWatermark = owner.save(residuals, context.checkpointEpochs());
+    requireNonNull(late).writeHubCheckpoint(residuals, out);
     if (!Arrays.equals(last, out.toByteArray())) {
       last = out.toByteArray();
       producer.saveCheckpoint(last);

@@ -152,12 +152,12 @@ public final class HubMonitor implements Hub {
   }
 
   private GlobalOwner recover() {
-    LateMatches.guard(self, producer.pending(), sessions.transport(), null);
+    var late = LateMatches.guard(self, producer.pending(), sessions.transport(), null);
     sessions.transport().open(producer.fencingToken(), nowMs);
     var recovered =
         new GlobalOwner(
             context.layout(), self, plans, context.planCache(), producer.pending(), sessions);
-    checkpoints.restore(recovered);
+    checkpoints.restore(recovered, late);
     return recovered;
   }
 

@@ -143,14 +143,16 @@ public final class NodeMonitor implements Monitor {
       watcher.accept(new Standing(producer.pending().firstIncomplete(), plans.rulebook()));
     }
     if (owner == null && producer.leased()) {
-      LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
+      var late =
+          LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
       transport.open(producer.fencingToken(), nowMs);
       plans.inherit(
           OldInstances.read(
               producer.checkpoint(),
               journal.checkpoint().filter(_ -> durability.isReplicated()),
               plans.rulebook()));
-      durable = newDurablePath();
+      late.inherit(plans.inherited().lateEvents());
+      durable = newDurablePath(late);
       owner =
           new EventOwner(
               context.layout(),
@@ -177,7 +179,7 @@ public final class NodeMonitor implements Monitor {
     return settler.followStates(context.limits().workAStep()) ? nowMs : Long.MAX_VALUE;
   }
 
-  private DurablePath newDurablePath() {
+  private DurablePath newDurablePath(LateMatches late) {
     var shared =
         new DurableContext(
             context.layout(),
@@ -190,6 +192,7 @@ public final class NodeMonitor implements Monitor {
             (frame, node) -> sessions.send(node, frame));
     return new DurablePath(
         shared,
+        late,
         producer,
         failures,
         settler,

@@ -54,19 +54,23 @@ public enum Format {
   /** The control log's commands and snapshot, and what hubs and its leader say to each other. */
   CONTROL_LOG(Scope.STORED, 'K', 1, 5),
 
-  /** What a monitor saves for its successor. Version 12 says how late a trigger came. */
-  CHECKPOINT(Scope.STORED, 'C', 11, 12),
+  /**
+   * What a monitor saves for its successor. Version 12 says how late a trigger came. Version 13
+   * adds other nodes' late events, and the gaps that keep states.
+   */
+  CHECKPOINT(Scope.STORED, 'C', 11, 13),
 
-  /** The residuals that a hub of the new core logs. */
-  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 2),
+  /** The residuals that a hub of the new core logs. Version 3 adds the late events. */
+  HUB_CHECKPOINT(Scope.STORED, 'H', 1, 3),
 
   /** The states that a node's settler saves, in the new core. */
   NODE_CHECKPOINT(Scope.STORED, 'N', 1),
   /**
    * The rows of a node's state store, and the commits that change them. From version 3, a row may
-   * have matches that its cursor does not cover yet. Version 4 says how late a trigger came.
+   * have matches that its cursor does not cover yet. Version 4 says how late a trigger came, and
+   * version 5 adds other nodes' late events.
    */
-  STATE_STORE(Scope.STORED, 'Q', 1, 4),
+  STATE_STORE(Scope.STORED, 'Q', 1, 5),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -75,7 +79,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 5),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 19),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 20),
 
   /** What the new core's monitors say in their sessions. */
   MONITOR_FRAMES(Scope.BETWEEN_PROCESSES, 'F', 6),
@@ -116,7 +120,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 6;
+  public static final int LEVEL = 7;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

@@ -33,6 +33,7 @@ class FormatTest {
       List.of(
           "monitor-packets.17",
           "monitor-packets.18",
+          "monitor-packets.19",
           "monitor-frames.4",
           "monitor-frames.5",
           "replication.4");

@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * and all that their residuals no longer read. The pending set says which of them are still open.
  *
  * <pre>
- * instances = (true epoch version index trigger count (rule residual)...)... false
+ * instances = [2 late] (true epoch version index trigger count (rule residual)...)... false
+ * late      = the late events of other nodes, with their length
  * version   = false | true id        the id of its version of the rules, unless the last had it too
  * index     = the trigger's, plus its delay &lt;&lt; 32
  * </pre>
  */
 public final class OldInstances {
+  private static final int LATE = 2;
+
   private record Position(long epoch, int index) {}
 
   private record Group(
@@ -33,6 +36,7 @@ public final class OldInstances {
   private final Map<Position, Group> groups = new HashMap<>();
   private final Map<Remainder, RulePlan> plans = new HashMap<>();
   private long end;
+  private byte[] lateEvents = {};
 
   /** With no instances. */
   public OldInstances(Rulebook rulebook) {
@@ -56,6 +60,11 @@ public final class OldInstances {
   /** The epoch after that of the last one, or 0. */
   public long end() {
     return end;
+  }
+
+  /** Those of other nodes, which their residuals may have counted. */
+  public byte[] lateEvents() {
+    return lateEvents;
   }
 
   /** The event at this position, if it triggered any of them. */
@@ -87,6 +96,7 @@ public final class OldInstances {
   public void forget() {
     groups.clear();
     plans.clear();
+    lateEvents = new byte[0];
   }
 
   private @Nullable Group groupAt(long epoch, int index) {
@@ -115,7 +125,11 @@ public final class OldInstances {
     BatchBytes events = BatchBytes.stored(rulebook.firstSchema());
     Map<OldFormula, OldFormula> shared = new HashMap<>();
     long versionId = 0;
-    while (in.readBool()) {
+    for (int tag = in.readBelow(LATE + 1); tag != 0; tag = in.readBelow(LATE)) {
+      if (tag == LATE) {
+        lateEvents = in.readBytes();
+        continue;
+      }
       long epoch = in.readVarint();
       versionId = in.readBool() ? in.readLong() : versionId;
       Rulebook.Version version = rulebook.inForceAt(epoch);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -18,12 +19,14 @@ import obligo.protocol.Matches;
  * value: off, or from a gap until a restate unknown.
  *
  * <pre>
- * part = next ended secret flags gaps restates readable first (keys of each state)... [older part]
+ * part = next ended secret flags epochs readable first (keys of each state)... [older part]
+ * epochs = gaps restates [gaps that keep states]
  * keys = (true high low count (epoch * 4 + value)...)... false
  * </pre>
  */
 public final class OldStates {
   private static final int HAS_PAST = 2;
+  private static final int HAS_GAPS_THAT_KEEP_STATES = 4;
   private static final int VALUE_BITS = 2;
   private static final int VALUE_MASK = 3;
 
@@ -42,10 +45,14 @@ public final class OldStates {
     next = in.readAtMost(FOREVER);
     var _ = in.readVarint();
     secret = in.readLong();
-    boolean hasPast = (in.readBelow(2 * HAS_PAST) & HAS_PAST) != 0;
+    int flags = in.readBelow(2 * HAS_GAPS_THAT_KEEP_STATES);
+    boolean hasPast = (flags & HAS_PAST) != 0;
     defaults.put(-1L, hasPast ? Matches.UNKNOWN : Matches.OFF);
-    readDefaults(in, Matches.UNKNOWN);
-    readDefaults(in, Matches.OFF);
+    readStarts(in, epoch -> defaults.put(epoch, Matches.UNKNOWN));
+    readStarts(in, epoch -> defaults.put(epoch, Matches.OFF));
+    if ((flags & HAS_GAPS_THAT_KEEP_STATES) != 0) {
+      readStarts(in, _ -> {});
+    }
     var _ = in.readVarint();
     first = in.readAtMost(next);
     while (keysByState.size() < states) {
@@ -91,9 +98,9 @@ public final class OldStates {
     return out.toByteArray();
   }
 
-  private void readDefaults(ByteReader in, int value) {
+  private static void readStarts(ByteReader in, LongConsumer ofEachRun) {
     for (int runs = in.readCount(); runs > 0; runs--) {
-      defaults.put(in.readVarint(), value);
+      ofEachRun.accept(in.readVarint());
       var _ = in.readVarint();
     }
   }

@@ -1,5 +1,7 @@
 package obligo.monitor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ import obligo.engine.MonitorStatus;
 import obligo.engine.Tuning;
 import obligo.engine.heap.HeapShare;
 import obligo.engine.late.LateMatches;
-import obligo.formats.Format;
+import obligo.formats.ByteWriter;
 import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
@@ -80,6 +82,7 @@ public final class HubMonitor implements Hub {
   private final Queue<Runnable> fromLogServer = new ArrayDeque<>();
 
   private @Nullable GlobalOwner owner;
+  private @Nullable LateMatches late;
   private @Nullable Saving saving;
   private long progressedMs = Long.MIN_VALUE / 2;
   private long recordedMs = Long.MIN_VALUE / 2;
@@ -249,7 +252,7 @@ public final class HubMonitor implements Hub {
   }
 
   private GlobalOwner recover() {
-    LateMatches.guard(self, producer.pending(), transport, null);
+    late = LateMatches.guard(self, producer.pending(), transport, null);
     transport.open(producer.fencingToken(), policy.nowMs());
     return new GlobalOwner(
         plans,
@@ -257,7 +260,7 @@ public final class HubMonitor implements Hub {
         rule -> context.layout().ownerOfGlobalRule(rule.name()) == self,
         evaluator,
         context.tuning().lagEpochs(),
-        producer.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
+        producer.checkpoint().map(late::openHubCheckpoint).orElse(null));
   }
 
   /** Returns when to call again. */
@@ -312,7 +315,7 @@ public final class HubMonitor implements Hub {
     if (plans.areReady()) {
       checkpoints.step(
           () -> true,
-          owner::save,
+          out -> takeCheckpoint(owner, out),
           this::saveCheckpoint,
           lowWatermark -> membership.setLowWatermark(self, lowWatermark));
     }
@@ -334,6 +337,13 @@ public final class HubMonitor implements Hub {
     long held = evaluator.bytes() + producer.pending().bytes();
     budget.charge(HeapShare.INSTANCES, held + owner.historyBytes());
     owner.fitIn(Math.max(share / 4, share - (held - evaluator.matchBytes())), policy.nowMs());
+  }
+
+  private long takeCheckpoint(GlobalOwner owner, ByteWriter out) {
+    var residuals = new ByteWriter();
+    long lowWatermark = owner.save(residuals);
+    requireNonNull(late).writeHubCheckpoint(residuals, out);
+    return lowWatermark;
   }
 
   private void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {

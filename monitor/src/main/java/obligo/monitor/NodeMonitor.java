@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -100,6 +101,8 @@ public final class NodeMonitor implements Monitor {
   private final RecentBacklog backlog = new RecentBacklog();
   private final @Nullable LoggedInstances loggedInstances;
   private @Nullable ByteReader checkpoint;
+  private @Nullable LateMatches late;
+  private boolean hasNewChains;
   private @Nullable EventOwner owner;
   private long eventsDeclared;
   private long reviewAtMs = Long.MIN_VALUE;
@@ -353,6 +356,7 @@ public final class NodeMonitor implements Monitor {
   private void judge(IncomingObligation subformula) {
     evaluator.admit(subformula);
     hasNewSubformulas = true;
+    hasNewChains |= requireNonNull(subformula.template().formula()).settlerAsksOthers();
   }
 
   private EventOwner recover() {
@@ -360,7 +364,7 @@ public final class NodeMonitor implements Monitor {
     if (producer.pending().firstUndeclared() < journal.first()) {
       declareDroppedEpochs();
     }
-    LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
+    late = LateMatches.guard(context.self().participant(), producer.pending(), transport, journal);
     transport.open(producer.fencingToken(), policy.nowMs());
     if (!isLive() && !producer.pending().pendingEpochs().isEmpty()) {
       routes.backpressure().awaitFirstWord();
@@ -372,6 +376,7 @@ public final class NodeMonitor implements Monitor {
             journal,
             plans,
             producer.pending(),
+            late,
             evaluator,
             failures,
             policy,
@@ -793,6 +798,10 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void admitted(Answerer answerer) {
+      if (hasNewChains) {
+        hasNewChains = false;
+        requireNonNull(late).passOnTo(answerer.peer());
+      }
       if (hasNewSubformulas) {
         // What they read here is as old as their message. Later in the step it would be urgent.
         hasNewSubformulas = false;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import obligo.engine.explain.Recollection;
+import obligo.engine.late.LateMatches;
 import obligo.engine.owner.Handover;
 import obligo.engine.owner.Waits;
 import obligo.engine.settler.Settler;
@@ -75,6 +76,8 @@ public final class DurablePath implements Handover {
 
   private final long commitEveryMs;
   private final long handOverWithinMs;
+  private final LateMatches late;
+  private final StoredLateEvents lateEvents;
   private final Intake intake;
   private final InstanceTable instances;
   private final StepOrder order;
@@ -103,6 +106,7 @@ public final class DurablePath implements Handover {
   /** For a producer that has its lease. The ordinary settler searches the past. */
   public DurablePath(
       DurableContext context,
+      LateMatches late,
       VerdictProducer producer,
       FailureWindow failures,
       Settler ordinary,
@@ -113,7 +117,9 @@ public final class DurablePath implements Handover {
     this.context = context;
     this.failures = failures;
     this.producer = producer;
+    this.late = late;
     tables = context.tables();
+    lateEvents = new StoredLateEvents(tables, late);
     pending = producer.pending();
     ageMs = context.durability().ageEpochs() * epochMs;
     long commitEveryEpochs =
@@ -186,6 +192,9 @@ public final class DurablePath implements Handover {
 
   public void receive(int node, Lasting frame) {
     if (frame instanceof Lasting.OfShare(int number, var inner)) {
+      if (inner instanceof Lasting.ToSettler) {
+        late.passOnTo(node);
+      }
       receive(node, Source.FIRST_SHARE + number, inner);
     } else {
       receive(node, frame instanceof Lasting.ToOwner ? node : context.node(), frame);
@@ -343,6 +352,7 @@ public final class DurablePath implements Handover {
     audit.write(copied);
     owner.write();
     sources.write();
+    lateEvents.write();
     tables.whenSaved(
         () -> {
           saved = copied;

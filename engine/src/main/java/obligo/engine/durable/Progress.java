@@ -59,6 +59,9 @@ enum Progress {
   /** The {@link StepOrder}. */
   STEPS('n'),
 
+  /** {@link StoredLateEvents}. */
+  LATE('l'),
+
   /** The count of the {@link Audit}. */
   OPEN('v');
 

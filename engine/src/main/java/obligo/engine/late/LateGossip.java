@@ -3,9 +3,11 @@ package obligo.engine.late;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import obligo.formats.ByteReader;
@@ -17,8 +19,8 @@ import obligo.transport.Gossip;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The late events that a monitor knows of. A node tells its own and a hub tells everybody's, just
- * as with matches. So an owner knows that an event was late before any answer counts it.
+ * The late events that a monitor knows of. A node tells its own, and whoever passes on matches
+ * tells everybody's. So an owner knows that an event was late before any answer counts it.
  *
  * <pre>
  * news = (node list)*        see {@link DelayedEvents}
@@ -34,6 +36,9 @@ final class LateGossip implements Gossip {
 
   /** By peer and then by node, the last epoch whose late events have been told. */
   private final Map<Integer, Map<Integer, Long>> told = new HashMap<>();
+
+  /** The peers to which a node passes on what others have answered. */
+  private final Set<Integer> toldAll = new HashSet<>();
 
   private long readThrough = -1;
 
@@ -58,19 +63,36 @@ final class LateGossip implements Gossip {
     if (known().isEmpty()) {
       return Optional.empty();
     }
-    Map<Integer, Long> toldThrough = told.computeIfAbsent(peer, _ -> new HashMap<>());
+    byte[] news =
+        take(
+            journal == null || toldAll.contains(peer) ? byNode : byNode.subMap(self, self + 1),
+            peer,
+            told.computeIfAbsent(peer, _ -> new HashMap<>()));
+    return news.length == 0 ? Optional.empty() : Optional.of(news);
+  }
+
+  void passOnTo(int peer) {
+    toldAll.add(peer);
+  }
+
+  /** See {@link LateMatches#takeNews}. */
+  byte[] takeNewsForASuccessor(Map<Integer, Long> toldThrough) {
+    return take(byNode, self, toldThrough);
+  }
+
+  private static byte[] take(
+      Map<Integer, DelayedEvents> lists, int peer, Map<Integer, Long> toldThrough) {
     var out = new ByteWriter(0);
-    (journal == null ? byNode : byNode.subMap(self, self + 1))
-        .forEach(
-            (node, events) -> {
-              List<DelayedEvent> untold = events.savedAfter(toldThrough.getOrDefault(node, -1L));
-              if (node != peer && !untold.isEmpty()) {
-                toldThrough.put(node, events.lastSaved());
-                out.writeVarint(node);
-                DelayedEvents.write(untold, out);
-              }
-            });
-    return out.size() == 0 ? Optional.empty() : Optional.of(out.toByteArray());
+    lists.forEach(
+        (node, events) -> {
+          List<DelayedEvent> untold = events.savedAfter(toldThrough.getOrDefault(node, -1L));
+          if (node != peer && !untold.isEmpty()) {
+            toldThrough.put(node, events.lastSaved());
+            out.writeVarint(node);
+            DelayedEvents.write(untold, out);
+          }
+        });
+    return out.toByteArray();
   }
 
   @Override

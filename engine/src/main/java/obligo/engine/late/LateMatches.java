@@ -6,7 +6,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.AddedTypes;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.formats.DelayedEvents;
+import obligo.formats.Format;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Truth;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Doubts an instance if a late event that it may match has moved across a {@link Boundary}. */
 public final class LateMatches implements Doubts {
+  private static final int FIRST_CHECKPOINT_WITH_THEM = 13;
+  private static final int FIRST_HUB_CHECKPOINT_WITH_THEM = 3;
+
   private final int self;
   private final PendingInstances pending;
   private final LateGossip gossip;
@@ -41,11 +47,55 @@ public final class LateMatches implements Doubts {
    *
    * @param journal with its events as they are stored. Null for a hub
    */
-  public static void guard(
+  public static LateMatches guard(
       int self, PendingInstances pending, Transport transport, @Nullable SavedEpochs journal) {
     var gossip = new LateGossip(self, journal);
     transport.spread(gossip);
-    pending.heed(new LateMatches(self, pending, gossip));
+    var late = new LateMatches(self, pending, gossip);
+    pending.heed(late);
+    return late;
+  }
+
+  /** A node must call this before it answers a peer from what other nodes have answered. */
+  public void passOnTo(int peer) {
+    gossip.passOnTo(peer);
+  }
+
+  /**
+   * The late events of other nodes, or no bytes if there are none. Whoever stores what follows from
+   * their answers must store these too, since a successor may never hear from them again.
+   */
+  public byte[] toBytes() {
+    return takeNews(new HashMap<>());
+  }
+
+  /** The same for those saved after each node's epoch in this map, which it moves on. */
+  public byte[] takeNews(Map<Integer, Long> storedThrough) {
+    return gossip.takeNewsForASuccessor(storedThrough);
+  }
+
+  /** Takes what a predecessor has stored, in the order in which it did. */
+  public void inherit(byte[] stored) {
+    gossip.hear(stored);
+  }
+
+  /** Writes what follows the header of a hub's checkpoint, of either core. */
+  public void writeHubCheckpoint(ByteWriter residuals, ByteWriter out) {
+    out.writeBytes(residuals.size() == 0 ? new byte[0] : toBytes());
+    out.writeRaw(residuals);
+  }
+
+  /** Inherits the late events of a hub's checkpoint, and returns a reader of its residuals. */
+  public ByteReader openHubCheckpoint(byte[] checkpoint) {
+    var in = new ByteReader(checkpoint);
+    boolean hasThem =
+        Format.CHECKPOINT.isFormatOf(checkpoint)
+            ? Format.CHECKPOINT.readHeader(in) >= FIRST_CHECKPOINT_WITH_THEM
+            : Format.HUB_CHECKPOINT.readHeader(in) >= FIRST_HUB_CHECKPOINT_WITH_THEM;
+    if (hasThem) {
+      inherit(in.readBytes());
+    }
+    return in;
   }
 
   @Override

@@ -77,11 +77,14 @@ class GlobalOwnerTest {
     first.answer(5, 49);
     ByteWriter out = new ByteWriter();
     Format.HUB_CHECKPOINT.writeHeader(out);
+    out.writeBytes(new byte[0]); // No event was late.
     assertThat(first.owner.save(out, 300)).isEqualTo(50);
     Golden.of(Format.HUB_CHECKPOINT.id()).pin("one-more-tick.bin", out.toByteArray());
 
     Hub successor = new Hub(TWICE);
-    successor.owner.resume(Format.HUB_CHECKPOINT.open(out.toByteArray()));
+    var in = Format.HUB_CHECKPOINT.open(out.toByteArray());
+    var _ = in.readBytes();
+    successor.owner.resume(in);
     successor.owner.progress(1 << 30, 0);
     assertThat(successor.asked.getFirst().firstEpoch()).isEqualTo(50);
     assertThat(successor.pending.openInstances()).isOne();

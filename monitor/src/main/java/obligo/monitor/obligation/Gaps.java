@@ -11,10 +11,11 @@ import obligo.monitor.logic.EpochSet;
  * what different monitors of the node have said can be put together in any order.
  */
 public final class Gaps {
-  public static final Gaps NONE = new Gaps(EpochSet.NONE, EpochSet.NONE, 0);
+  public static final Gaps NONE = new Gaps(EpochSet.NONE, EpochSet.NONE, EpochSet.NONE, 0);
 
   private final EpochSet declared;
   private final EpochSet restates;
+  private final EpochSet keepingStates;
   private final long firstReadable;
   private final EpochSet unknownEvents;
   private final EpochSet unknownStates;
@@ -22,11 +23,13 @@ public final class Gaps {
   /**
    * Keeps only what matters from {@code firstReadable} on.
    *
-   * @param declared the epochs that are over but not complete
+   * @param declared the epochs that are over but not complete, and may hide changes of states
    * @param restates complete epochs that begin with every key of every state off
+   * @param keepingStates the epochs that may hide events, but no change of a state
    * @param firstReadable earlier epochs have left the journal, and no open instance reads them
    */
-  public Gaps(EpochSet declared, EpochSet restates, long firstReadable) {
+  public Gaps(EpochSet declared, EpochSet restates, EpochSet keepingStates, long firstReadable) {
+    this.keepingStates = keepingStates.without(EpochSet.of(0, firstReadable));
     this.declared = declared.intersection(EpochSet.of(declared.floor(firstReadable), FOREVER));
     this.firstReadable = firstReadable;
     EpochSet complete = restates.without(declared);
@@ -44,7 +47,7 @@ public final class Gaps {
     }
     this.restates = ending.build();
     EpochSet unreadable = EpochSet.of(0, firstReadable);
-    unknownEvents = this.declared.union(unreadable);
+    unknownEvents = this.declared.union(this.keepingStates).union(unreadable);
     unknownStates = unknown.build().union(unreadable);
   }
 
@@ -55,6 +58,14 @@ public final class Gaps {
   /** Only those that are the first after a gap, which may be the time before the first epoch. */
   public EpochSet restates() {
     return restates;
+  }
+
+  public EpochSet keepingStates() {
+    return keepingStates;
+  }
+
+  public Gaps readableFrom(long epoch) {
+    return new Gaps(declared, restates, keepingStates, epoch);
   }
 
   public long firstReadable() {
@@ -79,6 +90,7 @@ public final class Gaps {
     return new Gaps(
         declared.union(other.declared),
         restates.union(other.restates),
+        keepingStates.union(other.keepingStates),
         Math.max(firstReadable, other.firstReadable));
   }
 
@@ -88,11 +100,12 @@ public final class Gaps {
         || (other instanceof Gaps that
             && firstReadable == that.firstReadable
             && declared.equals(that.declared)
-            && restates.equals(that.restates));
+            && restates.equals(that.restates)
+            && keepingStates.equals(that.keepingStates));
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(declared, restates, firstReadable);
+    return Objects.hash(declared, restates, keepingStates, firstReadable);
   }
 }

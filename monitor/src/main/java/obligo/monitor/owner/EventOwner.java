@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.engine.CannotResume;
+import obligo.engine.late.LateMatches;
 import obligo.engine.late.LateTriggers;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
@@ -169,6 +170,7 @@ public final class EventOwner {
   private final SavedEpochs journal;
   private final Plans plans;
   private final PendingInstances pending;
+  private final LateMatches lateMatches;
   private final InstanceEvaluator evaluator;
   private final FailureWindow failures;
   private final FlushPolicy policy;
@@ -203,6 +205,7 @@ public final class EventOwner {
       SavedEpochs journal,
       Plans plans,
       PendingInstances pending,
+      LateMatches lateMatches,
       InstanceEvaluator evaluator,
       FailureWindow failures,
       FlushPolicy policy,
@@ -213,6 +216,7 @@ public final class EventOwner {
     this.journal = journal;
     this.plans = plans;
     this.pending = pending;
+    this.lateMatches = lateMatches;
     this.evaluator = evaluator;
     this.policy = policy;
     this.firstOwnEpoch = pending.next();
@@ -547,7 +551,7 @@ public final class EventOwner {
             ? FOREVER
             : plans.firstReadFrom(pending.firstUndeclared());
     SavedInstances saved = requireNonNull(saving);
-    lowWatermark = Math.min(lowWatermark, saved.finish(out));
+    lowWatermark = Math.min(lowWatermark, saved.finish(out, lateMatches));
     saving = null;
     long firstAnchor = FOREVER;
     for (LoadedEpoch loadedEpoch : loadedEpochs.values()) {
@@ -569,7 +573,7 @@ public final class EventOwner {
 
   /** Takes up the instances of a checkpoint that the pending set still has open. */
   public void load(ByteReader in) {
-    SavedInstances.load(in, pending, plans, stored);
+    SavedInstances.load(in, pending, plans, stored, lateMatches);
     // A local journal that was lost may never reach these epochs again, and they do not need it.
     for (long epoch : List.copyOf(stored.epochs().tailSet(journal.next()))) {
       EpochInstances epochInstances = requireNonNull(pending.epochInstances(epoch));

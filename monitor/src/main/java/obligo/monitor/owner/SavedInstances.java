@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.List;
 import java.util.NavigableMap;
+import obligo.engine.late.LateMatches;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.monitor.plan.Plans;
@@ -17,13 +18,16 @@ import obligo.verdicts.pending.PendingInstances;
  * a slice at a time, and the monitor goes on in between.
  *
  * <pre>
- * instances = (true epoch version {@link StoredGroups group})... false
+ * instances = [2 late] (true epoch version {@link StoredGroups group})... false
+ * late      = the {@linkplain LateMatches#toBytes late events}, with their length
  * version   = false | true id        the id of its version of the rules, unless the last had it too
  * </pre>
  */
 final class SavedInstances {
   /** Some milliseconds' worth. */
   private static final int GROUPS_A_SLICE = 4_000;
+
+  private static final int LATE = 2;
 
   private final Plans plans;
   private final NavigableMap<Long, EventOwner.LoadedEpoch> loadedEpochs;
@@ -110,17 +114,27 @@ final class SavedInstances {
   }
 
   /** Returns the first epoch that the instances can read. */
-  long finish(ByteWriter checkpoint) {
+  long finish(ByteWriter checkpoint, LateMatches late) {
+    byte[] lateEvents = out.size() == 0 ? new byte[0] : late.toBytes();
+    if (lateEvents.length > 0) {
+      checkpoint.writeVarint(LATE);
+      checkpoint.writeBytes(lateEvents);
+    }
     checkpoint.writeRaw(out);
     checkpoint.writeBool(false);
     return lowWatermark;
   }
 
   /** Reads the groups of a checkpoint, and stores those that the pending set still has open. */
-  static void load(ByteReader in, PendingInstances pending, Plans plans, StoredGroups stored) {
+  static void load(
+      ByteReader in, PendingInstances pending, Plans plans, StoredGroups stored, LateMatches late) {
     long versionId = 0;
     EntriesByEvent entries = null;
-    while (in.readBool()) {
+    for (int tag = in.readBelow(LATE + 1); tag != 0; tag = in.readBelow(LATE)) {
+      if (tag == LATE) {
+        late.inherit(in.readBytes());
+        continue;
+      }
       long epoch = in.readVarint();
       versionId = in.readBool() ? in.readLong() : versionId;
       if (versionId != plans.rulebook().inForceAt(epoch).id()) {

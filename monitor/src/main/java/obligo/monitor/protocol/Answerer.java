@@ -46,6 +46,10 @@ public final class Answerer implements IncomingObligation.Outbox {
     publisher = new Publisher(handler, () -> session.sendBy(policy.soonMs()));
   }
 
+  public int peer() {
+    return session.peer();
+  }
+
   @Override
   public void hasAnswer(IncomingObligation obligation) {
     if (obligation.markQueued()) {

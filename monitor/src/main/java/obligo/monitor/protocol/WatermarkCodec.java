@@ -119,6 +119,7 @@ final class WatermarkCodec {
               model.node(1, node);
               code(gaps.declared().without(told.declared()));
               code(gaps.restates().without(told.restates()));
+              code(gaps.keepingStates().without(told.keepingStates()));
               model.number(Field.RARE, GAPS, gaps.firstReadable());
               toldGaps.put(node, gaps);
             }
@@ -136,6 +137,7 @@ final class WatermarkCodec {
           new Gaps(
               told.declared().union(code(EpochSet.NONE)),
               told.restates().union(code(EpochSet.NONE)),
+              told.keepingStates().union(code(EpochSet.NONE)),
               Math.min(FOREVER, model.number(Field.RARE, GAPS, 0)));
       toldGaps.put(node, gaps);
       receiver.accept(node, gaps);

@@ -412,7 +412,7 @@ public final class Settler implements ObligationHandler {
         older == null
             ? null
             : new StateSnapshot(older.states(), older.states().lastChange(), older.next()));
-    if (!states.gaps().declared().isEmpty() || !states.gaps().restates().isEmpty()) {
+    if (!states.gaps().readableFrom(0).equals(Gaps.NONE)) {
       tellGaps();
     }
   }
@@ -550,7 +550,6 @@ public final class Settler implements ObligationHandler {
    * mentioned with a gap, or when somebody does ask about it.
    */
   private void tellGaps() {
-    Gaps gaps = states.gaps();
-    told = Map.of(node, new Gaps(gaps.declared(), gaps.restates(), firstReadable()));
+    told = Map.of(node, states.gaps().readableFrom(firstReadable()));
   }
 }

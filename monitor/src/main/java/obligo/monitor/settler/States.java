@@ -118,6 +118,7 @@ public final class States {
   // The flags of a checkpoint.
   private static final int UNKNOWN_BY_DEFAULT = 1;
   private static final int HAS_PAST = 2;
+  private static final int HAS_GAPS_THAT_KEEP_STATES = 4;
 
   // About what each takes of the heap, with its share of the tables and of a checkpoint.
   private static final int BYTES_A_KEY = 200;
@@ -179,14 +180,8 @@ public final class States {
     }
     List<Key> changed = turn(new EventsByType(whole.forStates(), digests));
     if (whole.marks().keepsStates()) {
-      // Owners take any gap to make the default unknown, so it is restated as the gap ends.
-      long end = whole.through() + 1;
-      EpochSet restates = unknownByDefault ? EpochSet.NONE : EpochSet.of(end, end + 1);
-      gaps =
-          new Gaps(
-              gaps.declared().union(EpochSet.of(whole.epoch(), end)),
-              gaps.restates().union(restates),
-              gaps.firstReadable());
+      EpochSet epochs = EpochSet.of(whole.epoch(), whole.through() + 1);
+      gaps = gaps.union(new Gaps(EpochSet.NONE, EpochSet.NONE, epochs, 0));
     }
     return changed;
   }
@@ -201,7 +196,12 @@ public final class States {
       set.forEach(key -> touch(key, Matches.DEFAULT, touched));
       if (unknownByDefault) {
         gaps =
-            gaps.union(new Gaps(gaps.declared(), EpochSet.of(epoch.epoch(), epoch.epoch() + 1), 0));
+            gaps.union(
+                new Gaps(
+                    gaps.declared(),
+                    EpochSet.of(epoch.epoch(), epoch.epoch() + 1),
+                    EpochSet.NONE,
+                    0));
       }
       unknownByDefault = false;
     }
@@ -222,7 +222,10 @@ public final class States {
     unknownByDefault = true;
     gaps =
         new Gaps(
-            gaps.declared().union(EpochSet.of(start, end)), gaps.restates(), gaps.firstReadable());
+            gaps.declared().union(EpochSet.of(start, end)),
+            gaps.restates(),
+            gaps.keepingStates(),
+            gaps.firstReadable());
     return commit(touched, start);
   }
 
@@ -328,6 +331,7 @@ public final class States {
         new Gaps(
             gaps.declared().intersection(taken),
             gaps.restates().intersection(taken),
+            gaps.keepingStates().intersection(taken),
             firstReadable);
     copy.unknownByDefault = copy.gaps.unknownStates(hasPast).contains(to);
     copy.firstHeld = from;
@@ -377,7 +381,7 @@ public final class States {
   /** Gives up the epochs before this one for good. */
   void forgetBefore(long epoch) {
     if (epoch > gaps.firstReadable()) {
-      gaps = new Gaps(gaps.declared(), gaps.restates(), epoch);
+      gaps = gaps.readableFrom(epoch);
       dropBefore(epoch);
     }
   }
@@ -410,9 +414,16 @@ public final class States {
   /** The same with other keys in place of its own. */
   void save(Keys keys, ByteWriter out) {
     out.writeLong(digests.secret());
-    out.writeByte((unknownByDefault ? UNKNOWN_BY_DEFAULT : 0) | (hasPast ? HAS_PAST : 0));
+    boolean hasKeeping = !gaps.keepingStates().isEmpty();
+    out.writeByte(
+        (unknownByDefault ? UNKNOWN_BY_DEFAULT : 0)
+            | (hasPast ? HAS_PAST : 0)
+            | (hasKeeping ? HAS_GAPS_THAT_KEEP_STATES : 0));
     save(gaps.declared(), out);
     save(gaps.restates(), out);
+    if (hasKeeping) {
+      save(gaps.keepingStates(), out);
+    }
     out.writeVarint(gaps.firstReadable());
     out.writeVarint(firstHeld);
     for (State state : declared) {
@@ -432,11 +443,16 @@ public final class States {
   /** See {@link #onlyKeys} for {@code chosen}, which is given the digests that were saved. */
   static States load(List<State> declared, ByteReader in, Function<Digests, LongPredicate> chosen) {
     var digests = new Digests(in.readLong());
-    int flags = in.readBelow(2 * HAS_PAST);
+    int flags = in.readBelow(2 * HAS_GAPS_THAT_KEEP_STATES);
     var states = new States(declared, digests, (flags & HAS_PAST) != 0);
     states.isKept = chosen.apply(states.digests);
     states.unknownByDefault = (flags & UNKNOWN_BY_DEFAULT) != 0;
-    states.gaps = new Gaps(loadEpochs(in), loadEpochs(in), in.readAtMost(FOREVER));
+    states.gaps =
+        new Gaps(
+            loadEpochs(in),
+            loadEpochs(in),
+            (flags & HAS_GAPS_THAT_KEEP_STATES) != 0 ? loadEpochs(in) : EpochSet.NONE,
+            in.readAtMost(FOREVER));
     states.firstHeld = in.readAtMost(FOREVER);
     for (State state : declared) {
       while (in.readBool()) {

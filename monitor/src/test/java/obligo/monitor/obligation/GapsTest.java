@@ -73,7 +73,7 @@ class GapsTest {
   }
 
   private static Gaps gaps(String journal, long firstReadable) {
-    return new Gaps(where(journal, 'g'), where(journal, 'r'), firstReadable);
+    return new Gaps(where(journal, 'g'), where(journal, 'r'), EpochSet.NONE, firstReadable);
   }
 
   private static EpochSet where(String journal, char letter) {

@@ -64,7 +64,11 @@ class WatermarkCodecTest {
       EpochSet restate = random.nextBoolean() ? EpochSet.of(epoch + 4, epoch + 5) : EpochSet.NONE;
       known.add(
           random.nextInt(NODES / 4),
-          new Gaps(gap, restate, random.nextInt(8) == 0 ? epoch / 2 : 0));
+          new Gaps(
+              gap,
+              restate,
+              EpochSet.of(epoch / 3, epoch / 3 + 1L),
+              random.nextInt(8) == 0 ? epoch / 2 : 0));
 
       trip.carry(() -> out.writeGaps(known.all()), () -> in.readGaps(learned::add));
 
@@ -74,7 +78,7 @@ class WatermarkCodecTest {
 
   @Test
   void gapsThatHaveBeenToldAreNotToldAgain() {
-    var gaps = new Gaps(EpochSet.of(3, 9), EpochSet.NONE, 0);
+    var gaps = new Gaps(EpochSet.of(3, 9), EpochSet.NONE, EpochSet.NONE, 0);
     trip.carry(() -> out.writeGaps(Map.of(1, gaps)), () -> in.readGaps((_, _) -> {}));
     var second = new GapTable();
 

@@ -16,9 +16,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import obligo.engine.Core;
-import obligo.golden.KnownBug;
+import obligo.engine.Tuning;
+import obligo.engine.Tuning.Choice;
 import obligo.language.Formula;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -26,9 +28,11 @@ import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.RandomCase;
+import obligo.transport.Address;
 import obligo.verdicts.pending.Doubts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,25 +71,96 @@ class LateMatchesTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "OLD, OLD, x: auth at a",
+    "OLD, NEW, x: auth at a",
+    "NEW, NEW, x: auth at a",
+    "OLD, OLD, start",
+    "OLD, NEW, start",
+    "NEW, NEW, start"
+  })
+  void aSuccessorKnowsThatAStoredMatchWasLateWhileItsNodeIsAway(
+      Core first, Core later, String trigger) {
+    String rule =
+        "rule r%d on %s expect (eventually[15,1d] capture(id == %1$d) at b)"
+            + " and eventually[0,1d] leg(id == 1) at c\n";
+    StoringCluster nodes =
+        clusterWith(first, rule.formatted(1, trigger) + rule.formatted(2, trigger));
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(20);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 3)), 1, 10));
+    for (int successors = 0; successors < 2; successors++) {
+      nodes.idle(1000);
+      IntStream.rangeClosed(A, HUB).forEach(nodes::stop);
+      nodes.cluster.use(later);
+      IntStream.of(HUB, A, StoringCluster.C).forEach(nodes::restart);
+    }
+    nodes.seal(StoringCluster.C, events(LEG, 1, 2));
+    nodes.idle(100);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  /** Only c hears from b. It keeps shares of the group, or is the first node of a chain. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "NEW; eventually[50,1d] capture(id == x.id) at all",
+        "OLD; eventually[0,5] (leg(id == x.id) at c and eventually[50,300] capture(id == x.id) at b or auth(id == x.id) at c)"
+      })
+  void aNodeThatPassesOnAMatchSaysThatItWasLate(Core core, String formula) {
+    var nodes =
+        new StoringCluster("rule r on x: auth at a expect " + formula) {
+          @Override
+          Core firstCore() {
+            return core;
+          }
+
+          @Override
+          Tuning tuning() {
+            return new Tuning(
+                100, 100, false, Tuning.ADAPTIVE, Choice.NEVER, Choice.ALWAYS, 1_000, 64, 300, 0);
+          }
+
+          @Override
+          public int fewNodes() {
+            return 1;
+          }
+
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            if (epoch <= 100 || from.participant() != B || to.participant() == C) {
+              super.carry(from, to, packet, arriveAfterMs);
+            }
+          }
+        };
+    nodes.seal(A, events(AUTH, 0, 20));
+    nodes.seal(StoringCluster.C, events(LEG, 0, 20));
+    nodes.idle(110);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 0, 20)), 20, 80));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsOnly(UNDECIDED);
+  }
+
   @Test
-  @KnownBug(value = "late-event", fails = "[MET]")
-  void aSuccessorKnowsThatAStoredMatchWasLateWhileItsNodeIsAway() {
+  void aStoreKeepsTheLateEventsOfHundredsOfCommits() {
     StoringCluster nodes =
         cluster(
             Core.NEW,
             "(eventually[0,1d] capture(id == x.id) at b) and eventually[0,1d] leg(id == 1) at c");
-    nodes.idle(20);
-    nodes.seal(A, events(AUTH, 1, 2));
-    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 2)), 1, 10));
-    nodes.idle(700);
+    nodes.idle(5);
+    nodes.seal(A, events(AUTH, 0, 300));
+    for (int id = 0; id < 300; id++) {
+      nodes.idle(10);
+      nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, id, id + 1)), 1, nodes.epoch));
+    }
+    nodes.idle(50);
     nodes.stop(B);
-    nodes.restart(HUB);
-    nodes.restart(A);
+    IntStream.of(HUB, A).forEach(nodes::restart);
     nodes.seal(StoringCluster.C, events(LEG, 1, 2));
     nodes.idle(100);
-    nodes.restart(B);
-    nodes.idle(100);
-    assertThat(nodes.verdicts).containsExactly(UNDECIDED);
+    assertThat(nodes.verdicts).hasSize(300).containsOnly(UNDECIDED);
   }
 
   @ParameterizedTest
@@ -262,7 +337,11 @@ class LateMatchesTest {
   }
 
   static StoringCluster cluster(Core core, String formula) {
-    return new StoringCluster("rule r on x: auth at a expect " + formula) {
+    return clusterWith(core, "rule r on x: auth at a expect " + formula);
+  }
+
+  private static StoringCluster clusterWith(Core core, String rules) {
+    return new StoringCluster(rules) {
       @Override
       Core firstCore() {
         return core;

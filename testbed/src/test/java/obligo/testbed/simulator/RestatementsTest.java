@@ -21,6 +21,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A source may restate in the middle of an epoch, even of one whose start it has missed. */
 class RestatementsTest {
   @ParameterizedTest
+  @CsvSource({"OLD, OLD, b", "OLD, OLD, all", "OLD, NEW, b", "NEW, NEW, b", "NEW, NEW, all"})
+  void aGapThatKeepsStatesKnowsWhichKeysAreOffButMayHideEvents(
+      Core first, Core later, String place) {
+    StoringCluster nodes =
+        LateMatchesTest.cluster(
+            first,
+            """
+            not held(id == x.id) at PLACE
+            state held(id) from capture to leg
+            rule past on x: auth(ref > 2) at a expect once[900,900] not held(id == x.id) at PLACE
+            rule hidden on x: auth(ref == 3) at a expect once[900,900] auth() at b
+            """
+                .replace("PLACE", place));
+    nodes.end(B, new Batch(0, 0, List.of(), Batch.End.GAP, 0, false, false));
+    var marks = new Batch.Marks(List.of(), 0, true);
+    nodes.cluster.save(A, Batch.sealed(1, events(AUTH, 1, 3)));
+    nodes.cluster.save(
+        B, new Batch(1, 0, events(CAPTURE, 2, 4), Batch.End.GAP, 1, true, false, marks));
+    nodes.cluster.save(StoringCluster.C, Batch.sealed(nodes.epoch++, List.of()));
+    nodes.idle(899);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, BROKEN);
+
+    nodes.verdicts.clear();
+    IntStream.rangeClosed(A, HUB).forEach(nodes::stop);
+    nodes.cluster.use(later);
+    IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
+    nodes.seal(A, events(AUTH, 3, 5));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(MET, MET, BROKEN, BROKEN, UNDECIDED);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "OLD, SEAL, b",
     "NEW, SEAL, b",

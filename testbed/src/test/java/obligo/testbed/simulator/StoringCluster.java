@@ -56,7 +56,7 @@ class StoringCluster implements Conditions {
     cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(
-                Rules.compile(EVENTS + rules, NODES), layout, Tuning.DEFAULT, 0, false),
+                Rules.compile(EVENTS + rules, NODES), layout, tuning(), 0, false),
             new VirtualTime(),
             this,
             (_, _, _, _, verdict, evidence) -> {
@@ -68,6 +68,10 @@ class StoringCluster implements Conditions {
     cluster.use(firstCore());
     cluster.start();
     cluster.runFor(1_000);
+  }
+
+  Tuning tuning() {
+    return Tuning.DEFAULT;
   }
 
   Core firstCore() {
