@@ -4,7 +4,7 @@
 
 **Cause.** Room for ids and for epochs came only by reading on.
 
-**Fix.** Ids that do not fit are looked up in the journal (`SpilledIds`); to forget them would count repeats twice. The room for open epochs is at least three times the lateness.
+**Fix.** Ids that do not fit are looked up in the journal (`EarlierRecords`); to forget them would count repeats twice. The room for open epochs is at least three times the lateness.
 
 **Cost and limits.** While ids are spilled, each post reads their entries. A long lateness takes 160 bytes of heap for each epoch with records, beyond the share of the source.
 

@@ -10,10 +10,34 @@ Found by a model that tested changes of rules at e2d2d397.
 
 A successor can know fewer fields than its predecessor, until the journal has noted them. For that moment a leader also saves a mark for each shorter digest, which only such a successor looks for.
 
-**What is left.** A record that differs only in the field from one saved before the declaration, or by 0.2.0, is still a repeat for `repeats_within`. The first one's value was never digested, so nothing can tell it from a resend.
-
-To digest undeclared members too would save a resend twice whenever a shipper adds one, such as its own time.
-
-**Tests.** `RepeatsWithAddedFieldsTest`, in which `oneThatDiffersFromARecordBeforeTheDeclarationIsSaved` is expected to fail.
-
 **Cost.** One more lookup for each record with an id, and one more digest for each added field of its type. That was not measured.
+
+## Across the declaration
+
+That fix left a record which differs only in the field from one that was saved before the declaration. The first one's value had never been digested, so the second was dropped for `repeats_within`.
+
+| option | result |
+| --- | --- |
+| one digest of all undeclared members | not built. A shipper that adds its own time would have its resends saved twice |
+| an id in the heap for each undeclared member | not built. With ten such members, a source would have room for an eleventh of the records |
+| a filter of 64 bits beside each id | not built. By calculation, it takes one value in twenty for a repeat if a record has ten members |
+| four bytes in the journal for each undeclared member | chosen |
+
+The heap holds the same ids as before. If a record has a value in an added field, and matches only an id from before that field, `EarlierRecords` reads the posts of that id's second back. The record is a repeat if their `MemberDigests` have each of its added values.
+
+**Tests.** `RepeatsWithAddedFieldsTest`, and `GoldenPostsTest.theIdsInAPostOfVersionSevenAreKnown`.
+
+**Cost.** Version 8 of the journal. These are medians of three runs of 500,000 records, through the parser and the batcher alone, on a busy machine. Sources without an `id` digest nothing.
+
+| undeclared members | ns a record, before and after | bytes in its post's entry |
+| --- | --- | --- |
+| 0 | 930, 1,390 | 17, 18 |
+| 10 | 2,080, 2,840 | 17, 58 |
+
+To look through all 500,000 took 25 ms from memory. A post that must read them from the disk holds up its source for longer, which was not measured.
+
+**Limits.**
+
+- A record that 0.2.0 saved has no such digests, and nothing else of its value. It is taken as before, if a field is added within `repeats_within` of the upgrade.
+- A value is digested as it is written. A writer that sends `10` before the declaration, and the same record with `10.0` after it, gets both saved.
+- Only a record's first 65,536 members are digested.

@@ -14,7 +14,7 @@ public final class ByteOrderMark {
   private ByteOrderMark() {}
 
   /** How many bytes of it a text begins with: all or none. */
-  static int lengthIn(byte[] text) {
+  public static int lengthIn(byte[] text) {
     return Arrays.equals(Arrays.copyOf(text, BYTES.length), BYTES) ? BYTES.length : 0;
   }
 

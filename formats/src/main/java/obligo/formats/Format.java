@@ -32,9 +32,10 @@ public enum Format {
    * state store. Version 5 adds the writers' clock to a source's position, and version 6 when a
    * source began to watch, a batch's late events, and the order of a post's changes of states.
    * Version 7 adds to a topic's offsets a digest of the last message that was read, to a batch how
-   * late its events are and where it restates, and to a snapshot all late events.
+   * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
+   * a post the digests of its records' undeclared members.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 7),
+  JOURNAL(Scope.STORED, 'J', 2, 8),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer

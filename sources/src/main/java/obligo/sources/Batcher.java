@@ -2,13 +2,15 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchLimits;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #place}. So another instance that is given the saved entries makes the same batches.
  *
  * <pre>
- * entry = count part* stamp count id*        see {@link EpochPart}
+ * entry = count part* ids        see {@link EpochPart} and {@link EntryIds}
  * </pre>
  */
 public final class Batcher {
@@ -57,7 +59,7 @@ public final class Batcher {
   private final BatchBytes codec;
   private final OpenEpochs open;
   private final RecentIds ids;
-  private final SpilledIds spilled;
+  private final EarlierRecords earlier;
   private final KnownTypes knownTypes;
   private final PassedOverTypes passedOverTypes = new PassedOverTypes();
   private boolean hasNotedTypes;
@@ -71,7 +73,7 @@ public final class Batcher {
     this.codec = BatchBytes.stored(context.first());
     this.open = new OpenEpochs(context.journal(), context::roomForEvents);
     this.ids = new RecentIds(context.source().timing().repeatsWithinMs());
-    this.spilled = new SpilledIds(context.journal());
+    this.earlier = new EarlierRecords(ids, context.journal());
     this.knownTypes = new KnownTypes(context.first().types().size());
     this.nextEpoch = nextEpoch;
   }
@@ -120,7 +122,7 @@ public final class Batcher {
 
   /** Forgets the ids that have expired by a stamp, and gives the oldest stamp that is left. */
   long expireIds(long stampMs) {
-    ids.advanceTo(stampMs);
+    earlier.advanceTo(stampMs);
     return ids.oldestStampMs();
   }
 
@@ -142,14 +144,14 @@ public final class Batcher {
       int writer,
       long stampMs,
       Consumer<SourceRecord> onFresh) {
-    ids.advanceTo(stampMs);
+    earlier.advanceTo(stampMs);
     if (isRepeat(key)) {
-      return take(List.of(), stampMs, Set.of(), new RecordCounts(0, 0, records.size(), 0));
+      return take(List.of(), stampMs, Map.of(), new RecordCounts(0, 0, records.size(), 0));
     }
-    Set<SourceRecord.Id> inJournal = spilled.among(records, ids.oldestStampMs());
-    Set<SourceRecord.Id> freshIds = LinkedHashSet.newLinkedHashSet(records.size());
+    Predicate<SourceRecord> isSaved = earlier.repeatsAmong(records);
+    Map<SourceRecord.Id, MemberDigests> freshIds = LinkedHashMap.newLinkedHashMap(records.size());
     if (key != null) {
-      freshIds.add(key);
+      freshIds.put(key, MemberDigests.NONE);
     }
     SortedMap<Long, Content> onTime = new TreeMap<>();
     List<SourceRecord> unplaced = new ArrayList<>();
@@ -157,16 +159,13 @@ public final class Batcher {
     long repeated = 0;
     long passedOver = 0;
     for (SourceRecord record : records) {
-      boolean isSaved = false;
-      for (SourceRecord.Id id : record.idsOfOriginals()) {
-        isSaved |= isRepeat(id) || inJournal.contains(id) || freshIds.contains(id);
-      }
-      if (isSaved) {
+      if (isSaved.test(record)
+          || record.idsOfOriginals().stream().anyMatch(freshIds::containsKey)) {
         repeated++;
         continue;
       } else if (record.id() != null) {
-        freshIds.add(record.id());
-        freshIds.addAll(record.earlierIds().toSave());
+        freshIds.put(record.id(), record.earlierIds().members());
+        record.earlierIds().toSave().forEach(mark -> freshIds.put(mark, MemberDigests.NONE));
       }
       if (record.matters()) {
         onFresh.accept(record);
@@ -197,11 +196,13 @@ public final class Batcher {
   }
 
   private Placed take(
-      List<EpochPart> parts, long stampMs, Set<SourceRecord.Id> freshIds, RecordCounts counts) {
+      List<EpochPart> parts,
+      long stampMs,
+      Map<SourceRecord.Id, MemberDigests> freshIds,
+      RecordCounts counts) {
     var out = new ByteWriter(64 + 48 * (int) counts.saved());
     EpochPart.writeAll(parts, out);
-    out.writeVarint(stampMs);
-    RecentIds.write(freshIds, out);
+    EntryIds.of(stampMs, freshIds).write(out);
     byte[] entry = out.toByteArray();
     add(new ByteReader(entry));
     long through = parts.stream().mapToLong(EpochPart::epoch).max().orElse(0);
@@ -218,14 +219,9 @@ public final class Batcher {
         open.add(part);
       }
     }
-    long stampMs = entry.readVarint();
-    ids.advanceTo(stampMs);
-    List<SourceRecord.Id> fresh = RecentIds.read(entry);
-    if (context.source().isOfATopic() && !fresh.isEmpty() && ids.size() >= context.mostIds()) {
-      parts.forEach(part -> spilled.add(part.epoch(), stampMs));
-    } else {
-      ids.addAll(fresh);
-    }
+    EntryIds fresh = EntryIds.read(entry);
+    earlier.advanceTo(fresh.stampMs());
+    earlier.add(parts, fresh, !context.source().isOfATopic() || ids.size() < context.mostIds());
   }
 
   /**

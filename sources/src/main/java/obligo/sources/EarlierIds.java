@@ -8,9 +8,17 @@ import java.util.List;
  *
  * @param mayStillLead whether such a leader may yet follow, since the journal has not noted the
  *     fields
+ * @param members tell it from records that have the same one of these ids, now or after a later
+ *     declaration
  */
-public record EarlierIds(List<SourceRecord.Id> ids, boolean mayStillLead) {
-  public static final EarlierIds NONE = new EarlierIds(List.of(), false);
+public record EarlierIds(List<SourceRecord.Id> ids, boolean mayStillLead, MemberDigests members) {
+  public static final EarlierIds NONE = new EarlierIds(List.of(), false, MemberDigests.NONE);
+
+  /** Whether the id is one of these, and the record that was saved with it had other values. */
+  boolean differsFrom(SourceRecord.Id id, byte[] itsUndeclaredMembers) {
+    int form = ids.indexOf(id);
+    return form >= 0 && members.hasMoreThan(form, itsUndeclaredMembers);
+  }
 
   /** What must be saved beside the record's id for such a leader to know a repeat of it. */
   List<SourceRecord.Id> toSave() {

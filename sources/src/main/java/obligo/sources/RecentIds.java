@@ -61,8 +61,17 @@ final class RecentIds {
   }
 
   boolean contains(SourceRecord.Id id) {
+    return isKept(lowAndSecondOf(id));
+  }
+
+  /** To the second, of an id that it contains. */
+  long stampMsOf(SourceRecord.Id id) {
+    return ((lowAndSecondOf(id) & 0xffffffffL) - 1) * 1000;
+  }
+
+  private long lowAndSecondOf(SourceRecord.Id id) {
     Table table = tableOf(id.high());
-    return isKept(table.slots[table.find(id.high(), id.low()) + 1]);
+    return table.slots[table.find(id.high(), id.low()) + 1];
   }
 
   static void write(Collection<SourceRecord.Id> ids, ByteWriter out) {

@@ -209,6 +209,7 @@ public final class RecordCsv implements RecordReader {
             maker
                 .events()
                 .ofTexts(type, name -> value(prefix + name, type.field(name).orElseThrow())),
+        new long[0],
         Long.MAX_VALUE);
   }
 

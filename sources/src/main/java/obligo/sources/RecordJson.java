@@ -6,7 +6,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.LongConsumer;
+import obligo.formats.ByteOrderMark;
 import obligo.formats.DecodedSize;
 import obligo.formats.Json;
 import obligo.formats.JsonLines;
@@ -30,9 +33,15 @@ import tools.jackson.core.JsonToken;
  */
 public final class RecordJson {
   private static final int PARTS = 4;
+  private static final int TYPE = 0;
+  private static final int ID = 2;
+  private static final Step NOWHERE = new Step();
 
   /** A record, its id and its places in lists, without its event's fields. */
   private static final long RECORD_BYTES = 192;
+
+  /** No more of a record's are digested, which bounds the heap that they take. */
+  private static final int MOST_MEMBERS = 1 << 16;
 
   /** One step of the source's pointers, with the parts whose pointers end there. */
   private record Step(Map<String, Step> next, List<Integer> parts) {
@@ -43,24 +52,30 @@ public final class RecordJson {
 
   private final RecordMaker maker;
   private final Step root = new Step();
+  private final Step fields;
 
   public RecordJson(RecordMaker maker) {
     this.maker = maker;
     Source.Shape shape = maker.shape();
-    add(0, shape.type());
+    add(TYPE, shape.type());
     add(1, shape.time());
-    add(2, shape.id());
+    add(ID, shape.id());
     add(3, shape.node());
+    fields = stepAt(shape.fields());
   }
 
   private void add(int part, @Nullable JsonPointer pointer) {
     if (pointer != null) {
-      Step step = root;
-      for (JsonPointer rest = pointer; !rest.matches(); rest = rest.tail()) {
-        step = step.next.computeIfAbsent(rest.getMatchingProperty(), _ -> new Step());
-      }
-      step.parts.add(part);
+      stepAt(pointer).parts.add(part);
     }
+  }
+
+  private Step stepAt(JsonPointer pointer) {
+    Step step = root;
+    for (JsonPointer rest = pointer; !rest.matches(); rest = rest.tail()) {
+      step = step.next.computeIfAbsent(rest.getMatchingProperty(), _ -> new Step());
+    }
+    return step;
   }
 
   /**
@@ -71,7 +86,7 @@ public final class RecordJson {
   public List<SourceRecord> read(byte[] body, int node, long nowMs, LongConsumer memory) {
     memory.accept(2 * JsonLines.bufferBytes(body.length));
     List<SourceRecord> records = new ArrayList<>();
-    try (var reader = new Reader(JsonLines.parser(body), JsonLines.parser(body), nowMs)) {
+    try (var reader = readerOf(body, nowMs)) {
       for (SourceRecord record = reader.next(); record != null; record = reader.next()) {
         if (record.matters() && record.node() != SourceRecord.NO_NODE && record.node() != node) {
           throw new BadInput(reader.where() + "this record is another node's; post it there");
@@ -86,6 +101,7 @@ public final class RecordJson {
   static long heapOf(SourceRecord record) {
     Event event = record.event();
     return RECORD_BYTES
+        + (record.id() == null ? 0 : record.earlierIds().members().heapBytes())
         + (event == null ? DecodedSize.of(record.type()) : DecodedSize.ofFields(event));
   }
 
@@ -96,7 +112,7 @@ public final class RecordJson {
       return maker.stamped(
           SourceRecord.nothingAt(SourceRecord.NO_TIME), message.timestampMs(), nowMs);
     }
-    try (var reader = new Reader(JsonLines.parser(value), JsonLines.parser(value), nowMs)) {
+    try (var reader = readerOf(value, nowMs)) {
       SourceRecord record = reader.next();
       if (record == null || reader.next() != null) {
         throw new BadInput("a message must hold one JSON object");
@@ -107,7 +123,12 @@ public final class RecordJson {
 
   /** Reads a file of any size, which must be opened twice. Closing the reader closes both. */
   public RecordReader open(InputStream first, InputStream second) {
-    return new Reader(JsonLines.parser(first), JsonLines.parser(second), Long.MAX_VALUE);
+    return new Reader(JsonLines.parser(first), JsonLines.parser(second), null, Long.MAX_VALUE);
+  }
+
+  private Reader readerOf(byte[] text, long nowMs) {
+    boolean hasIds = maker.shape().id() != null;
+    return new Reader(JsonLines.parser(text), JsonLines.parser(text), hasIds ? text : null, nowMs);
   }
 
   private final class Reader implements RecordReader {
@@ -117,7 +138,14 @@ public final class RecordJson {
     private final @Nullable String[] found = new String[PARTS];
     private int line;
 
-    Reader(JsonParser ahead, JsonParser behind, long nowMs) {
+    /** What is being read, if it needs {@link MemberDigests}. No field is added during a file. */
+    private final byte @Nullable [] text;
+
+    private long[] members = new long[16];
+    private int memberCount;
+
+    Reader(JsonParser ahead, JsonParser behind, byte @Nullable [] text, long nowMs) {
+      this.text = text;
       this.ahead = ahead;
       this.behind = behind;
       this.nowMs = nowMs;
@@ -158,11 +186,13 @@ public final class RecordJson {
 
     private SourceRecord readRecord() {
       Arrays.fill(found, null);
-      findParts(root);
+      memberCount = 0;
+      findParts(root, OptionalInt.empty());
       SourceRecord record =
           maker.make(
-              new RecordMaker.Parts(found[0], found[1], found[2], found[3]),
+              new RecordMaker.Parts(found[TYPE], found[1], found[ID], found[3]),
               type -> readFields(type, maker.shape().fields()),
+              Arrays.copyOf(members, memberCount),
               nowMs);
       if (record.event() == null) {
         behind.skipChildren();
@@ -170,16 +200,32 @@ public final class RecordJson {
       return record;
     }
 
-    /** Goes through the value that the first parser has just begun. */
-    private void findParts(Step step) {
+    /**
+     * Goes through the value that the first parser has just begun.
+     *
+     * @param path present if it is a member that could be a field, and must be digested
+     */
+    @SuppressWarnings("ReferenceEquality") // A step is known by its place.
+    private void findParts(Step step, OptionalInt path) {
       JsonToken token = ahead.currentToken();
+      if (path.isPresent()
+          && token.isScalarValue()
+          && token != JsonToken.VALUE_NULL
+          && !step.parts.contains(TYPE)
+          && !step.parts.contains(ID)) {
+        addMember(member(path.getAsInt(), Objects.requireNonNull(text)));
+      }
       if (token.isStructStart()) {
+        OptionalInt outer =
+            step == fields && text != null ? OptionalInt.of(MemberDigests.ROOT) : path;
         for (String key = nextKey(ahead); key != null; key = nextKey(ahead)) {
-          Step next = step.next.get(key);
-          if (next == null) {
+          Step next = step.next.getOrDefault(key, NOWHERE);
+          if (outer.isPresent() && token == JsonToken.START_OBJECT) {
+            findParts(next, OptionalInt.of(MemberDigests.path(outer.getAsInt(), key)));
+          } else if (next == NOWHERE) {
             ahead.skipChildren();
           } else {
-            findParts(next);
+            findParts(next, OptionalInt.empty());
           }
         }
       } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
@@ -190,6 +236,26 @@ public final class RecordJson {
           found[part] = ahead.getString();
         }
       }
+    }
+
+    private void addMember(long member) {
+      if (memberCount < MOST_MEMBERS) {
+        members = memberCount < members.length ? members : Arrays.copyOf(members, 2 * memberCount);
+        members[memberCount++] = member;
+      }
+    }
+
+    /** A string is not decoded, since payload may be longer than the parser allows. */
+    private long member(int path, byte[] whole) {
+      int from = ByteOrderMark.lengthIn(whole) + (int) ahead.currentTokenLocation().getByteOffset();
+      if (ahead.currentToken() != JsonToken.VALUE_STRING) {
+        return MemberDigests.member(path, whole, from, from + ahead.getStringLength());
+      }
+      int end = from + 1;
+      while (end < whole.length && whole[end] != '"') {
+        end += whole[end] == '\\' ? 2 : 1;
+      }
+      return MemberDigests.member(path, whole, from + 1, Math.min(end, whole.length));
     }
 
     /** Goes through the value that the second parser has just begun. */

@@ -3,6 +3,7 @@ package obligo.sources;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +38,10 @@ public final class RecordMaker {
       @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
 
   private record Declared(
-      EventType type, List<UnaryOperator<Event>> inEachForm, boolean changesState) {}
+      EventType type,
+      List<UnaryOperator<Event>> inEachForm,
+      Function<long[], MemberDigests> sortMembers,
+      boolean changesState) {}
 
   private final Source source;
   private final Topology topology;
@@ -83,6 +87,7 @@ public final class RecordMaker {
               IntStream.rangeClosed(0, type.added().size())
                   .mapToObj(form -> AddedTypes.storing(type.form(form), first))
                   .toList(),
+              MemberDigests.sorterFor(type),
               states.stream()
                   .anyMatch(
                       it -> List.of(it.from().name(), it.to().name()).contains(type.name()))));
@@ -106,9 +111,10 @@ public final class RecordMaker {
    * Throws {@link BadInput} if a part is missing or wrong. Nothing but a type is required of a
    * record that is passed over.
    *
+   * @param members see {@link MemberDigests}
    * @param nowMs the node's clock, which the record's time may not be far ahead of
    */
-  SourceRecord make(Parts parts, Function<EventType, Event> fields, long nowMs) {
+  SourceRecord make(Parts parts, Function<EventType, Event> fields, long[] members, long nowMs) {
     String type = require("type", shape().type(), parts.type);
     Declared known = declared.get(type);
     boolean restates = type.equals(shape().restatingType());
@@ -132,24 +138,21 @@ public final class RecordMaker {
         known.type.name(),
         stored,
         id(parts, stored, known.inEachForm.size() - 1),
-        earlierIds(parts, known, event),
+        earlierIds(parts, known, event, members),
         known.changesState,
         restates,
         node(parts));
   }
 
-  private EarlierIds earlierIds(Parts parts, Declared known, Event event) {
-    if (known.inEachForm.size() == 1 || shape().id() == null) {
+  private EarlierIds earlierIds(Parts parts, Declared known, Event event, long[] members) {
+    if (shape().id() == null) {
       return EarlierIds.NONE;
     }
-    return new EarlierIds(
-        IntStream.range(0, known.inEachForm.size() - 1)
-            .mapToObj(
-                form ->
-                    Objects.requireNonNull(
-                        id(parts, known.inEachForm.get(form).apply(event), form)))
-            .toList(),
-        !areFieldsNoted);
+    List<SourceRecord.Id> ids = new ArrayList<>();
+    for (int form = 0; form < known.inEachForm.size() - 1; form++) {
+      ids.add(Objects.requireNonNull(id(parts, known.inEachForm.get(form).apply(event), form)));
+    }
+    return new EarlierIds(List.copyOf(ids), !areFieldsNoted, known.sortMembers.apply(members));
   }
 
   /** If it has a good time, it still shows how far its writer has come. */

@@ -42,6 +42,15 @@ class GoldenPostsTest {
   }
 
   @Test
+  void theIdsInAPostOfVersionSevenAreKnown() throws IOException {
+    var node = new TestNode("'lateness': '2s', 'writers': ['a']");
+    node.inherit(Files.readAllBytes(Golden.DATA.resolve("journal.7/source-post")));
+    node.failOverFor(30_000);
+    assertThat(node.post("a", sale(1, 19_001) + sale(4, 19_002)))
+        .isEqualTo(new RecordCounts(1, 0, 1, 0));
+  }
+
+  @Test
   void aRestoreIsWrittenAsItWas() {
     var node = new TestNode("'lateness': '2s', 'writers': 'any'");
     node.runUntil(20_000);

@@ -3,9 +3,10 @@ package obligo.sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import obligo.formats.ByteReader;
 import obligo.formats.Vocabulary;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.EventType;
 import obligo.model.Schema;
@@ -16,23 +17,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Two records with one id come to leaders that know so many of the added fields. */
 class RepeatsWithAddedFieldsTest {
   private static final EventType SALE =
-      Rules.compile("event sale(n: int, fee: int?, tip: int?)", Shop.NODES)
+      Rules.compile("event sale(n: int, fee: int?, tip.sum: text?)", Shop.NODES)
           .schema()
           .type(0)
           .firstDeclaredWith(1);
   private static final Source SOURCE = Shop.source("'time': 'arrival', 'id': '/n'");
 
-  private final Batcher batcher =
-      new Batcher(
-          new SourceContext(
-              SOURCE,
-              0,
-              schema(0),
-              () -> schema(2),
-              EpochLimits.NONE,
-              (_, _, _) -> {},
-              () -> 1 << 24),
-          SOURCE.times().epochAt(Shop.NOON_MS));
+  private final List<byte[]> entries = new ArrayList<>();
+  private long stampMs;
+
+  private Batcher successor() {
+    var batcher =
+        new Batcher(
+            new SourceContext(
+                SOURCE,
+                0,
+                schema(0),
+                () -> schema(2),
+                EpochLimits.NONE,
+                (_, _, reader) -> entries.forEach(reader),
+                () -> 1 << 24),
+            SOURCE.times().epochAt(Shop.NOON_MS));
+    entries.forEach(entry -> batcher.add(new ByteReader(entry)));
+    return batcher;
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -55,21 +63,43 @@ class RepeatsWithAddedFieldsTest {
     assertThat(saved(thenKnown, "10")).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 500", "null, 500", "10, 100", "-1, -2"})
+  void oneThatDiffersFromARecordBeforeTheDeclarationIsSaved(String fee, String thenFee) {
+    var _ = saved(0, fee);
+    assertThat(saved(1, thenFee)).isOne();
+    assertThat(saved(1, thenFee) + saved(1, fee) + saved(2, thenFee) + saved(2, fee)).isZero();
+  }
+
   @Test
-  @KnownBug(value = "W133", fails = "but was: 0L")
-  void oneThatDiffersFromARecordBeforeTheDeclarationIsSaved() {
-    var _ = saved(0, "10");
-    assertThat(saved(1, "500")).isOne();
+  void onlyTheAddedFieldsTellARecordFromOneBeforeTheDeclaration() {
+    String payload = "'note': '\\'%s', 'list': [{'fee': 3}], ".formatted("x".repeat(3 << 20));
+    assertThat(savedWith(0, payload + "'sent': 1, 'fee': 10, 'tip': {'sum': '2'}")).isOne();
+    assertThat(savedWith(2, "'tip' :\n{'sum'  :  '2' }, 'sent': 2,'fee':10")).isZero();
+    assertThat(savedWith(2, "'fee': 2, 'tip': {'sum': '10'}")).isOne();
+    assertThat(savedWith(2, "'fee': 10, 'tip': {'sum': '3'}")).isOne();
+    assertThat(savedWith(2, "'fee': 3, 'tip': {'sum': '2'}")).isOne();
   }
 
   private long saved(int known, String fee) {
+    return savedWith(known, "'fee': %s, 'tip': {'sum': '2'}".formatted(fee));
+  }
+
+  /** Only the first post has a byte order mark. */
+  private long savedWith(int known, String members) {
     var vocabulary = new Vocabulary(schema(known), Shop.NODES);
     var maker =
         new RecordMaker(SOURCE, vocabulary, List.of(), schema(0), 7, /* areFieldsNoted= */ false);
-    String line = "{'type': 'sale', 'n': 1, 'fee': %s, 'tip': 2}".formatted(fee).replace('\'', '"');
+    String line =
+        "%s{'type': 'sale', 'n': 1, %s}"
+            .formatted(entries.isEmpty() ? "\ufeff" : "", members)
+            .replace('\'', '"');
     List<SourceRecord> records =
         new RecordJson(maker).read(line.getBytes(UTF_8), 0, Shop.NOON_MS, _ -> {});
-    return batcher.place(records, 0, Shop.NOON_MS, _ -> {}).counts().saved();
+    stampMs += 1500;
+    Batcher.Placed placed = successor().place(records, 0, stampMs, _ -> {});
+    entries.add(placed.entry());
+    return placed.counts().saved();
   }
 
   private static Schema schema(int added) {

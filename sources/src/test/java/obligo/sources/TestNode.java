@@ -160,6 +160,11 @@ final class TestNode {
     return topic().position(clock());
   }
 
+  /** Its next leader finds this entry in the journal. */
+  void inherit(byte[] entry) {
+    entries.add(new Entry(new Batcher.Placed(entry, 0, Long.MAX_VALUE, RecordCounts.NONE), 0));
+  }
+
   byte[] lastEntry() {
     return entries.getLast().placed.entry();
   }
