@@ -10,4 +10,17 @@
 
 **Test.** `SecondReadingTest`.
 
-**Still open.** `aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain` shows it. The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and now counts again as a late event, which raises an alert. So does history that a source with `"cut"` was still catching up on. The topic and the verdict log are the same whether or not such a message was read, if it is no trigger, so one of the two errors must remain, and a repeat is the one that shows. With `--journal sites` no offsets are lost.
+**Still open.** `aLateMessageThatTheLostJournalReadBeforeItsLastSealIsNotSavedAgain` shows it. The lost journal may have read on before that seal, as when another partition was slower. A message there that is later than the stated lateness was then judged, and now counts again as a late event, which raises an alert. So does history that a source with `"cut"` was still catching up on. With `--journal sites` no offsets are lost.
+
+**No second reading can mend that.** Take a partition with a tick at 7 s and then a payment at 4 s, and a log that has judged 5 s. The lost journal sealed either before it read the payment or after. A payment is no trigger, so the topic and the verdict log can be the same in both runs. It must count in one, and not in the other.
+
+**What was tried.** Two changes of the first reading were built, so that only one of those runs could happen.
+
+| change | result |
+| --- | --- |
+| Take such a message only once its partition's progress, less the lateness, is sealed. It is then never judged early. | The records that a producer kept during an outage are such messages, and were no longer in time. Three cases of `UnseenTopicTimeTest` failed for that, so an ordinary outage would give false verdicts. |
+| Let no seal end between such a message's epoch and that progress. | With one message 3 s late in each post and a lateness of 2 s, these spans overlap. None of five minutes of traffic was sealed. |
+
+What is left is to save the offsets outside the site before each such seal. That puts another site's log in the way of the seals, as `--journal sites` does, and was not built.
+
+The fix stays, since the old bug was worse. It dropped any late message from before the loss with no sign, while a repeat raises an alert.

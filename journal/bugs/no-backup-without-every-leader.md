@@ -15,7 +15,6 @@ No backup can be whole then, since acknowledged events are only on disks that ca
 | --- | --- |
 | that journal's image from the last backup | it may be from before a restore, and so of another history |
 | the image of a replica that still answers | it may lack acknowledged events, or hold ones that were never committed |
-| leave out a partition or the control log too | its restore would drop verdicts and open instances, which the last whole backup can give again |
 
 **Tests.** `BackupTest.aBackupNeedsNoJournalThatIsLostWithItsSite` and `.aPartialBackupIsMadeWhileAJournalIsAwayAndDisplacesNoWholeOne`. The second replaces the marked test, which only pinned.
 
@@ -23,3 +22,12 @@ No backup can be whole then, since acknowledged events are only on disks that ca
 
 **What this fix broke.** A model that tested it filled the backups' disk with partial ones, and `--keep 1` freed nothing, since only whole ones counted before a backup. All count now.
 And if a write fails while there are more than `--keep`, the partial ones go, as long as the newest whole one is sound. `BackupTest.partialBackupsGiveWayOnceNothingMoreCanBeWritten` shows it.
+
+## Still open: the verdict log or the control log has no leader
+
+`BackupTest.aBackupIsMadeWhileTheLogHasNoLeader` is marked for it.
+
+No whole backup is possible while two of a log's three replicas are away. The last verdicts or the last change may have been committed by those two alone, and the third cannot tell.
+
+**What was tried.** A partial backup was allowed to lack these logs too. With two of the log's three processes stopped, it saved the three journals, and its restore halted until `accept-loss`. Of the trace's 2,400 verdicts it then gave 1,600, all right.
+It lacked the 416 that had been logged and the 384 that were open, which is all of the events before the backup. An earlier whole backup gives all 2,400 once the ledgers send again. Under `--keep`, such backups would also push out partial ones that do hold verdicts. So it was taken back.

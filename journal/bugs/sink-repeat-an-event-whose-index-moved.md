@@ -20,7 +20,9 @@ No sink can mend that. Suppose that the topic has `met` at index 1, and the rest
 Either x was that met event, and this is a repeat. Or the met event was lost with the restore, and x was still open.
 A `met` verdict has no trigger, so the topic and the log are the same in both cases, and a sink that never repeats would sometimes lose an alarm. Likewise, a late event that is on time in the second reading looks like an equal event of another epoch.
 
-A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been tried.
+**What was tried.** In an epoch that was sealed again, each `met` of the topic was made to stand for one verdict with no equal trigger. The marked test then passed, and three other cases of `InstancesTest` failed, since the sink left out an alarm that may be another event's. It was taken back, because a lost alarm is worse than a repeated verdict.
+
+A fix needs a name for each event that survives a restore, in the journal, the verdict log and each verdict. Records without an `id` have none. That has not been built.
 
 The log itself still judges the time after the backup by the backup's rules, until a later change is applied again (restore-rules). The backup does not hold that change. A sink with `only` has not written
 the earlier `met`, and so writes the `broken` that the older rules give.

@@ -1,6 +1,7 @@
 package obligo.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -30,8 +31,10 @@ import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
+import obligo.golden.KnownBug;
 import obligo.node.Server;
 import obligo.node.deployment.AddedNodes;
+import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
@@ -496,6 +499,44 @@ class BackupTest {
           .doesNotHaveDuplicates()
           .isSubsetOf(Shop.expected());
     }
+  }
+
+  @Test
+  @KnownBug(value = "backup", fails = "no one process can give partition")
+  void aBackupIsMadeWhileTheLogHasNoLeader() throws Exception {
+    try (Shop shop = Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL))) {
+      List.of("log-0", "log-1", "log-2").forEach(shop::stop);
+      Cluster cluster = Cluster.of(shop.connection.deployment());
+      try (var pin = new ClusterPin(shop.connection, cluster, true)) {
+        assertThatCode(() -> pin.pin(_ -> {})).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(value = "restore-rules", fails = "the verdicts after the restore")
+  void aChangeThatIsAppliedAgainGivesTheSameVerdicts() throws Exception {
+    List<String> before;
+    try (Shop old = Shop.create(at("old"), Settings.DEFAULT.withJournal(JournalMode.LOCAL))) {
+      var _ = backUp(old, _ -> {});
+      old.sendBefore(100, 50, () -> true);
+      Files.writeString(
+          at("old/rules/rules.obl"), read("old/rules/rules.obl").replace("[0,2]", "[2,2]"));
+      before = outcomesAfterTheChange(old);
+    }
+    assertThat(run("restore", at("backups"), "--data", at("new"), "--free-ports")).isEmpty();
+    try (var restored = new Shop(at("new"))) {
+      assertThat(outcomesAfterTheChange(restored))
+          .filteredOn(it -> !before.contains(it))
+          .as("the verdicts after the restore")
+          .isEmpty();
+    }
+  }
+
+  private List<String> outcomesAfterTheChange(Shop shop) throws InterruptedException {
+    assertThat(run("rules", "apply", at("old/rules"), "--data", shop.data.path())).isEmpty();
+    shop.sendBefore(400, 50, () -> true);
+    return shop.awaitVerdictsBefore(400).stream().map(Shop::outcome).toList();
   }
 
   @Test
