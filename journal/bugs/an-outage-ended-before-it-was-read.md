@@ -8,8 +8,28 @@
 
 **Fix.** Each post has the partitions' ends. An outage lasts until every partition is read to where it ended when the wait was over.
 
-**Test.** `UnseenTopicTimeTest.anOutageLastsUntilWhatWasWrittenDuringItsWaitHasBeenRead`. Two more cases show that an idle partition and a long backlog cannot make it last for ever.
+**Test.** `UnseenTopicTimeTest.anOutageLastsUntilWhatWasWrittenDuringItsWaitHasBeenRead`. Another case shows that an idle partition cannot make it last for ever.
 
 **Cost.** The first verdicts after an outage wait until its backlog is read.
 
-**Still open.** `aKeptRecordIsInTimeThoughTheBacklogBeforeItExceedsTheRoom` shows it. If that backlog has over 200,000 events, or fills the room for open epochs, only a seal lets the source read on. The outage then ends, and a kept record that lies further on is late. To make a gap of it instead would leave every long stop of the cluster undecided.
+## A backlog that could not be saved before a seal
+
+**Found by.** The model that made that fix, by reading. A model that tested clients showed that 200 messages suffice.
+
+**How it showed.** With a real broker that was down for 31 s, one producer sent 300,000 kept events, and then another sent its 100 payments. Of 101 paid sales, 75 were `broken` and 17 `undecided`. With only 100 kept sales, and one message that could not be parsed before their payments, 96 were `broken`.
+
+**Cause.** Beyond 200,000 unsealed events, or the room for open epochs, only a seal lets the source read on. So the outage ended there, and what was unread was taken to hold no kept record. The same happened if a partition waited for an idle one, or had halted at a bad record.
+
+**Fix.** `BacklogScan` has the reader go on through the rest, saves none of it, and notes the times of the records that would be late. The source then reads on from its saved offsets, and seals only up to the oldest of those. Meanwhile its events wait in the journal, however many they are.
+If the journal or the room for open epochs fills first, that record's second ends as a gap. Nothing of a scan is saved: the journal keeps the outage's start until its kept records are saved, so a successor scans again.
+
+| option, not built | why not |
+| --- | --- |
+| end such a backlog as a gap | every long stop of the cluster would be undecided |
+| save it all before a seal | a day's backlog fits in no journal |
+| seal some minutes behind the reading | a producer may keep its records for longer |
+
+**Test.** `BacklogScanTest`, of which six cases failed without the fix. Both runs above then gave 101 `met`, and so did one with a million events whose leader was killed during the scan. `TopicReadingTest` shows that a loss which a scan has passed over is reported again.
+It replaces two cases of `UnseenTopicTimeTest` that no source could both pass. One wanted a seal before 300,000 of 800,000 records had been seen, and the other that the next record be in time, however old. The first seal is now due within as many posts as before, plus those of one scan.
+
+**Cost.** After any stop with such a backlog, most of it is fetched and parsed twice, and the first verdicts wait for the scan. Messages that Kafka's retention deletes meanwhile are a gap. The scan's speed was not measured.

@@ -297,6 +297,8 @@ final class TopicReading implements AutoCloseable {
       TopicPosition.Partition at = saved.partitions().get(number);
       PartitionBuffer buffer = buffers.get(number);
       if (buffer == null || !buffer.dropBefore(at.offset())) {
+        // The node may have looked ahead, and passed over a loss that it has yet to save.
+        isChecked = false;
         buffers.put(number, new PartitionBuffer(number, at.offset(), at.leaderEpoch()));
         consumer.seek(new TopicPartition(topic, number), buffer(number).position());
       }

@@ -2,6 +2,7 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,11 @@ final class BrokerOutages {
           beganMs, Math.clamp(endsMs, endsAtServedMs, latestEndAtServedMs), latestEndAtServedMs);
     }
   }
+
+  /**
+   * What producers kept during the outages since a time lies before these ends of the partitions.
+   */
+  record Backlog(long beganMs, List<Long> ends) {}
 
   private final List<Outage> awaited = new ArrayList<>();
   private final long retryMs;
@@ -75,12 +81,12 @@ final class BrokerOutages {
   }
 
   /**
-   * Ends the outages that are over.
+   * Ends the outages that are over, and returns their backlog. Some of that may still be unread.
    *
    * @param ends those of the partitions at the last answer
    * @param isRead whether a partition is read up to an offset, or as far as it can be before a seal
    */
-  void noteReading(List<Long> ends, BiPredicate<Integer, Long> isRead) {
+  Optional<Backlog> noteReading(List<Long> ends, BiPredicate<Integer, Long> isRead) {
     if (unreadFromMs == Long.MAX_VALUE) {
       List<Outage> over = awaited.stream().filter(it -> it.endsAtServedMs <= servedMs).toList();
       awaited.removeAll(over);
@@ -88,10 +94,17 @@ final class BrokerOutages {
       endsToRead = over.isEmpty() ? List.of() : ends;
     }
     // A topic that has been replaced since may be shorter.
-    if (IntStream.range(0, Math.min(ends.size(), endsToRead.size()))
-        .allMatch(it -> isRead.test(it, Math.min(ends.get(it), endsToRead.get(it))))) {
-      unreadFromMs = Long.MAX_VALUE;
+    List<Long> goals =
+        IntStream.range(0, Math.min(ends.size(), endsToRead.size()))
+            .mapToObj(it -> Math.min(ends.get(it), endsToRead.get(it)))
+            .toList();
+    if (unreadFromMs == Long.MAX_VALUE
+        || !IntStream.range(0, goals.size()).allMatch(it -> isRead.test(it, goals.get(it)))) {
+      return Optional.empty();
     }
+    var backlog = new Backlog(unreadFromMs, goals);
+    unreadFromMs = Long.MAX_VALUE;
+    return Optional.of(backlog);
   }
 
   /** An operator has given up whatever producers still keep. */

@@ -468,7 +468,7 @@ public final class LiveSource {
     long reachedMs =
         frontiers.reachedByAll(
             source.isByArrival() ? nowMs : steady.reachedByAll(clockMs, lostUntilMs));
-    long watchedMs = Math.min(reachedMs, offsets.watchedUntilMs().orElse(reachedMs));
+    long watchedMs = Math.min(reachedMs, offsets.scannedUntilMs().orElse(reachedMs));
     long passed = times.epochAt(watchedMs - lateness.ms());
     if (whyHeld().isEmpty()) {
       dueBefore = Math.max(dueBefore, passed);

@@ -71,6 +71,7 @@ final class Offsets {
   private String name = "";
   private boolean isCompacted;
   private long watchedUntilMs;
+  private long scannedUntilMs;
 
   /** Empty if an earlier version saved these. */
   String name() {
@@ -87,8 +88,14 @@ final class Offsets {
     return watchedUntilMs == 0 ? OptionalLong.empty() : OptionalLong.of(watchedUntilMs);
   }
 
-  void setWatchedUntil(long timeMs) {
-    watchedUntilMs = timeMs;
+  /** The same, or further by what a {@link BacklogScan} has shown, which is not saved. */
+  OptionalLong scannedUntilMs() {
+    return scannedUntilMs == 0 ? watchedUntilMs() : OptionalLong.of(scannedUntilMs);
+  }
+
+  void setWatchedUntil(long timeMs, long scannedMs) {
+    watchedUntilMs = Math.min(timeMs, scannedMs);
+    scannedUntilMs = scannedMs;
   }
 
   String id() {

@@ -12,7 +12,8 @@ public record TopicPosition(long nowMs, String id, List<Partition> partitions) {
   /**
    * How far one is.
    *
-   * @param offset the first that is not saved, or {@link TopicPost#NO_OFFSET}
+   * @param offset the first that is not saved, or {@link TopicPost#NO_OFFSET}. During a {@link
+   *     BacklogScan} it runs ahead, and afterwards it goes back
    * @param leaderEpoch by which Kafka can tell whether it still has what lay before that offset
    * @param read by which the reader can tell, if Kafka cannot
    * @param waits whether its next message would not be taken now

@@ -18,7 +18,9 @@ public record TopicRecords(
     TopicPost.Part part,
     List<SourceRecord> records,
     Optional<String> flaw,
-    boolean namesAnUnknownNode) {
+    boolean namesAnUnknownNode,
+    RecordJson json,
+    long readMs) {
   /** {@code memory} is told of the heap that they take, and may throw. */
   public static TopicRecords read(
       TopicPost.Part part, RecordJson json, long nowMs, LongConsumer memory) {
@@ -28,11 +30,7 @@ public record TopicRecords(
     boolean namesAnUnknownNode = false;
     try {
       for (TopicPost.Message message : part.messages()) {
-        if (message.isTooLarge()) {
-          throw new BadInput(
-              "a message may have at most %d MiB".formatted(TopicPost.MOST_BYTES_OF_A_VALUE >> 20));
-        }
-        records.add(json.read(message, nowMs));
+        records.add(recordOf(message, json, nowMs));
         bytes += RecordJson.heapOf(records.getLast());
       }
     } catch (BadInput e) {
@@ -40,7 +38,27 @@ public record TopicRecords(
       namesAnUnknownNode = e instanceof NotDeclared;
     }
     memory.accept(bytes);
-    return new TopicRecords(part, records, flaw, namesAnUnknownNode);
+    return new TopicRecords(part, records, flaw, namesAnUnknownNode, json, nowMs);
+  }
+
+  private static SourceRecord recordOf(TopicPost.Message message, RecordJson json, long nowMs) {
+    if (message.isTooLarge()) {
+      throw new BadInput(
+          "a message may have at most %d MiB".formatted(TopicPost.MOST_BYTES_OF_A_VALUE >> 20));
+    }
+    return json.read(message, nowMs);
+  }
+
+  /** That of any message, also beyond a flaw. A message with a flaw has no event and no time. */
+  SourceRecord recordOrNothing(int index) {
+    try {
+      return index < records.size()
+          ? records.get(index)
+          : recordOf(part.messages().get(index), json, readMs);
+    } catch (BadInput _) {
+      // Its partition will halt there, and say why.
+      return SourceRecord.nothingAt(SourceRecord.NO_TIME);
+    }
   }
 
   /** Where the partition goes on once so many of the records are saved. */

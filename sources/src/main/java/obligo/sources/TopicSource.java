@@ -22,7 +22,8 @@ import obligo.sources.Offsets.Mark;
  * far its partition has come.
  *
  * <p>It seals only what it could have seen. A partition that has lost messages comes no further
- * until a gap covers them, and no seal passes one of the {@link BrokerOutages}.
+ * until a gap covers them, and no seal passes one of the {@link BrokerOutages} before its backlog
+ * is saved, or a {@link BacklogScan} has looked through it.
  */
 public final class TopicSource {
   static final long MOST_LEAD_MS = 10_000;
@@ -61,6 +62,7 @@ public final class TopicSource {
   private long heardMs;
   private long refusedMs;
   private SecondReading second;
+  private BacklogScan scan;
 
   /** Every message that is known to be lost was written before this time. */
   private long lastLossMs;
@@ -80,6 +82,7 @@ public final class TopicSource {
     this.frontiers = live.frontiers();
     this.journal = journal;
     second = new SecondReading(context, frontiers, context.firstEpoch());
+    scan = newScan();
     heardMs = nowMs;
     lastLossMs = nowMs;
     outages =
@@ -107,22 +110,46 @@ public final class TopicSource {
     boolean hasAnswers = isReadable && post.answeredAfterMs() > 0;
     if (hasAnswers) {
       outages.noteAnswers(nowMs - post.watchedForMs(), Math.min(post.answeredAfterMs(), nowMs));
-      offsets.setWatchedUntil(outages.watchedUntilMs());
+      noteWatch();
     }
     if (context.source().times().epochAt(post.keptFromMs()) == context.firstEpoch()) {
       live.firstWatch().beginsBy(post.keptFromMs());
     }
-    boolean hasRoom = takeInStep(isReadable ? parts : List.of(), nowMs);
+    List<TopicRecords> readable = isReadable ? parts : List.of();
+    boolean scans = scan.isUnderWay();
+    if (scans) {
+      readable.forEach(scan::take);
+    }
+    boolean hasRoom = !scans && takeInStep(readable, nowMs);
     if (hasAnswers) {
       answeredMs = nowMs;
       lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
-      long horizonMs = horizonMs();
-      outages.noteReading(
-          post.ends(),
-          (number, end) ->
-              !hasRoom || offsets.of(number).offset() >= end || isHeldUp(number, horizonMs));
-      offsets.setWatchedUntil(outages.watchedUntilMs());
+      scan.noteProgress(post.ends());
+      if (!scans) {
+        endOutages(post.ends(), hasRoom);
+      }
+      noteWatch();
     }
+  }
+
+  private void endOutages(List<Long> ends, boolean hasRoom) {
+    long horizonMs = horizonMs();
+    outages
+        .noteReading(
+            ends,
+            (number, end) ->
+                !hasRoom || offsets.of(number).offset() >= end || isHeldUp(number, horizonMs))
+        .ifPresent(scan::begin);
+  }
+
+  private void noteWatch() {
+    long watchedMs = outages.watchedUntilMs();
+    offsets.setWatchedUntil(
+        Math.min(watchedMs, scan.unsavedFromMs()), Math.min(watchedMs, scan.reachMs()));
+  }
+
+  private BacklogScan newScan() {
+    return new BacklogScan(live, record -> forThisNode(record).matters());
   }
 
   /** Returns false if only a seal can make room for more. */
@@ -138,9 +165,12 @@ public final class TopicSource {
           moved |= part.advance(nowMs);
         }
       }
-    } catch (NoRoomForRecords _) {
+    } catch (NoRoomForRecords refusal) {
       // The source has noted why, for its status. The rest waits in Kafka.
       refusedMs = nowMs;
+      if (refusal.kind() == NoRoomForRecords.Kind.OPEN_EPOCHS) {
+        scan.noteLackOfRoom();
+      }
       return false;
     }
     return !sealsLag();
@@ -155,6 +185,7 @@ public final class TopicSource {
   private void describe(TopicPost.Description topic, long nowMs) {
     boolean isReplaced = offsets.isReplacedBy(topic);
     if (isReplaced) {
+      scan = newScan();
       lastLossMs = nowMs;
       // The slowest of the old partitions may be gone, and no longer hold the seals back.
       IntStream.range(0, offsets.partitions()).forEach(it -> live.noteLoss(greatestMs(it) + 1));
@@ -177,24 +208,24 @@ public final class TopicSource {
   public void refuse(String why, long nowMs) {
     heardMs = nowMs;
     refusedMs = nowMs;
+    scan.noteLackOfRoom();
     live.refused(LiveSource.NO_WRITER, why, nowMs);
   }
 
   public TopicPosition position(long nowMs) {
-    boolean allWait = sealsLag() || nowMs - refusedMs < PAUSE_AFTER_A_REFUSAL_MS;
+    boolean isPaused = nowMs - refusedMs < PAUSE_AFTER_A_REFUSAL_MS;
+    boolean sealsLag = sealsLag();
     long horizonMs = horizonMs();
-    return new TopicPosition(
-        nowMs,
-        offsets.id(),
-        IntStream.range(0, offsets.partitions())
-            .mapToObj(
-                number ->
-                    new TopicPosition.Partition(
-                        offsets.of(number).offset(),
-                        offsets.of(number).leaderEpoch(),
-                        offsets.of(number).read(),
-                        allWait || isHeldUp(number, horizonMs)))
-            .toList());
+    List<TopicPosition.Partition> partitions = new ArrayList<>();
+    for (int number = 0; number < offsets.partitions(); number++) {
+      Mark mark = scan.markOf(number);
+      boolean waits =
+          scan.isUnderWay() ? !scan.wants(number) : sealsLag || isHeldUp(number, horizonMs);
+      partitions.add(
+          new TopicPosition.Partition(
+              mark.offset(), mark.leaderEpoch(), mark.read(), isPaused || waits));
+    }
+    return new TopicPosition(nowMs, offsets.id(), partitions);
   }
 
   /** Passes over the message at which a partition has halted, or throws {@link NotHalted}. */
@@ -238,7 +269,8 @@ public final class TopicSource {
     live.noteLoss(nowMs);
     live.writersClock().startAgain();
     outages.giveUpUntil(nowMs);
-    offsets.setWatchedUntil(outages.watchedUntilMs());
+    scan = newScan();
+    noteWatch();
     for (int partition = 0; partition < offsets.partitions(); partition++) {
       if (isIdle.test(partition) && !second.needsItReadOn(Integer.toString(partition))) {
         frontiers.isAlive(Integer.toString(partition), nowMs);
@@ -283,6 +315,9 @@ public final class TopicSource {
     } else if (outages.isAnyAwaited() && offsets.watchedUntilMs().isPresent()) {
       return Optional.of(
           "it has not seen the brokers for a while, and gives their producers up to a minute to connect again");
+    } else if (scan.isUnderWay()) {
+      return Optional.of(
+          "it looks through its backlog for records that producers kept during an outage");
     } else if (live.aboutLag().isPresent()) {
       return live.aboutLag();
     } else if (!idle.isEmpty()) {
@@ -306,8 +341,9 @@ public final class TopicSource {
   }
 
   private boolean sealsLag() {
+    long sealableMs = Math.min(slowestMs(), scan.stragglersReachMs()) - live.latenessMs();
     return live.unsealedEvents() > MANY_UNSEALED_EVENTS
-        && slowestMs() - live.latenessMs() - live.sealedUntilMs() > MOST_LEAD_MS;
+        && sealableMs - live.sealedUntilMs() > MOST_LEAD_MS;
   }
 
   /** A record of another node, or from before the cluster, shows only how far its partition is. */
@@ -377,7 +413,10 @@ public final class TopicSource {
               ? Math.max(0, live.writersTimeMs(Math.min(part.idleAtMs(), nowMs)))
               : 0;
       boolean isLossNew = part.followsLoss() && !hasBegun;
-      lastLossMs = isLossNew ? nowMs : lastLossMs;
+      if (isLossNew) {
+        lastLossMs = nowMs;
+        scan.noteLoss(part.partition());
+      }
       boolean hasLoss = isLossNew || offsets.of(part.partition()).hasLoss();
       OptionalLong lostUntilMs = hasLoss ? endOfLossMs(idleAtMs > 0, nowMs) : OptionalLong.empty();
       lostUntilMs.ifPresent(timeMs -> live.noteLoss(timeMs + 1));

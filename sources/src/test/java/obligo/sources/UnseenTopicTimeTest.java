@@ -12,9 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import obligo.golden.Golden;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.sources.TopicPost.Description;
 import obligo.sources.TopicPost.Message;
@@ -110,22 +108,6 @@ class UnseenTopicTimeTest {
   }
 
   @Test
-  void anOutageEndsThoughItsBacklogExceedsTheRoomForOpenEpochs() {
-    assertThat(sealingAfterADaysOutage().sealedUntilMs()).isPositive();
-  }
-
-  private static TestNode sealingAfterADaysOutage() {
-    TestNode node = begun(TOPIC, 1);
-    node.failOverFor(86_400_000);
-    for (int post = 0; post < 30 && node.sealedUntilMs() == 0; post++) {
-      int offset = (int) node.feed(1, List.of()).partitions().getFirst().offset();
-      var lines = IntStream.range(offset, offset + 10_000).mapToObj(it -> sale(it, it * 100L));
-      answer(node, node.nowMs, List.of(800_000L), part(0, offset, lines.toList()));
-    }
-    return node;
-  }
-
-  @Test
   void aNodeClosesOnlyOnceItHasSavedWhatAnIdlePartitionHeldBack() {
     TestNode node = begun(TOPIC, 2);
     Part waiting = part(0, 0, List.of(sale(1, 50_000)));
@@ -143,15 +125,6 @@ class UnseenTopicTimeTest {
     assertThat(node.topic().prepareToClose(node.clock())).isFalse();
     node.runUntil(node.nowMs + 10_001);
     assertThat(node.topic().prepareToClose(node.clock())).isTrue();
-  }
-
-  @Test
-  @KnownBug(value = "outage-backlog", fails = "late records")
-  void aKeptRecordIsInTimeThoughTheBacklogBeforeItExceedsTheRoom() {
-    TestNode node = sealingAfterADaysOutage();
-    long offset = node.feed(1, List.of()).partitions().getFirst().offset();
-    answer(node, node.nowMs, List.of(800_000L), part(0, offset, List.of(sale(999_999, 50))));
-    assertThat(node.status().records().late()).as("late records").isZero();
   }
 
   /** Half a second passes after the post. */

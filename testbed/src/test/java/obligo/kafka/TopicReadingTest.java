@@ -181,6 +181,10 @@ class TopicReadingTest {
       write("copied", bornMs + 1000, 20, at(bornMs + 1000));
       write("shorter", bornMs + 1000, 2, at(bornMs + 1000));
       assertThat(firstPart(running, saved)).isEqualTo(Part.leap(0, 11, 10, true));
+      var _ = firstPart(running, position(20, TopicPost.NO_LEADER_EPOCH));
+      assertThat(firstPart(running, saved))
+          .as("after the node has only looked ahead")
+          .isEqualTo(Part.leap(0, 11, 10, true));
       assertThat(firstPart("copied", saved)).isEqualTo(Part.leap(0, 11, 10, true));
       assertThat(firstPart("shorter", shorter)).isEqualTo(Part.leap(0, 15, 10, true));
     }
