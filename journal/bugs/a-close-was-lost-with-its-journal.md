@@ -15,4 +15,7 @@ It does not end the lost epochs as a gap by itself, since their ledger may send 
 **Cost.** Such a close waits for a commit of the control log, and gets status 503 while its site is cut off.
 
 **What the first fix missed.** A model that tested it refilled a local journal at once, and that never closed: it had not noticed its loss, and so never asked. A local journal now asks at every start.
-`LostSiteTest.aLocalJournalThatIsRefilledAtOnceClosesWhereItHad` shows it. It does not wait for the answer, so in its first seconds it can still take epochs that a ledger sends beyond its own close.
+`LostSiteTest.aLocalJournalThatIsRefilledAtOnceClosesWhereItHad` shows it.
+
+That fix did not wait for the answer. With the control log away, an emptied journal acknowledged epoch 1 though it had closed before it. A local journal now takes no batch until it has the answer, and its own close waits for the record even in one site.
+`LostSiteTest.itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway` failed before. The cost is that a local journal which starts, or closes, while the control log has no leader answers 503 until it has one.

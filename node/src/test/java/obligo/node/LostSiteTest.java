@@ -325,6 +325,25 @@ class LostSiteTest {
     }
   }
 
+  @Test
+  void itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway() throws IOException {
+    var local = Settings.DEFAULT.withJournal(JournalMode.LOCAL);
+    try (var cluster = new LocalServers(folder, local, RULES).startAll()) {
+      save(cluster, "{'node':'b','epoch':0,'close':true}");
+      cluster.stopAtOnce(List.of("b", "log-0", "log-1", "log-2"));
+      Folders.delete(Path.of(cluster.deployment().process("b").data(), "journal-1"));
+      // Two seats give it its lease, but wait for the third before they elect a leader.
+      List.of("b", "log-0", "log-1").forEach(cluster::start);
+      assertThat(positionOf(cluster, "b")).isZero();
+      String beyond = "{'node':'b','epoch':0,'through':1}";
+
+      assertThat(cluster.post("b", beyond).body()).contains("503", "whether it had closed");
+
+      cluster.start("log-2");
+      assertThat(cluster.postToLeader(beyond).body()).contains("409", "had closed at epoch 1");
+    }
+  }
+
   private static void loseTheJournalOfB(LocalServers cluster) throws IOException {
     cluster.stopAtOnce(WEST);
     for (String process : WEST) {

@@ -39,8 +39,11 @@ class ReplacedLocalJournalTest {
     DeploymentFile.write(deployment, cluster.file);
     ownFile = Files.copy(cluster.file, folder.resolve("on-m1.json"));
     cluster.start("a", ownFile, nowMs::get);
-    LOG.subList(0, 2).forEach(cluster::start);
-    Await.until("a serves", () -> post(0) == 200);
+    LOG.forEach(cluster::start);
+    Await.until("a has learnt that it had not closed", () -> post(0) == 200);
+    cluster.stop(LOG.getLast());
+    nowMs.addAndGet(40_000);
+    Await.until("two seats give it a new lease", () -> post(0) == 200);
     LOG.subList(0, 2).parallelStream().forEach(cluster::stop);
   }
 

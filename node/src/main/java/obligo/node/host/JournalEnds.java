@@ -93,6 +93,17 @@ final class JournalEnds {
     return readAtLoss == loss();
   }
 
+  /** Completes once {@link #read} would return true, which may be never. */
+  CompletableFuture<Boolean> awaitRead() {
+    var answered = new CompletableFuture<Boolean>();
+    if (readAtLoss == loss()) {
+      answered.complete(true);
+    } else {
+      callNow(Optional.empty(), () -> answered.complete(true));
+    }
+    return answered;
+  }
+
   /** The first epoch of the stand-ins' gap. */
   OptionalLong lostFrom() {
     return loss() == 0 ? OptionalLong.empty() : epochsOf(loss()).min();

@@ -25,19 +25,26 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
     if (journal.savedHere().closed()) {
       ends.recordClose(openEpoch());
     } else if (replica.source().isEmpty()) {
-      // A local journal can be filled again before it has noticed its loss.
-      if (replica.group().seats().size() == 1
-          || replica.lostEpochs().isPresent()
-          || journal.recovery().acceptedBefore() > 0) {
+      if (mayHaveLostIt() || journal.recovery().acceptedBefore() > 0) {
         var _ = ends.read();
       }
       closeIfDue();
     }
   }
 
-  /** Why a journal that has lost its close may not take these batches. */
+  /** A local journal can be filled again before it has noticed its loss. */
+  private boolean mayHaveLostIt() {
+    return !journal.savedHere().closed() && (isLocal() || replica.lostEpochs().isPresent());
+  }
+
+  private boolean isLocal() {
+    return replica.group().seats().size() == 1;
+  }
+
+  /** Why a journal that has lost its close may not take these batches. It may wait briefly. */
   Optional<Outcome> refusal(List<Batch> more) {
-    if (replica.lostEpochs().isPresent() && !ends.read()) {
+    if (mayHaveLostIt()
+        && !ends.awaitRead().completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS).join()) {
       return Optional.of(unavailable("it is asking the control log whether it had closed"));
     }
     return lostClose()
@@ -49,10 +56,11 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
                     journal.savedHere().next()));
   }
 
-  /** The answer to a saved close, which waits for the record if one site could take the journal. */
+  /** The answer to a saved close, which waits for the record if one disk or site could take it. */
   CompletableFuture<Outcome> confirm(Outcome saved) {
     var seats = replica.cluster.seats();
-    if (!SiteLoss.couldTake(seats.of(replica.address.participant()), seats.deployment())) {
+    if (!isLocal()
+        && !SiteLoss.couldTake(seats.of(replica.address.participant()), seats.deployment())) {
       return CompletableFuture.completedFuture(saved);
     }
     return ends.awaitClose(openEpoch())
