@@ -51,7 +51,7 @@ record OldCluster(List<Deployment> deployments) {
         } else if (entry.name().equals(Manifest.SECRETS + "/" + RestoredTokens.ORIGIN)) {
           var origin = new ByteArrayOutputStream();
           backups.copy(entry, origin);
-          allTokens.add(Path.of(origin.toString(UTF_8)));
+          allTokens.addAll(RestoredTokens.lineageOf(Path.of(origin.toString(UTF_8))));
         }
       }
     } catch (BadInput damaged) {

@@ -62,7 +62,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
             manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
             entry -> writeAtEachSeat(entry, deployment, cluster));
     Secrets.of(deployment).certify(deployment.processes());
-    tokens.withdrawRevoked(Secrets.of(deployment));
+    tokens.withdrawRevoked(Secrets.of(deployment), isTrial);
     new KafkaSetUp(deployment).issueTokens();
     target.writeToken(target.operatorToken(deployment));
     for (Path each : Folders.walk(target.path())) {

@@ -3,8 +3,12 @@ package obligo.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import obligo.formats.DurableFiles;
 import obligo.node.security.Secrets;
+import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,11 +20,14 @@ final class RestoredTokens {
   /** The file of a backup that says where the cluster's folder kept its tokens. */
   static final String ORIGIN = "tokens-origin";
 
+  /** The file beside a cluster's tokens that names those of the cluster restored in its place. */
+  private static final String SUCCESSOR = "tokens-successor";
+
   @Option(
       names = "--tokens",
       paramLabel = "FILE",
       description =
-          "The old cluster's newest secrets/tokens. Only tokens that it lists go on working. Default: the one in the folder that the backup was made from.")
+          "The old cluster's newest secrets/tokens. Only tokens that it lists go on working. Default: the one in the folder that the backup was made from, and those of earlier restores.")
   @Nullable Path newest;
 
   @Option(
@@ -28,37 +35,71 @@ final class RestoredTokens {
       description = "If that file is lost, confirm that no token was revoked after the backup.")
   boolean noneRevoked;
 
-  void withdrawRevoked(Secrets restored) throws IOException {
-    Optional<Path> origin = takeOrigin(restored);
-    Optional<Path> witness = Optional.ofNullable(newest).or(() -> origin);
-    if (witness.isPresent()) {
-      int withdrawn = restored.tokens().keepOnlyThoseIn(witness.get());
-      System.err.printf(
-          "The backup's tokens still work, except for %d that %s no longer lists.%n",
-          withdrawn, witness.get());
+  void withdrawRevoked(Secrets restored, boolean isTrial) throws IOException {
+    Tokens tokens = restored.tokens();
+    List<Path> lineage = takeLineage(restored);
+    boolean isWhole = !lineage.isEmpty();
+    for (Path file : lineage) {
+      isWhole &= isAnother(file, tokens);
+    }
+    if (isWhole && !isTrial) {
+      isWhole = noteSuccessor(lineage.getLast(), tokens);
+    }
+    List<Path> witnesses = newest != null ? List.of(newest) : isWhole ? lineage : List.of();
+    if (!witnesses.isEmpty()) {
+      for (Path witness : witnesses) {
+        System.err.printf(
+            "The backup's tokens still work, except for %d that %s no longer lists.%n",
+            tokens.keepOnlyThoseIn(witness), witness);
+      }
     } else if (noneRevoked) {
-      var _ = restored.tokens().keepOnlyThoseIn(restored.tokens().file());
+      var _ = tokens.keepOnlyThoseIn(tokens.file());
     } else {
-      restored.tokens().revokeAll();
+      tokens.revokeAll();
       System.err.println(
           "NO CLIENT'S TOKEN WORKS, since nothing says which were revoked after the backup. Make"
               + " new ones, or restore again with --tokens FILE or --none-revoked.");
     }
   }
 
-  private static Optional<Path> takeOrigin(Secrets restored) throws IOException {
+  /** That file of tokens, and those of the clusters that have since taken its cluster's place. */
+  static List<Path> lineageOf(Path origin) throws IOException {
+    Set<Path> files = new LinkedHashSet<>();
+    Path file = origin;
+    while (files.add(file) && Files.exists(file.resolveSibling(SUCCESSOR))) {
+      file = Path.of(Files.readString(file.resolveSibling(SUCCESSOR)));
+    }
+    return List.copyOf(files);
+  }
+
+  private static List<Path> takeLineage(Secrets restored) throws IOException {
     Path note = restored.folder().resolve(ORIGIN);
     if (Files.notExists(note)) {
-      return Optional.empty();
+      return List.of();
     }
     Path origin = Path.of(Files.readString(note));
     Files.delete(note);
-    // A restore into the old folder's place finds only its own copy there, and another cluster may
-    // have taken that place too.
-    return Files.exists(origin)
-            && !Files.isSameFile(origin, restored.tokens().file())
-            && restored.tokens().sharesAnyWith(origin)
-        ? Optional.of(origin)
-        : Optional.empty();
+    // Another cluster may have taken the old folder's place.
+    return isAnother(origin, restored.tokens()) && restored.tokens().sharesAnyWith(origin)
+        ? lineageOf(origin)
+        : List.of();
+  }
+
+  /** A restore into an earlier folder's place finds only its own copy there. */
+  private static boolean isAnother(Path file, Tokens restored) throws IOException {
+    return Files.exists(file) && !Files.isSameFile(file, restored.file());
+  }
+
+  private static boolean noteSuccessor(Path predecessor, Tokens restored) {
+    try {
+      DurableFiles.replaceSecret(
+          predecessor.resolveSibling(SUCCESSOR), restored.file().toAbsolutePath().toString());
+      return true;
+    } catch (IOException e) {
+      System.err.printf(
+          "Cannot note beside %s that it is out of date, so every restore needs --tokens: %s%n",
+          predecessor, e);
+      return false;
+    }
   }
 }

@@ -11,6 +11,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,17 +21,21 @@ import picocli.CommandLine;
 class RestoredTokensTest {
   @TempDir Path folder;
   private List<String> issued = List.of();
+  private final Grant reader = new Grant.Reader();
+  private final Grant ledger = new Grant.Ledger("till");
 
-  @Test
-  void aRestoreLetsNoRevokedTokenBackIn() throws Exception {
-    var reader = new Grant.Reader();
-    var ledger = new Grant.Ledger("till");
+  @BeforeEach
+  void backUp() throws Exception {
     try (var shop = Shop.create(folder.resolve("old"), Settings.DEFAULT)) {
       issued = List.of(tokens("old").issue(reader), tokens("old").issue(ledger));
       shop.sendBefore(20, 5, () -> true);
       assertThat(new CommandLine(new BackupCommand()).execute(at("backups"), "--data", at("old")))
           .isZero();
     }
+  }
+
+  @Test
+  void aRestoreLetsNoRevokedTokenBackIn() throws Exception {
     assertThat(tokens("old").revoke(ledger)).isOne();
 
     assertThat(workAfterRestoring("beside")).containsExactly(reader);
@@ -45,9 +50,30 @@ class RestoredTokensTest {
         .containsExactly(reader, ledger);
   }
 
+  @Test
+  void norDoesASecondRestoreOneThatTheFirstRestoredClusterRevoked() throws Exception {
+    assertThat(workAfterReplacing("first")).containsExactly(reader, ledger);
+    assertThat(tokens("first").revoke(ledger)).isOne();
+
+    assertThat(workAfterReplacing("second")).containsExactly(reader);
+
+    Folders.delete(folder.resolve("second"));
+    assertThat(workAfterRestoring("trial")).isEmpty();
+    Folders.delete(folder.resolve("first"));
+    assertThat(workAfterReplacing("first")).isEmpty();
+  }
+
+  private List<Grant> workAfterReplacing(String target) {
+    return workAfter(target, Stream.of("--gone", "local"));
+  }
+
   private List<Grant> workAfterRestoring(String target, String... options) {
-    var usual = Stream.of(at("backups"), "--data", at(target), "--free-ports");
-    String[] words = Stream.concat(usual, Stream.of(options)).toArray(String[]::new);
+    return workAfter(target, Stream.concat(Stream.of("--free-ports"), Stream.of(options)));
+  }
+
+  private List<Grant> workAfter(String target, Stream<String> options) {
+    var usual = Stream.of(at("backups"), "--data", at(target));
+    String[] words = Stream.concat(usual, options).toArray(String[]::new);
     assertThat(new CommandLine(new RestoreCommand()).execute(words)).isZero();
     return issued.stream().flatMap(token -> tokens(target).check(token).stream()).toList();
   }
