@@ -19,8 +19,8 @@ To compare at every start would make each failover fetch all open instances. To 
 
 ## What it costs
 
-Stored instances wait during a comparison. A store that 0.2.0 wrote has no count, so a torn copy of that release is still not noticed.
+Stored instances wait during a comparison. A store that 0.2.0 wrote has no count. The first fix skipped it, and so missed a torn copy of that release. It is now compared once, at its first start.
 
 ## The test
 
-`StoredAnswersTest.instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned`.
+`StoredAnswersTest.instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned`, with and without the count.

@@ -45,13 +45,12 @@ final class Audit {
     this.owner = owner;
     pending = producer.pending();
     copied = Copier.saved(context.tables());
-    Progress.OPEN.forEach(
-        context.tables(),
-        (in, _) -> {
-          if (pending.firstUndeclared() < copied || openBefore(copied) > in.readVarint()) {
-            stage = Stage.PENDING;
-          }
-        });
+    // An earlier release's store has no count, and so vouches for none of them.
+    long[] counted = {0};
+    Progress.OPEN.forEach(context.tables(), (in, _) -> counted[0] = in.readVarint());
+    if (copied > 0 && (pending.firstUndeclared() < copied || openBefore(copied) > counted[0])) {
+      stage = Stage.PENDING;
+    }
   }
 
   /** Until then no stored instance may be judged, and none may be shelved. */

@@ -324,8 +324,10 @@ class StoredAnswersTest {
     }
   }
 
-  @Test
-  void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void instancesThatAStoreHasDroppedAndAnOlderLogHasOpenHaltTheirNodeUntilTheyAreAbandoned(
+      boolean isOfAnEarlierRelease) {
     var run =
         new StoringCluster(
             "rule r on h: auth at a expect eventually[0,100] capture(id == h.id) at b");
@@ -338,6 +340,9 @@ class StoredAnswersTest {
     }
 
     IntStream.rangeClosed(A, HUB).forEach(run::stop);
+    if (isOfAnEarlierRelease) {
+      dropTheCountOfOpenInstances(run.cluster.stores().of(A).open(Runnable::run));
+    }
     run.cluster.partitionOf(HUB).restore(olderLog);
     run.verdicts.clear();
     IntStream.rangeClosed(A, HUB).forEach(run::restart);
@@ -352,6 +357,16 @@ class StoredAnswersTest {
     run.restart(A);
     run.cluster.runFor(60_000);
     assertThat(run.verdicts).hasSize(5).containsOnly(Verdict.UNDECIDED);
+  }
+
+  private static void dropTheCountOfOpenInstances(StateStore store) {
+    byte[] kind = {'v'};
+    var changes = new Changes();
+    changes.set(
+        Table.PROGRESS,
+        store.scan(Table.PROGRESS, kind, Keys.endOf(kind), 1).getFirst().key(),
+        null);
+    store.commit(changes, () -> {});
   }
 
   private static long workOfTheSettler(StoringCluster run) {
