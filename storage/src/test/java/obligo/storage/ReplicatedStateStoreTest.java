@@ -53,6 +53,7 @@ class ReplicatedStateStoreTest {
     LOST_STORE,
     OLD_STORE,
     LOST_FILE,
+    CUT_MANIFEST,
     FLIPPED_BIT
   }
 
@@ -113,7 +114,7 @@ class ReplicatedStateStoreTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"LOST_STORE", "OLD_STORE", "LOST_FILE"})
+  @EnumSource(names = {"LOST_STORE", "OLD_STORE", "LOST_FILE", "CUT_MANIFEST"})
   void aLocalStoreThatCannotBeMendedBeginsEmptyAndNeverMixesTwoHistories(Mishap mishap)
       throws Exception {
     start(1);
@@ -315,6 +316,10 @@ class ReplicatedStateStoreTest {
         Files.move(root.resolve("copy" + seat).resolve("journal-7/state"), storeAt(seat));
       }
       case LOST_FILE -> Files.delete(cluster.files(seat, ".*\\.sst").getLast());
+      case CUT_MANIFEST -> {
+        Path manifest = cluster.files(seat, "MANIFEST-.*").getLast();
+        FileUtils.truncateFile(manifest.toFile(), Files.size(manifest) - 100);
+      }
       case FLIPPED_BIT -> {
         for (Path file : cluster.files(seat, ".*\\.sst")) {
           if (Files.size(file) > 10_000) {
