@@ -68,6 +68,15 @@ class ReplacedLocalJournalTest {
   /** The old process is cut off by its file, in which the log has the ports that it has left. */
   @Test
   void oneThatWasOnlyCutOffAnswersNothingOnceItsSuccessorDoes() throws IOException {
+    replaceByOneWithThisClock(nowMs);
+  }
+
+  @Test
+  void norDoesItIfItsClockStandsStill() throws IOException {
+    replaceByOneWithThisClock(new AtomicLong());
+  }
+
+  private void replaceByOneWithThisClock(AtomicLong nowMs) throws IOException {
     PortPlan ports = PortPlan.free();
     Deployment before = cluster.deployment();
     Deployment replaced =
@@ -89,7 +98,7 @@ class ReplacedLocalJournalTest {
       nowMs.addAndGet(40_000);
       Await.until("the successor answers", () -> position().statusCode() == 200);
 
-      assertThat(cluster.send(old).statusCode()).isEqualTo(503);
+      assertThat(cluster.send(old).statusCode()).as("the old one").isEqualTo(503);
       Await.until("the ledger is told to send epoch 0 again", () -> post(1) == 409);
     }
 

@@ -267,6 +267,11 @@ public final class Host implements AutoCloseable {
     return lease.awaitRefusal();
   }
 
+  /** The same for an answer that is ready. It asks the lease's witnesses. */
+  public Optional<String> whyAnAnswerIsVoid() {
+    return lease.awaitFreshRefusal();
+  }
+
   /** Waits until this process must stop, and says why. */
   public BadInput awaitFatal() {
     return fatal.join();

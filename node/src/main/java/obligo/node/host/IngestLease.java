@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -17,6 +18,8 @@ import java.util.function.Predicate;
  * when a majority of them was asked and then answered. A witness that has answered one generation
  * of a process never again answers an earlier one. So a successor waits until the witnesses have
  * answered it, and then for a term. After that no predecessor has a lease, or can get one.
+ *
+ * <p>That rests on its clock, which may stand still. So they are asked again for each answer.
  *
  * <p>A majority of them will do, unless some of those have been replaced themselves. The old
  * process of such a seat could make a majority with any seat that has not heard the successor.
@@ -35,6 +38,9 @@ final class IngestLease {
 
   private static final long PATIENCE_MS = 2000;
   private static final long NEVER = Long.MIN_VALUE;
+  private static final String NO_MAJORITY =
+      "this process waits to hear from a majority of the verdict log that its machine has not"
+          + " been replaced. If it has, send to the new one, from the position that it gives";
 
   /** Remembers across restarts that a successor has waited. */
   interface Predecessors {
@@ -90,6 +96,28 @@ final class IngestLease {
     return refusal();
   }
 
+  /** The same by no clock: a majority must answer a question that is asked now. */
+  Optional<String> awaitFreshRefusal() {
+    var missing = new AtomicInteger(witnesses.size() / 2 + 1);
+    var refusal = new CompletableFuture<Optional<String>>();
+    for (Witness witness : witnesses) {
+      var _ =
+          ping.apply(witness.name)
+              .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
+              .thenRun(
+                  () -> {
+                    if (missing.decrementAndGet() == 0) {
+                      refusal.complete(Optional.empty());
+                    }
+                  });
+    }
+    return witnesses.isEmpty()
+        ? Optional.empty()
+        : refusal
+            .completeOnTimeout(Optional.of(NO_MAJORITY), PATIENCE_MS, TimeUnit.MILLISECONDS)
+            .join();
+  }
+
   private synchronized CompletableFuture<Void> majority() {
     return hasMajority() ? CompletableFuture.completedFuture(null) : regained.copy();
   }
@@ -109,11 +137,7 @@ final class IngestLease {
     if (isWaitingOut) {
       return Optional.of(whatASuccessorAwaits());
     }
-    return hasMajority()
-        ? Optional.empty()
-        : Optional.of(
-            "this process waits to hear from a majority of the verdict log that its machine has not"
-                + " been replaced. If it has, send to the new one, from the position that it gives");
+    return hasMajority() ? Optional.empty() : Optional.of(NO_MAJORITY);
   }
 
   private String whatASuccessorAwaits() {

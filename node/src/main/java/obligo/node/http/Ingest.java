@@ -238,12 +238,11 @@ final class Ingest {
     JournalReplica journal =
         host.journal(node)
             .orElseThrow(() -> moved(request, host.cluster().seats().of(node).getFirst()));
-    requireLease();
+    requireLease(host.whyLedgersMustWait());
     return journal;
   }
 
-  private void requireLease() {
-    Optional<String> why = host.whyLedgersMustWait();
+  private static void requireLease(Optional<String> why) {
     if (why.isPresent()) {
       throw Problem.unavailable(why.get());
     }
@@ -251,7 +250,7 @@ final class Ingest {
 
   private void answer(Request request, Outcome outcome) throws IOException {
     // The lease may have ended while the body was read, or the batch saved.
-    requireLease();
+    requireLease(host.whyAnAnswerIsVoid());
     Position next = positionIn(request, outcome);
     request.setHeader(ClockHeaders.TIME, Long.toString(host.clock().nowMs()));
     request.json("{\"epoch\":" + next.epoch() + ",\"offset\":" + next.offset() + "}");
