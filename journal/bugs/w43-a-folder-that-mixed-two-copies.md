@@ -12,4 +12,11 @@ A third tester got a sound folder refused: after a failed cut, Ratis begins anot
 
 **Test.** `SalvageTest.aFolderThatMixesTwoCopiesIsRefusedAndLeftAsItIs` and the one after it.
 
-**Cost.** Such a folder used to start, as one state or the other, and now needs the operator. A mixture whose files happen to follow on from each other is not noticed.
+**Cost.** Such a folder used to start, as one state or the other, and now needs the operator.
+
+**Files that happen to follow on** went unnoticed, since terms and indexes come again once a copy is put back. Ratis stores a client's id with every entry. Each leader now makes its id of a random number and its predecessor's,
+and a start refuses a log in which that chain breaks (`LeaderChain`). `TooManyFaultsTest.aFolderWithAFileOfAnotherHistoryIsRefused` failed before.
+
+The first version refused sound folders in 4 of 8 runs of `ReplicatedStateStoreTest`: followers were not sent the id, and stored a constant. It now travels, at 17 bytes an entry, and 12 runs of 12 passed. No stored format changes.
+
+**Still open.** The chain does not reach into the snapshot, so one of another history is not noticed, which `TooManyFaultsTest.soIsOneWithTheSnapshotOfAnother` shows. Nor does it cover entries that an earlier release wrote.

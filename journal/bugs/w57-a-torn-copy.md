@@ -26,7 +26,15 @@ Such a replica still follows and votes, so one damaged disk does not stop a grou
 | a note under the file's own name, which counts as the file | chosen. Those three carry it as they are. A reader gets a block that leaves all out, as a filter's does, so later cursors stay good |
 
 A fetch that failed looked the same whether the other seats lacked the file or were down, and the operator's word would then have thrown away a file that a stopped replica had. So a seat now answers with no bytes if it has no such file,
-and only an answer from both counts. The word lapses after 20 s, so that it does not cover later damage. Whole blocks in a damaged chunk, and the chunks beneath a lost list, are not salvaged. They stay on the disk.
+and only an answer from both counts. The word lapses after 20 s, so that it does not cover later damage.
+
+## A list that no replica has
+
+Giving up a list took all the sound chunks beneath it. A list says nothing that its files do not, so a replica now makes it again from them, and the checksum above it proves the result (`LostList`). That needs no operator, and no agreement.
+It reads all those chunks once, up to 4 GiB. `TooManyFaultsTest.aListThatNoReplicaHasIsMadeAgainFromTheFilesBeneathIt` failed before.
+
+This fails if one of those files is damaged too, or retention has dropped it. What is then given up stays on the disk, as do the whole blocks of a damaged chunk, but is not served. Only the lost checksum tied it to this history:
+a block's own checksum fits just as well in a copy of a history that a restore has undone. `ArchiveTest.theSoundChunksBeneathItCanStillBeRead` is marked for that.
 
 ## Still open
 

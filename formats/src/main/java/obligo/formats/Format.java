@@ -77,7 +77,7 @@ public enum Format {
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 
   /** What the replicas of a Raft group say to each other. */
-  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 5),
+  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 6),
 
   /** What monitors say to each other. */
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 20),

@@ -36,7 +36,8 @@ class FormatTest {
           "monitor-packets.19",
           "monitor-frames.4",
           "monitor-frames.5",
-          "replication.4");
+          "replication.4",
+          "replication.5");
 
   @Test
   void allThatUsersKeptAtLevelOneIsStillRead() {

@@ -47,6 +47,9 @@ final class Cluster<R> implements AutoCloseable {
   /** Even those are quick for so few bytes. */
   volatile int quickUpToBytes;
 
+  /** The seats that seem to run another build than the rest. */
+  final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
+
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
   UnaryOperator<Settings> tuning = settings -> settings;
@@ -253,7 +256,8 @@ final class Cluster<R> implements AutoCloseable {
     count(request);
     return callee
         .store()
-        .serve("p" + from, request)
+        .serve("p" + from, asSentBy(from, request, request))
+        .thenApply(reply -> asSentBy(to, request, reply))
         .thenCompose(
             reply ->
                 isVote(request)
@@ -266,10 +270,24 @@ final class Cluster<R> implements AutoCloseable {
                     : CompletableFuture.completedFuture(count(reply)));
   }
 
+  /** A request for a standing ends with its sender's build, and so does the reply. */
+  private byte[] asSentBy(int seat, byte[] request, byte[] message) {
+    if (!upgraded.contains(seat) || !isOf(Peers.Call.STANDING, request)) {
+      return message;
+    }
+    byte[] changed = message.clone();
+    changed[changed.length - 1] ^= 1;
+    return changed;
+  }
+
+  private boolean isOf(Peers.Call call, byte[] request) {
+    byte[] head = Peers.request(group, call).toByteArray();
+    return Arrays.mismatch(head, request) == head.length;
+  }
+
   /** A ballot ends by saying whether it is only a poll, for which nothing is saved. */
   private boolean isVote(byte[] request) {
-    byte[] head = Peers.request(group, Peers.Call.VOTE).toByteArray();
-    return Arrays.mismatch(head, request) == head.length && request[request.length - 1] == 0;
+    return isOf(Peers.Call.VOTE, request) && request[request.length - 1] == 0;
   }
 
   private CompletableFuture<byte[]> afterTheVoteIsSaved(byte[] reply) {

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteWriter;
 import obligo.formats.CursorRefused;
@@ -296,19 +298,20 @@ public final class Archive implements AutoCloseable {
 
   private List<StoredBlock> read(Run run) throws IOException {
     ByteBuffer frames = ByteBuffer.allocate(run.bytes());
-    try (RandomAccessFile file = new RandomAccessFile(disk.chunkFile(run.chunk()).toFile(), "r")) {
+    Path chunk = disk.chunkFile(run.chunk());
+    try (RandomAccessFile file = new RandomAccessFile(chunk.toFile(), "r")) {
       file.seek(run.offset());
       file.readFully(frames.array());
     }
     List<StoredBlock> blocks = new ArrayList<>();
     for (long number = run.first(); frames.hasRemaining(); number = blocks.getLast().end()) {
       int length = frames.remaining() < HEADER_BYTES ? -1 : frames.getInt();
-      check(length >= 0 && length <= frames.remaining() - 3 * Integer.BYTES, run.chunk());
+      check(length >= 0 && length <= frames.remaining() - 3 * Integer.BYTES, chunk);
       StoredBlock block =
           new StoredBlock(number, frames.getInt(), frames.getInt(), new byte[length]);
       int expected = frames.getInt();
       frames.get(block.bytes());
-      check(checksumOf(block) == expected, run.chunk());
+      check(checksumOf(block) == expected, chunk);
       blocks.add(block);
     }
     return blocks;
@@ -322,21 +325,35 @@ public final class Archive implements AutoCloseable {
       }
     }
     Index index = new Index(chunk.first());
-    try (DataInputStream in =
-        new DataInputStream(
-            new BufferedInputStream(Files.newInputStream(disk.chunkFile(chunk.first()))))) {
-      // The snapshot that names the chunk is of this version, so any other header is damage.
-      check(Arrays.equals(in.readNBytes(FILE_HEADER.length), FILE_HEADER), chunk.first());
-      while (index.bytes() < chunk.bytes()) {
-        int length = in.readInt();
-        check(length >= 0, chunk.first());
-        index.add(in.readInt(), length);
-        in.skipNBytes(2 * Integer.BYTES + (long) length);
-      }
-    }
-    check(index.end() == chunk.end() && index.bytes() == chunk.bytes(), chunk.first());
+    Path file = disk.chunkFile(chunk.first());
+    var _ = scan(file, chunk.start(), index::add);
+    check(index.end() == chunk.end() && index.bytes() == chunk.bytes(), file);
     remember(chunk, index);
     return index;
+  }
+
+  /** Tells of the count and length of each block in a sealed chunk, and gives its end. */
+  static Boundary scan(Path file, Boundary start, BiConsumer<Integer, Integer> onBlock)
+      throws IOException {
+    long bytes = Files.size(file);
+    long end = start.count();
+    int history = 0;
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      // The snapshot that names the chunk is of this version, so any other header is damage.
+      check(Arrays.equals(in.readNBytes(FILE_HEADER.length), FILE_HEADER), file);
+      for (long left = bytes - FILE_HEADER.length; left > 0; ) {
+        int length = in.readInt();
+        int count = in.readInt();
+        check(length >= 0, file);
+        history = in.readInt();
+        in.skipNBytes(Integer.BYTES + (long) length);
+        onBlock.accept(count, length);
+        end += count;
+        left -= HEADER_BYTES + (long) length;
+      }
+    }
+    check(end > start.count() && history >= 0, file);
+    return new Boundary(new LogPosition(end, history), start.offset() + bytes);
   }
 
   private synchronized void remember(ArchiveFile chunk, Index index) {
@@ -346,9 +363,9 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  private void check(boolean intact, long chunk) throws IOException {
+  private static void check(boolean intact, Path chunk) throws IOException {
     if (!intact) {
-      throw new IOException(disk.chunkFile(chunk) + " is damaged");
+      throw new IOException(chunk + " is damaged");
     }
   }
 

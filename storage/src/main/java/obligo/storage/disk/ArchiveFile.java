@@ -12,6 +12,7 @@ import java.util.zip.CheckedInputStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
+import obligo.model.BadInput;
 
 /**
  * A sealed file of a partition's archive: a chunk of verdicts, or a list of other such files. It
@@ -27,20 +28,32 @@ import obligo.formats.Format;
 public record ArchiveFile(int level, Boundary start, long end, long bytes, long checksum) {
   /** Writes a list of files that follow on from each other. It is not synced. */
   static ArchiveFile list(List<ArchiveFile> files, ReplicaFolder disk) throws IOException {
+    byte[] content = encodeList(files);
+    ArchiveFile list = ofList(content);
+    Files.write(disk.pathOf(list), content);
+    return list;
+  }
+
+  static byte[] encodeList(List<ArchiveFile> files) {
     ByteWriter out = new ByteWriter();
     Format.SNAPSHOT.writeHeader(out);
     writeAll(files, out);
-    byte[] content = out.toByteArray();
-    ArchiveFile oldest = files.getFirst();
-    var list =
-        new ArchiveFile(
-            oldest.level + 1,
-            oldest.start,
-            files.getLast().end,
-            content.length,
-            checksumOf(content));
-    Files.write(disk.pathOf(list), content);
-    return list;
+    return out.toByteArray();
+  }
+
+  private static List<ArchiveFile> decodeList(byte[] content) {
+    ByteReader in = new ByteReader(content);
+    Format.SNAPSHOT.readHeader(in);
+    return readAll(in);
+  }
+
+  /** Describes the list that has this content. */
+  static ArchiveFile ofList(byte[] content) {
+    List<ArchiveFile> files = decodeList(content);
+    ArchiveFile oldest =
+        files.stream().findFirst().orElseThrow(() -> new BadInput("an empty list"));
+    return new ArchiveFile(
+        oldest.level + 1, oldest.start, files.getLast().end, content.length, checksumOf(content));
   }
 
   static void writeAll(List<ArchiveFile> files, ByteWriter out) {
@@ -93,12 +106,14 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
     try (InputStream in = Files.newInputStream(copy)) {
       content = in.readNBytes(Math.toIntExact(bytes + 1));
     }
-    if (content.length != bytes || checksumOf(content) != checksum) {
+    if (!isContent(content)) {
       throw new IOException(copy + " is damaged");
     }
-    ByteReader in = new ByteReader(content);
-    Format.SNAPSHOT.readHeader(in);
-    return readAll(in);
+    return decodeList(content);
+  }
+
+  boolean isContent(byte[] content) {
+    return content.length == bytes && checksumOf(content) == checksum;
   }
 
   /** A quick test, which goes by a chunk's length alone. */
@@ -115,13 +130,20 @@ public record ArchiveFile(int level, Boundary start, long end, long bytes, long 
     if (isLostIn(copy)) {
       return true;
     }
-    CRC32C crc = new CRC32C();
-    try (InputStream in = new CheckedInputStream(Files.newInputStream(copy), crc)) {
-      return in.transferTo(OutputStream.nullOutputStream()) == bytes && crc.getValue() == checksum;
+    try {
+      return Files.size(copy) == bytes && checksumOf(copy) == checksum;
     } catch (IOException e) {
       // A file that is missing, or lies on a bad sector, is fetched like a damaged one.
       return false;
     }
+  }
+
+  static long checksumOf(Path file) throws IOException {
+    CRC32C crc = new CRC32C();
+    try (InputStream in = new CheckedInputStream(Files.newInputStream(file), crc)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    return crc.getValue();
   }
 
   static long checksumOf(byte[] content) {

@@ -39,8 +39,8 @@ final class Salvage {
   private final FileSyncs syncs;
   private long next;
   private long term;
-  private final SegmentReader reader =
-      new SegmentReader((entry, _) -> term = Math.max(term, entry.getTerm()));
+  private final LeaderChain leaders = new LeaderChain();
+  private final SegmentReader reader = new SegmentReader((entry, _) -> note(entry));
 
   Salvage(
       Path directory,
@@ -119,12 +119,23 @@ final class Salvage {
     for (int i = 1; i < files.size(); i++) {
       Path before = files.get(i - 1);
       if (firstIn(before) == firstIn(files.get(i)) || lastIn(before) == Long.MAX_VALUE) {
-        throw new UnreadableData(
-            ("%s and %s are of different times, so one copy of this folder was laid over another."
-                    + " Empty the process's data folder, and put back one whole copy")
-                .formatted(before.getFileName(), files.get(i).getFileName()));
+        throw mixed(before.getFileName() + " and " + files.get(i).getFileName());
       }
     }
+  }
+
+  private void note(LogEntryProto entry) {
+    term = Math.max(term, entry.getTerm());
+    if (!leaders.add(entry)) {
+      throw mixed("entry " + entry.getIndex() + " of the log and those before it");
+    }
+  }
+
+  private static UnreadableData mixed(String parts) {
+    return new UnreadableData(
+        parts
+            + " are of different times, so one copy of this folder was laid over another."
+            + " Empty the process's data folder, and put back one whole copy");
   }
 
   /** A power cut while several files are being sealed may leave any of them unsealed. */

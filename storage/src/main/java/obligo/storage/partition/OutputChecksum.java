@@ -21,8 +21,8 @@ import obligo.formats.VerdictBlock;
  * <p>A verdict is <b>confirmed</b> once such a command covers it. Only then may it be served, since
  * until then a crash would leave the next build free to make another of the same entry. The leader
  * need not wait for that command to be committed, which would take a second round trip between
- * sites. Its own disk will do: another build comes only with a restart, and the barrier lets a
- * replica that has restarted back nobody whose log is behind that disk.
+ * sites. Its own disk will do if all run its build: another build comes only with a restart, and
+ * the barrier lets a replica that has restarted back nobody whose log is behind that disk.
  */
 final class OutputChecksum {
   /** The checksum after the entry at this index, which is the last that changed it. */

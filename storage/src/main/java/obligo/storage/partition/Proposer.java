@@ -111,7 +111,13 @@ final class Proposer implements Partition {
   private void noteLogged(OutputChecksum.Mark latest) {
     if (!latest.equals(logged)) {
       logged = latest;
-      leaderTerm.whenSavedHere(writer, () -> machine.savedHere(latest));
+      leaderTerm.whenSavedHere(
+          writer,
+          () -> {
+            if (leaderTerm.doAllRunThisBuild()) {
+              machine.savedHere(latest);
+            }
+          });
     }
   }
 

@@ -2,26 +2,25 @@ package obligo.storage.raft;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
 import obligo.storage.disk.TermIndexes;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /**
- * Raft's request to append entries, without the ids that Ratis would repeat in every one.
+ * Raft's request to append entries, without the members' ids that Ratis would repeat in every one.
  *
  * <pre>
  * append = term previous.term (previous.index + 1) (commit + 1) purged count entry*      varints
- * entry  = (term - entry's term) length data         no data: the entry that begins a term
+ * entry  = (term - entry's term) length data length leader's-id      both empty: a term begins
  * reply  = nothing, for success with ample room | room | result term next (commit + 1)
  * </pre>
  *
@@ -31,7 +30,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  */
 record Append(
     long term, TermIndex previous, long commit, boolean purged, List<LogEntryProto> entries) {
-  private static final ByteString NO_CLIENT = ClientId.valueOf(new UUID(1, 1)).toByteString();
+  private static final int LEADER_ID_BYTES = 16;
 
   /** What a follower says. */
   sealed interface Reply {
@@ -85,6 +84,7 @@ record Append(
     for (LogEntryProto entry : entries) {
       out.writeVarint(term - entry.getTerm());
       out.writeBytes(entry.getStateMachineLogEntry().getLogData().toByteArray());
+      out.writeBytes(entry.getStateMachineLogEntry().getClientId().toByteArray());
     }
   }
 
@@ -96,7 +96,7 @@ record Append(
     List<LogEntryProto> entries = new ArrayList<>();
     for (int i = in.readCount(); i > 0; i--) {
       long index = previous.getIndex() + 1 + entries.size();
-      entries.add(entry(term - in.readAtMost(term), index, in.readBytes(), peers));
+      entries.add(entry(term - in.readAtMost(term), index, in.readBytes(), in.readBytes(), peers));
     }
     in.expectEnd();
     return new Append(term, previous, commit, purged, entries);
@@ -115,19 +115,22 @@ record Append(
     return request.build();
   }
 
-  private static LogEntryProto entry(long term, long index, byte[] data, Peers peers) {
+  private static LogEntryProto entry(
+      long term, long index, byte[] data, byte[] leader, Peers peers) {
     var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
     if (data.length == 0) {
       // A term begins with the list of members, which never changes.
       var members = RaftConfigurationProto.newBuilder();
       peers.raftGroup().getPeers().forEach(peer -> members.addPeers(peer.getRaftPeerProto()));
       return entry.setConfigurationEntry(members).build();
+    } else if (leader.length != LEADER_ID_BYTES) {
+      throw new BadInput("an entry does not name its leader");
     }
     return entry
         .setStateMachineLogEntry(
             StateMachineLogEntryProto.newBuilder()
                 .setLogData(UnsafeByteOperations.unsafeWrap(data))
-                .setClientId(NO_CLIENT)
+                .setClientId(ByteString.copyFrom(leader))
                 .setCallId(index))
         .build();
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
+import obligo.storage.disk.LeaderChain;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.ReplicaFolder;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -32,6 +33,7 @@ final class Applier extends BaseStateMachine {
   private final ReplicaFolder disk;
   private final WholeLog log;
   private final Pieces pieces = new Pieces();
+  private final LeaderChain leaders = new LeaderChain();
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable Thread applying;
@@ -45,12 +47,16 @@ final class Applier extends BaseStateMachine {
     TermIndex last = log.beforeRatis();
     for (long index = log.snapshotEntry().getIndex() + 1; index <= last.getIndex(); index++) {
       try {
-        var _ = repliesTo(pieces.join(Objects.requireNonNull(log.getSealed(index))));
+        var _ = repliesTo(take(Objects.requireNonNull(log.getSealed(index))));
       } catch (BadInput e) {
         throw new UnreadableData("entry " + index + " of the log", e);
       }
     }
     setLastAppliedTermIndex(last);
+  }
+
+  LeaderChain leaders() {
+    return leaders;
   }
 
   CompletableFuture<Void> whenApplied(long index) {
@@ -90,12 +96,17 @@ final class Applier extends BaseStateMachine {
 
   private void apply(LogEntryProto entry) throws IOException {
     disk.entrySizes().add(entry.getSerializedSize());
-    Pieces.Command command = pieces.join(entry);
+    Pieces.Command command = take(entry);
     List<byte[]> replies = repliesTo(command);
     notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
     if (command != null) {
       member.leaderTerm(entry.getTerm()).ifPresent(leaderTerm -> leaderTerm.applied(replies));
     }
+  }
+
+  private Pieces.@Nullable Command take(LogEntryProto entry) {
+    var _ = leaders.add(entry);
+    return pieces.join(entry);
   }
 
   private List<byte[]> repliesTo(Pieces.@Nullable Command command) throws IOException {

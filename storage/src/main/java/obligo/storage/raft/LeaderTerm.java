@@ -39,7 +39,7 @@ public final class LeaderTerm {
   private final Peers peers;
   private final Division division;
   private final long term;
-  private final ClientId client = ClientId.randomId();
+  private final ClientId client;
   private final Queue<CompletableFuture<List<byte[]>>> pending = new ArrayDeque<>();
   private final Confirmations confirmations = new Confirmations();
   private final Runnable wakeSenders;
@@ -49,7 +49,8 @@ public final class LeaderTerm {
   private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
   private boolean barrierWaits;
 
-  LeaderTerm(Peers peers, Division division, long term, Runnable wakeSenders) {
+  LeaderTerm(Peers peers, Division division, long term, ClientId client, Runnable wakeSenders) {
+    this.client = client;
     this.wakeSenders = wakeSenders;
     this.peers = peers;
     this.division = division;
@@ -126,6 +127,11 @@ public final class LeaderTerm {
           writer.schedule(
               () -> whenSavedHere(index, writer, task), SYNC_POLL_MS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** Whether every seat that could succeed this one without a restart runs the same code. */
+  public boolean doAllRunThisBuild() {
+    return peers.builds().areAllSame(peers.others());
   }
 
   long confirmationsAsked() {

@@ -254,7 +254,11 @@ public final class Member implements AutoCloseable {
       lastTermLed = term;
       leaderTerm =
           new LeaderTerm(
-              peers, division, term, () -> senders.values().forEach(Sender::notifyLogAppender));
+              peers,
+              division,
+              term,
+              applier.leaders().nextId(),
+              () -> senders.values().forEach(Sender::notifyLogAppender));
       machines.beginLeading(term);
       leadership.gained(term);
     }

@@ -69,6 +69,7 @@ public final class Peers {
   private final Transport transport;
   private final long patienceMs;
   private final RaftGroupId groupId;
+  private final PeerBuilds builds = new PeerBuilds();
   private volatile long extraPatienceMs;
   private volatile int shunned = NOBODY;
 
@@ -135,6 +136,10 @@ public final class Peers {
 
   boolean shuns(int other) {
     return shunned == other;
+  }
+
+  PeerBuilds builds() {
+    return builds;
   }
 
   RaftGroupId groupId() {

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import obligo.storage.disk.ArchiveFile;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.LossNote;
+import obligo.storage.disk.LostList;
 import obligo.storage.disk.ReplicaFolder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ final class Scrubber {
   private long dueNanos = System.nanoTime() + INTERVAL_NANOS;
   private long nextInTurn;
   private @Nullable ArchiveFile lacking;
+  private @Nullable ArchiveFile beyondRebuilding;
   private volatile Optional<String> complaint = Optional.empty();
 
   Scrubber(ReplicaFolder disk, Fetcher fetcher) {
@@ -163,12 +165,32 @@ final class Scrubber {
       disk.adopt(file);
       LOG.warn("{} was damaged, and is replaced with another replica's copy", disk.pathOf(file));
     } catch (Fetcher.NobodyHasIt e) {
+      if (rebuild(file)) {
+        disk.adopt(file);
+        return;
+      }
       Consent given = consent.get();
       if (given == null || System.nanoTime() - given.givenNanos > CONSENT_NANOS) {
         throw e;
       }
       disk.giveUp(file, given.beforeEpoch);
       LOG.warn("{} is given up, on the operator's word", disk.pathOf(file));
+    }
+  }
+
+  /** It may read gigabytes, so after a failure it is tried again only at the next start. */
+  private boolean rebuild(ArchiveFile file) {
+    if (file.isChunk() || file.equals(beyondRebuilding)) {
+      return false;
+    }
+    try {
+      LostList.rebuild(file, disk);
+      LOG.warn("No replica has {}, so it is made again from its files", disk.pathOf(file));
+      return true;
+    } catch (IOException e) {
+      LOG.warn("{} cannot be made again: {}", disk.pathOf(file), e.toString());
+      beyondRebuilding = file;
+      return false;
     }
   }
 

@@ -40,7 +40,9 @@ class GoldenReplicationTest {
         LogEntryProto.newBuilder()
             .setTerm(4)
             .setStateMachineLogEntry(
-                StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("data")))
+                StateMachineLogEntryProto.newBuilder()
+                    .setClientId(ByteString.copyFromUtf8("a leader's id 16"))
+                    .setLogData(ByteString.copyFromUtf8("data")))
             .build();
 
     var _ = peers.send(1, Peers.Call.APPEND, new Append(5, last, 199, true, List.of(entry))::write);

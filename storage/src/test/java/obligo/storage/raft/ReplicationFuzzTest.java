@@ -35,7 +35,10 @@ class ReplicationFuzzTest {
 
   @Test
   void appends() {
-    var data = StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("data"));
+    var data =
+        StateMachineLogEntryProto.newBuilder()
+            .setClientId(ByteString.copyFrom(new byte[16]))
+            .setLogData(ByteString.copyFromUtf8("data"));
     var beginning = LogEntryProto.newBuilder().setTerm(4).build();
     var command = beginning.toBuilder().setStateMachineLogEntry(data).build();
 
