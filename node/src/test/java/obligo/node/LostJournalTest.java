@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.host.LeaseRanks;
 import org.junit.jupiter.api.Test;
@@ -248,6 +249,19 @@ class LostJournalTest {
   @ParameterizedTest
   @EnumSource(Core.class)
   void anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule(Core core) throws IOException {
+    assertThat(verdictOfAnOldInstanceAfterALoss(core))
+        .isEqualTo(core == Core.OLD ? "0.0 undecided" : "0.0 met");
+  }
+
+  @Test
+  @KnownBug(value = "lost-checkpoint", fails = "a later reply proves it")
+  void itIsDecidedByEventsThatAreStillSaved() throws IOException {
+    assertThat(verdictOfAnOldInstanceAfterALoss(Core.OLD))
+        .as("a later reply proves it")
+        .isEqualTo("0.0 met");
+  }
+
+  private String verdictOfAnOldInstanceAfterALoss(Core core) throws IOException {
     String rules =
         """
         event ask(id: int)
@@ -286,10 +300,10 @@ class LostJournalTest {
       save(cluster, "{'node':'b','epoch':%d,'events':[{'type':'reply','id':1}]}".formatted(end));
 
       Await.until("both have verdicts", () -> verdicts(cluster).size() >= 2);
-      assertThat(verdicts(cluster))
-          .containsExactlyInAnyOrder(
-              core == Core.OLD ? "0.0 undecided" : "0.0 met", end + ".0 met");
+      List<String> both = verdicts(cluster).stream().sorted().toList();
+      assertThat(both).hasSize(2).endsWith(end + ".0 met");
       assertThat(cluster.status("b").stopped()).isEmpty();
+      return both.getFirst();
     }
   }
 

@@ -409,6 +409,23 @@ class RestoreTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "U10", fails = "the verdicts that were read")
+  void theWholeLogWhileNoProcessThatKnewBetterIsInReach() {
+    var cluster = started(paidWithin(2));
+    byte[] control = cluster.virtual.control().copy();
+    Copy[] log = cluster.copyTheLog();
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(80);
+    assertAll(cluster, BROKEN, start);
+
+    restoreAll(cluster, control, log);
+
+    assertThat(cluster.verdicts("paid", 0, start, cluster.epoch()))
+        .as("the verdicts that were read")
+        .doesNotContain(MET);
+  }
+
   /** To the partition and its till, that is the same as being put back with their memory. */
   @Test
   @KnownBug(value = "undone", fails = "actual size is: 129 while expected size is: 90")

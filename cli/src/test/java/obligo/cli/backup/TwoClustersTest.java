@@ -1,0 +1,55 @@
+package obligo.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import obligo.golden.KnownBug;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A cluster has been restored to another address. */
+@Timeout(200)
+class TwoClustersTest {
+  @TempDir Path folder;
+
+  @BeforeEach
+  void backUpAndRestore() throws IOException {
+    try (var _ = Shop.create(folder.resolve("old"), Settings.DEFAULT)) {
+      assertThat(new CommandLine(new BackupCommand()).execute(at("backups"), "--data", at("old")))
+          .isZero();
+    }
+    assertThat(restore("first", "127.0.0.2")).isZero();
+  }
+
+  @Test
+  void aSecondRestoreIsRefusedWhileTheFirstRuns() throws IOException {
+    try (var _ = new Shop(folder.resolve("first"))) {
+      assertThat(restore("second", "127.0.0.3")).isNotZero();
+    }
+    assertThat(restore("second", "127.0.0.3")).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "two-clusters", fails = "what the old one has acknowledged")
+  void theOldOneTakesNoEventsIfItIsStartedAgain() throws IOException {
+    try (var old = new Shop(folder.resolve("old"))) {
+      old.sendBefore(1, 1, () -> true);
+
+      assertThat(old.position("till")).as("what the old one has acknowledged").isZero();
+    }
+  }
+
+  private int restore(String target, String host) {
+    return new CommandLine(new RestoreCommand())
+        .execute(at("backups"), "--data", at(target), "--move", "local=m," + host);
+  }
+
+  private String at(String name) {
+    return folder.resolve(name).toString();
+  }
+}
