@@ -12,6 +12,6 @@ Found by a model that tested the operator's tools at 32e096cd.
 
 **Test.** `CoverageTest.byArrivalARestoreIsAGapUntilTheOperatorEndsIt` and `UncheckedPostsTest`.
 
-## What is open
+## A revoked token
 
-A writer whose token was revoked, and which had its new one 20 s later, got 30 of 106 `broken`. Status 401 leaves no gap, since whoever holds a revoked token could then blind the source. So this is [a post that does not arrive](arrival-paused-relay.md#what-is-open).
+A writer whose token was revoked, and which had its new one 20 s later, got 30 of 106 `broken`. That has [a fix of its own](arrival-paused-relay.md#other-processes-and-revoked-tokens).

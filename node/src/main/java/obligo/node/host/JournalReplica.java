@@ -137,6 +137,7 @@ public final class JournalReplica extends Replica {
                         name(),
                         its,
                         time.clock(),
+                        time.newRelayWatch(),
                         new SourceTerms(this, journal, its, settings, heap, time)));
   }
 

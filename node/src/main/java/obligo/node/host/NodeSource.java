@@ -51,6 +51,7 @@ public final class NodeSource implements AutoCloseable {
   private final String name;
   private final Source source;
   private final AgreedClock clock;
+  private final RelayWatch relays;
   private final Supplier<Optional<SourceTerm>> newTerm;
   private final ScheduledThreadPoolExecutor thread;
 
@@ -61,8 +62,13 @@ public final class NodeSource implements AutoCloseable {
 
   /** {@code newTerm} gives nothing unless this process leads. */
   NodeSource(
-      String name, Source source, AgreedClock clock, Supplier<Optional<SourceTerm>> newTerm) {
+      String name,
+      Source source,
+      AgreedClock clock,
+      RelayWatch relays,
+      Supplier<Optional<SourceTerm>> newTerm) {
     this.clock = clock;
+    this.relays = relays;
     this.name = name;
     this.source = source;
     this.newTerm = newTerm;
@@ -93,6 +99,11 @@ public final class NodeSource implements AutoCloseable {
   /** The same, where it is known whose post it was. */
   public void refused(String writer, String why) {
     inTerm(leading -> leading.refused(writer, why), () -> {});
+  }
+
+  /** From now on, a silence of that process counts as a refusal, for the source's retry. */
+  public void passedOnBy(String process) {
+    relays.passedOnBy(process);
   }
 
   /** Takes no more events, ends the epochs of those that it has as gaps, and closes the node. */
@@ -184,8 +195,16 @@ public final class NodeSource implements AutoCloseable {
   }
 
   private void tick() {
-    boolean leads = run(leading -> leading.tick(answeredUntilMs()));
+    boolean leads = run(this::lead);
     var _ = thread.schedule(this::tick, leads ? TICK_MS : FOLLOWERS_TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void lead(SourceTerm leading) {
+    relays
+        .newlySilent(source.timing().retryMs())
+        .map("or perhaps hangs at %s, which has passed posts on and does not answer"::formatted)
+        .ifPresent(why -> leading.refused(LiveSource.NO_WRITER, why));
+    leading.tick(answeredUntilMs());
   }
 
   private void inTerm(Consumer<SourceTerm> task, Runnable otherwise) {

@@ -18,6 +18,11 @@ record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport ca
     return clock.isChecked() && origin.map(it -> it.date(clock.laterMs())).orElse(true);
   }
 
+  RelayWatch newRelayWatch() {
+    return new RelayWatch(
+        new ClockCalls(calls, clock::nowMs)::timeAt, () -> System.nanoTime() / 1_000_000);
+  }
+
   /** See {@link FolderOrigin#beganMs}. */
   long folderBeganMs() {
     return origin.map(FolderOrigin::beganMs).orElse(Long.MAX_VALUE);

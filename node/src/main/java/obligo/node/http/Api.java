@@ -30,9 +30,10 @@ public final class Api {
   private final List<Operation> routes;
   private final Forwarding forwarding;
   private final EventPosts events;
+  private final ArrivalPaths arrivals;
 
   public Api(Host host, Directory directory, Keyring keyring) {
-    Peers peers = new Peers(directory, keyring);
+    Peers peers = new Peers(host.name(), directory, keyring);
     Metrics metrics = new Metrics(host);
     Leaders leaders = new Leaders(host.cluster(), peers);
     Schemas schemas = new Schemas(host, leaders);
@@ -40,9 +41,9 @@ public final class Api {
     forwarding = new Forwarding(peers);
     var formats = new RecordFormats(host, directory, schemas);
     var topics = new Topics(host, leaders, formats);
-    events =
-        new EventPosts(
-            host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
+    var sourceLeaders = new SourceLeaders(host, directory, peers, forwarding);
+    arrivals = new ArrivalPaths(host, directory, sourceLeaders);
+    events = new EventPosts(host, ingest, formats, sourceLeaders, metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
     var ruleNames = new RuleNames(host, overviews);
@@ -165,6 +166,7 @@ public final class Api {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
         request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request.path(), token));
+        arrivals.note(request);
         route.access().check(request);
         try {
           route.handler().handle(request, path);

@@ -56,6 +56,9 @@ final class Peers {
   /** Where a request that is passed on came from. */
   static final String ORIGIN = "Obligo-Origin";
 
+  /** The process that has passed a client's request on. */
+  static final String RELAY = "Obligo-Relay";
+
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int CONNECT_MS = 1000;
 
@@ -66,10 +69,12 @@ final class Peers {
     System.getProperties().putIfAbsent("http.keepAlive.time.server", "120");
   }
 
+  private final String self;
   private final Directory directory;
   private volatile Optional<SSLSocketFactory> tls = Optional.empty();
 
-  Peers(Directory directory, Keyring keyring) {
+  Peers(String self, Directory directory, Keyring keyring) {
+    this.self = self;
     this.directory = directory;
     if (directory.deployment().settings().clientTls()) {
       use(keyring.identity());
@@ -136,6 +141,7 @@ final class Peers {
     try {
       HttpURLConnection connection = connect(target, request.token(), silenceMs);
       connection.setRequestProperty(ORIGIN, request.origin());
+      connection.setRequestProperty(RELAY, self);
       if (request.method().equals("POST")) {
         connection.setDoOutput(true);
         connection.setRequestProperty(

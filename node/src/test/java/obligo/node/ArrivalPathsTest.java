@@ -1,0 +1,66 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import obligo.node.security.Grant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log's processes have no replica of a node. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ArrivalPathsTest {
+  private LocalServers cluster;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    String source = "{'from': 'http', 'at': 'all', 'time': 'arrival', 'retry': '2m'}";
+    cluster = LocalServers.withSources(folder, source).startAll();
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aSourceMissesAProcessThatHasPassedPostsOn() {
+    Await.until("it serves", () -> post("log-1", "a", cluster.token) == 200);
+    cluster.stop("log-1");
+    Await.until("the source knows", () -> status().contains("hangs at log-1"));
+    cluster.start("log-1");
+  }
+
+  @Test
+  void aSourceHearsOfAPostWhoseTokenWasJustRevoked() throws IOException {
+    Grant role = Grant.parse("ledger:b");
+    String token = cluster.secrets.tokens().issue(role);
+    Await.until("it serves", () -> post("log-0", "b", token) == 200);
+    assertThat(cluster.secrets.tokens().revoke(role)).isOne();
+    Await.until("it refuses", () -> post("c", "c", token) == 401);
+    assertThat(status()).doesNotContain("has been revoked");
+    Await.until(
+        "the source knows",
+        () -> post("log-0", "b", token) == 401 && status().contains("has been revoked"));
+  }
+
+  private String status() {
+    return cluster.get("a", "/v1/status").body();
+  }
+
+  private int post(String process, String node, String token) {
+    return cluster
+        .send(
+            cluster
+                .request(process, "/v1/nodes/" + node + "/events", token)
+                .POST(HttpRequest.BodyPublishers.noBody()))
+        .statusCode();
+  }
+}
