@@ -63,6 +63,14 @@ public final class AddedTypes {
    * Events whose declaration is not known are undeclared.
    */
   public Batch numbered(Batch batch) {
+    return numbered(batch, newest);
+  }
+
+  /**
+   * The same, for a reader who looks at fields also in the epochs before they were held. An event
+   * of a form that was undone keeps only the added fields that its epoch is known to hold.
+   */
+  public Batch numbered(Batch batch, Supplier<Schema> held) {
     follow(newest.get());
     // This is the first to read each event, and a plain loop waits for many of them at once.
     int greatestType = 0;
@@ -70,13 +78,13 @@ public final class AddedTypes {
       greatestType = Math.max(greatestType, event.type());
     }
     return hasAddedFields || greatestType >= EventForms.EXTENDED
-        ? mapped(batch, this::read)
+        ? mapped(batch, event -> read(event, held))
         : batch;
   }
 
   public Event numbered(Event stored) {
     follow(newest.get());
-    return read(stored);
+    return read(stored, newest);
   }
 
   /** Of the fields that were added to events, or 0 if there are none. It fits in a JSON number. */
@@ -110,7 +118,7 @@ public final class AddedTypes {
     byStoredType.clear();
   }
 
-  private Event read(Event stored) {
+  private Event read(Event stored, Supplier<Schema> held) {
     if (byStoredType.isEmpty()) {
       for (EventType type : Objects.requireNonNull(indexed).types()) {
         var forms = new EventForms(type);
@@ -119,7 +127,13 @@ public final class AddedTypes {
       }
     }
     EventForms forms = byStoredType.get(EventForms.storedTypeOf(stored));
-    return forms == null ? Event.UNDECLARED : forms.read(stored);
+    return forms == null
+        ? Event.UNDECLARED
+        : forms.read(stored, () -> addedFieldsOf(forms.form(0).id(), held.get()));
+  }
+
+  private static int addedFieldsOf(int type, Schema schema) {
+    return type < schema.types().size() ? schema.type(type).added().size() : 0;
   }
 
   static int codeOf(EventType type) {

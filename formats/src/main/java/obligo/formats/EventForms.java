@@ -1,6 +1,7 @@
 package obligo.formats;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import obligo.model.Event;
 import obligo.model.EventType;
@@ -119,10 +120,14 @@ public final class EventForms {
     return new Event(EXTENDED, words, event.texts());
   }
 
-  /** A stored event of this type, in its newest form. */
-  Event read(Event stored) {
+  /**
+   * A stored event of this type, in its newest form.
+   *
+   * @param mostIfUnknown how many of the added fields a form that is not known here can share
+   */
+  Event read(Event stored, IntSupplier mostIfUnknown) {
     long[] words = stored.words();
-    int form = stored.type() == EXTENDED ? newestWithin(stored) : 0;
+    int form = stored.type() == EXTENDED ? newestWithin(stored, mostIfUnknown) : 0;
     return type.fit(forms[form].fit(new Event(type.id(), words, stored.texts())));
   }
 
@@ -130,14 +135,14 @@ public final class EventForms {
    * A form that is not known here is a later one, or one that a loss of the control log has undone.
    * Fields are only ever added at the end, so either begins with a form that is known.
    */
-  private int newestWithin(Event extended) {
+  private int newestWithin(Event extended, IntSupplier mostIfUnknown) {
     long lineage = extended.words()[extended.words().length - 1];
     int form = withDigest(lineage & Integer.MAX_VALUE);
     if (form >= 0) {
       return form;
     }
     Event event = unwrapped(extended);
-    form = forms.length - 1;
+    form = Math.min(forms.length - 1, mostIfUnknown.getAsInt());
     while (form > 0 && !beginsWith(form, event, lineage)) {
       form--;
     }

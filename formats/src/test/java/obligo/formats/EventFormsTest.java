@@ -51,6 +51,18 @@ class EventFormsTest {
         .containsExactly(other.type(0).fit(sale(1)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void withNoFilterTheFieldsThatItsEpochHoldsAreTheCommonOnes(int added) {
+    Batch stored = AddedTypes.coded(batch(ALL), schema(0), schema(ALL));
+    long[] words = stored.events().getFirst().words();
+    words[words.length - 1] &= Integer.MAX_VALUE;
+    Schema other = schema(List.of("id", "fee", "toll", "fare"), added);
+
+    assertThat(new AddedTypes(() -> other).numbered(stored, () -> schema(1)).events())
+        .containsExactly(other.type(0).fit(sale(1)));
+  }
+
   private static Schema schema(int added) {
     return schema(FIELDS, added);
   }

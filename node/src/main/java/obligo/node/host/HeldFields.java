@@ -1,8 +1,12 @@
 package obligo.node.host;
 
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -12,16 +16,19 @@ import obligo.storage.KnownFields;
 import obligo.storage.journal.Admission;
 
 /**
- * Compares one request's repeats by the fields that their epochs are known to hold. It looks at the
- * rules only once two events differ, which is rare.
+ * Reads one request's events by the fields that their epochs are known to hold. It looks at the
+ * rules only once two repeats differ or an event's form is unknown, which is rare.
  */
-final class HeldFields implements Admission.AddedFields {
+public final class HeldFields implements Admission.AddedFields {
+  private static final Schema NO_FIELDS = new Schema(List.of());
+
   private final KnownFields noted;
   private final Rulebook rulebook;
   private final Schema ofTheRequest;
-  private final Map<Long, AddedTypes> readers = new HashMap<>();
+  private final Map<Long, Schema> schemas = new HashMap<>();
+  private final IdentityHashMap<Schema, AddedTypes> readers = new IdentityHashMap<>();
 
-  HeldFields(KnownFields noted, Rulebook rulebook, Schema ofTheRequest) {
+  public HeldFields(KnownFields noted, Rulebook rulebook, Schema ofTheRequest) {
     this.noted = noted;
     this.rulebook = rulebook;
     this.ofTheRequest = ofTheRequest;
@@ -29,21 +36,31 @@ final class HeldFields implements Admission.AddedFields {
 
   @Override
   public boolean tellApart(long epoch, Event one, Event other) {
-    if (readers.isEmpty()) {
-      rulebook.versions().forEach(version -> addReader(version.ruleSet().schema()));
-      addReader(ofTheRequest);
-    }
-    for (KnownFields.Step step : noted.steps().reversed()) {
-      AddedTypes reader = readers.get(step.digest());
-      if (step.fromEpoch() <= epoch && reader != null) {
-        List<Event> both = reader.numbered(Batch.sealed(epoch, List.of(one, other))).events();
-        return !both.getFirst().equals(both.getLast());
-      }
-    }
-    return false;
+    return heldIn(epoch)
+        .map(schema -> readers.computeIfAbsent(schema, _ -> new AddedTypes(() -> schema)))
+        .map(reader -> reader.numbered(Batch.sealed(epoch, List.of(one, other))).events())
+        .filter(both -> !both.getFirst().equals(both.getLast()))
+        .isPresent();
   }
 
-  private void addReader(Schema schema) {
-    readers.put(AddedTypes.digestOfFields(schema), new AddedTypes(() -> schema));
+  /** Gives stored batches in the request's schema, with no undone value under another name. */
+  public UnaryOperator<Batch> forInquiries() {
+    var types = new AddedTypes(() -> ofTheRequest);
+    return batch -> types.numbered(batch, () -> heldIn(batch.epoch()).orElse(NO_FIELDS));
+  }
+
+  private Optional<Schema> heldIn(long epoch) {
+    if (schemas.isEmpty()) {
+      rulebook.versions().forEach(version -> add(version.ruleSet().schema()));
+      add(ofTheRequest);
+    }
+    return noted.steps().reversed().stream()
+        .filter(step -> step.fromEpoch() <= epoch)
+        .flatMap(step -> Stream.ofNullable(schemas.get(step.digest())))
+        .findFirst();
+  }
+
+  private void add(Schema schema) {
+    schemas.put(AddedTypes.digestOfFields(schema), schema);
   }
 }

@@ -20,7 +20,6 @@ import obligo.engine.explain.Search;
 import obligo.engine.explain.Travel;
 import obligo.engine.store.StateStore;
 import obligo.engine.store.StoreClosed;
-import obligo.formats.AddedTypes;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
@@ -31,6 +30,7 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.TranslatedEpochs;
 import obligo.node.deployment.Cluster;
+import obligo.node.host.HeldFields;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.NodeSource;
@@ -332,8 +332,10 @@ final class Records {
     }
     Optional<SavedEpochs> journal = leader.flatMap(JournalReplica::saved);
     if (journal.isPresent()) {
-      var types = new AddedTypes(() -> vocabulary().schema());
-      var numbered = new TranslatedEpochs(journal.get(), types::numbered);
+      var fields =
+          new HeldFields(
+              leader.orElseThrow().knownFields(), host.newestRulebook(), vocabulary().schema());
+      var numbered = new TranslatedEpochs(journal.get(), fields.forInquiries());
       // An answer may hold an event of many MiB, so it is counted before the next is read.
       read(mayGoOn -> request.prepareJson(ReportJson.write(answer.apply(numbered, mayGoOn))))
           .send();
