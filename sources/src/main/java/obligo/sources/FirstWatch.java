@@ -5,9 +5,10 @@ import obligo.formats.ByteWriter;
 import obligo.model.EpochTimes;
 
 /**
- * When a source began to watch: when it first served, or at the earliest time that a named writer
- * has stated since, for only those send their history in order. Its first epoch was fixed before
- * that, perhaps by hours, and the time in between is as unknown as the time before.
+ * When a source began to watch: when it first served. If it expects history, that is at the
+ * earliest time that a named writer has stated since, for only those send theirs in order. Its
+ * first epoch was fixed before that, perhaps by hours, and the time in between is as unknown as the
+ * time before.
  */
 public final class FirstWatch {
   static final int TAG = 0;
@@ -43,7 +44,10 @@ public final class FirstWatch {
   }
 
   void stated(long timeMs, long nextEpoch) {
-    if (fromMs > 0 && timeMs > 0 && !context.source().timing().writers().isEmpty()) {
+    if (fromMs > 0
+        && timeMs > 0
+        && context.expectsHistory()
+        && !context.source().timing().writers().isEmpty()) {
       beginsBy(Math.max(timeMs, times.startMs(nextEpoch)));
     }
   }

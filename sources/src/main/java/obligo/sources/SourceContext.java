@@ -7,6 +7,7 @@ import obligo.model.Schema;
 /**
  * What one node's source needs of its surroundings.
  *
+ * @param expectsHistory whether named writers were asked for what happened before it first served
  * @param first the schema that the cluster began with
  * @param newest the schema as far as the node has heard
  * @param roomBytes how much heap it may take now
@@ -14,6 +15,7 @@ import obligo.model.Schema;
 public record SourceContext(
     Source source,
     long firstEpoch,
+    boolean expectsHistory,
     Schema first,
     Supplier<Schema> newest,
     EpochLimits limits,

@@ -254,6 +254,19 @@ class CoverageTest {
     assertThat(gapsAfterAStaleRecord(1_000)).hasSize(600);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-5_000, 1_000})
+  void norIsANamedWritersUnlessHistoryWasAskedFor(int timeMs) {
+    var node = new TestNode(NAMED);
+    node.expectsHistory = false;
+    node.restartAs(NAMED, 0);
+    node.beginAt(60_000);
+    node.post("a", sale(1, timeMs) + sale(2, 65_000));
+    node.runUntil(200_000);
+    assertThat(node.gaps()).hasSize(600);
+    assertThat(node.sealedEvents()).hasSize(1);
+  }
+
   private static List<Long> gapsAfterAStaleRecord(long timeMs) {
     var node = new TestNode(ANY);
     node.beginAt(60_000);

@@ -32,6 +32,7 @@ class RepeatsWithAddedFieldsTest {
             new SourceContext(
                 SOURCE,
                 0,
+                /* expectsHistory= */ false,
                 schema(0),
                 () -> schema(2),
                 EpochLimits.NONE,

@@ -22,6 +22,7 @@ final class TestNode {
   final List<Batch> batches = new ArrayList<>();
   Schema newest = Shop.RULES.schema();
   long nowMs;
+  boolean expectsHistory = true;
 
   /** How far the nodes' clocks are ahead of the true time. */
   private long errorMs;
@@ -59,6 +60,7 @@ final class TestNode {
     return new SourceContext(
         source,
         FIRST_EPOCH,
+        expectsHistory,
         Shop.RULES.schema(),
         () -> newest,
         limits,

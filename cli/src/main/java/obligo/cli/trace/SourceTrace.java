@@ -66,6 +66,7 @@ final class SourceTrace implements AutoCloseable {
           new SourceContext(
               source,
               covered.firstBegun(),
+              /* expectsHistory= */ true,
               schema,
               () -> schema,
               EpochLimits.NONE,

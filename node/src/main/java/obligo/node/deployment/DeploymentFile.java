@@ -63,6 +63,9 @@ public final class DeploymentFile {
       // During an upgrade, processes that do not know this member watch the file too.
       root.withObject("/settings/timetable").remove("has_past");
     }
+    if (!deployment.settings().timetable().noHistory()) {
+      root.withObject("/settings/timetable").remove("no_history");
+    }
     if (deployment.settings().core() == Core.OLD) {
       root.withObject("/settings").remove("core"); // For the same reason.
     }

@@ -14,16 +14,22 @@ import obligo.model.EpochTimes;
  * @param originMs when epoch 0 begins, or would have begun, in milliseconds since 1970
  * @param hasPast see {@link EpochOffset}. It is fixed at birth too, and false if a file leaves it
  *     out
+ * @param noHistory whether it has sources and was given no first epoch. Its writers were then not
+ *     asked for what happened before those first served. It is false if a file leaves it out
  */
-public record Timetable(long firstEpoch, long originMs, boolean hasPast) {
+public record Timetable(long firstEpoch, long originMs, boolean hasPast, boolean noHistory) {
   public static final Timetable DEFAULT = new Timetable(0, 0, false);
+
+  public Timetable(long firstEpoch, long originMs, boolean hasPast) {
+    this(firstEpoch, originMs, hasPast, false);
+  }
 
   public EpochOffset offset() {
     return new EpochOffset(firstEpoch, hasPast);
   }
 
   public Timetable with(EpochOffset offset) {
-    return new Timetable(offset.firstEpoch(), originMs, offset.hasPast());
+    return new Timetable(offset.firstEpoch(), originMs, offset.hasPast(), noHistory);
   }
 
   /** This timetable, moved so that its first epoch is the one under way at that time. */
@@ -38,7 +44,7 @@ public record Timetable(long firstEpoch, long originMs, boolean hasPast) {
     if (first > times.epochAt(nowMs)) {
       throw new BadInput("the first epoch would begin in the future, at " + times.start(first));
     }
-    return new Timetable(first, times.originMs(), hasPast);
+    return new Timetable(first, times.originMs(), hasPast, firstEpoch == 0);
   }
 
   /**

@@ -41,6 +41,7 @@ record SourceTerms(
     return new SourceContext(
         source.narrowedTo(replica.address.participant(), replica.cluster.vocabulary().topology()),
         replica.cluster.offset().firstEpoch(),
+        !settings.timetable().noHistory(),
         replica.cluster.vocabulary().schema(),
         replica::newestSchema,
         replica.newQuota(settings),

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.model.BadInput;
+import obligo.model.EpochTimes;
 import obligo.node.Unreadable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,17 @@ class DeploymentFileTest {
     assertThat(deployment.process("x").data()).isEqualTo(file.resolveSibling("x").toString());
     DeploymentFile.write(deployment, file);
     assertThat(DeploymentFile.read(file)).isEqualTo(deployment);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "70, false"})
+  void itKeepsWhetherSourcesWereGivenAFirstEpoch(long given, boolean noHistory) throws IOException {
+    Deployment deployment = DeploymentFile.read(file);
+    Timetable born = new Timetable(given, 0, true).forSources(9_000, new EpochTimes(0, 100));
+    DeploymentFile.write(
+        deployment.withSettings(deployment.settings().withTimetable(born.with(born.offset()))),
+        file);
+    assertThat(DeploymentFile.read(file).settings().timetable().noHistory()).isEqualTo(noHistory);
   }
 
   @Test
