@@ -5,7 +5,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 ## Sources
 
 - A rule that was removed before a late trigger came gets no instance for it.
-- A named writer's first record starts its source's history, however old it is ([stale record](stale-first-record.md)).
 
 ## Lost sites and restores
 
@@ -14,7 +13,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 
 ## Others
 
-- After a loss of the control log has undone two added fields, `find` can show an undone value under a new field's name, above all in an event that an earlier release saved ([W132](w132-a-second-field-hid-the-first.md)).
 - A torn copy of a state store that 0.2.0 wrote goes unnoticed ([W124](w124-a-store-ahead-of-its-log.md)).
 - A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
 - Clients that are not ours, such as `curl`, [accept a revoked certificate](the-python-client-accepted-a-revoked-key.md) until the authority is replaced.
