@@ -184,6 +184,14 @@ final class Instances {
     return isNew;
   }
 
+  boolean isEmpty() {
+    return versions.isEmpty();
+  }
+
+  void clear() {
+    versions.close();
+  }
+
   EqualTriggers equalTriggers() {
     return equalTriggers;
   }

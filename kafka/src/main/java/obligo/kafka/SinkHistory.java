@@ -31,7 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>
  * lineage " mark " level " " slot    a {@link Mark} as JSON
- * lineage " written " uuid           a JSON list of {@link Instance}
+ * lineage " written " uuid           a JSON list of {@link Instance}. An empty one voids all earlier lists
  * lineage " paired " uuid            a JSON list of {@link Pair}
  * </pre>
  *
@@ -113,7 +113,11 @@ final class SinkHistory {
       Mark mark = JsonMapper.shared().readValue(message.value(), Mark.class);
       marks.put(mark.slot(), mark);
     } else if (key.startsWith(origin.lineage + WRITTEN)) {
-      instancesIn(message).forEach(written::add);
+      List<Instance> instances = instancesIn(message);
+      if (instances.isEmpty()) {
+        written.clear();
+      }
+      instances.forEach(written::add);
     } else if (key.startsWith(origin.lineage + PAIRED)) {
       List.of(JsonMapper.shared().readValue(message.value(), Pair[].class))
           .forEach(written.equalTriggers()::add);
@@ -122,6 +126,14 @@ final class SinkHistory {
 
   private static List<Instance> instancesIn(ConsumerRecord<byte[], byte[]> message) {
     return List.of(JsonMapper.shared().readValue(message.value(), Instance[].class));
+  }
+
+  /** From now on nothing is left out for an earlier restore. No transaction may be open. */
+  void beginAgain() {
+    if (!written.isEmpty()) {
+      save(WRITTEN + UUID.randomUUID(), List.of());
+      written.clear();
+    }
   }
 
   /** Whether another incarnation of this cluster has taken the topic over from this one. */

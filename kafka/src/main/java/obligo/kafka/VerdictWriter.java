@@ -137,7 +137,11 @@ final class VerdictWriter implements Runnable {
       throw new BadInput(
           "a cluster that was restored from a backup has taken this one's topic over. Stop this one, since what it acknowledges is not in the other");
     }
-    Cursor from = cursors.read(topic.admin()).orElse(Cursor.notBegun(origin.partitions()));
+    Optional<Cursor> saved = cursors.read(topic.admin());
+    if (saved.isEmpty()) {
+      history.beginAgain();
+    }
+    Cursor from = saved.orElse(Cursor.notBegun(origin.partitions()));
     history.mark(from);
     while (true) {
       try (var blocks = new VerdictBlocks(cluster.get(), sink.query().after(from))) {

@@ -36,6 +36,7 @@ class SinkHistoryTest {
   private enum Start {
     PLAIN,
     WITHOUT_NAMES,
+    WITHOUT_A_CURSOR,
     AFTER_A_RESTORE
   }
 
@@ -97,6 +98,17 @@ class SinkHistoryTest {
     assertThat(triggersIn(topic)).containsExactly("y");
   }
 
+  @Test
+  void aSinkThatBeginsAgainLeavesNothingOutForAnEarlierRestore() throws Exception {
+    WrittenTopic topic = create("again");
+    run(topic, Start.PLAIN, broken(0, "x"), broken(1, "y"));
+    run(topic, Start.AFTER_A_RESTORE, broken(0, "x"), broken(1, "y"));
+    dropAll(topic);
+    run(topic, Start.WITHOUT_A_CURSOR, broken(0, "x"));
+    run(topic, Start.PLAIN, broken(1, "y"));
+    assertThat(triggersIn(topic)).containsExactly("x", "y");
+  }
+
   private static String broken(int index, String id) {
     return "'version':1,'index':%d,'verdict':'broken','trigger':{'id':'%s'}".formatted(index, id);
   }
@@ -129,6 +141,9 @@ class SinkHistoryTest {
                   new RuleBases(SinkHistoryTest::rules, () -> 1),
                   events),
               producer);
+      if (start == Start.WITHOUT_A_CURSOR) {
+        history.beginAgain();
+      }
       Cursor ofTheBackup = Cursor.notBegun(1);
       history.mark(topic.ends().getFirst() == 0 ? ofTheBackup : Cursor.notBegun(2));
       if (start == Start.AFTER_A_RESTORE) {
