@@ -307,6 +307,14 @@ public final class LiveSource {
     }
   }
 
+  /** For {@link StrandedEvents}, which count as saved already, and were no writer's delay. */
+  Batcher.Placed takeAgain(List<SourceRecord> records, int rank, long nowMs) {
+    Batcher.Placed placed = batcher.place(records, rank, hold.stampMs(), _ -> {});
+    counts = counts.plus(new RecordCounts(0, placed.counts().late(), 0, 0));
+    lastLateMs = nowMs;
+    return withPosition(placed, List.of());
+  }
+
   /** An entry without events, for what has changed of some partitions. */
   Batcher.Placed noteOffsets(List<String> partitions, long nowMs) {
     advanceTo(nowMs);

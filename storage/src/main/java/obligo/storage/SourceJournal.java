@@ -40,6 +40,9 @@ public interface SourceJournal {
   /** What was saved with the last of them. */
   Optional<byte[]> position();
 
+  /** Where the last {@link #saveSeal} ended, or 0. No later batch is a source's. */
+  long sealedBefore();
+
   /** Why no more events should be saved for now, if that is so. */
   Optional<String> whyFull();
 

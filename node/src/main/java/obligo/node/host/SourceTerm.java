@@ -18,6 +18,7 @@ import obligo.sources.NoRoomForRecords;
 import obligo.sources.SavedPosts;
 import obligo.sources.SourceContext;
 import obligo.sources.SourceStatus;
+import obligo.sources.StrandedEvents;
 import obligo.sources.TopicPosition;
 import obligo.sources.TopicPost;
 import obligo.sources.TopicRecords;
@@ -106,12 +107,32 @@ final class SourceTerm {
     } else if (origins.mayBeRestored(time.folderSince(servedMs), servedMs)) {
       noteRestore(
           Math.max(servedMs, Math.min(time.folderBeganMs(), time.clock().laterMs())), nowMs);
-    } else if (servedMs == 0
+    } else if ((servedMs == 0 || followsAStandIn())
         && journal.frontier().next().epoch() > context.firstEpoch()
         && context.source().timing().writers().isEmpty()) {
-      // Its epochs so far are a stand-in's gap, so it has forgotten its writers.
+      // Its epochs so far end with a stand-in's gap, so it may not know all its writers.
       noteRestore(nowMs, nowMs);
     }
+    // By arrival an event cannot be late, and would seem to happen now.
+    if (followsAStandIn() && !context.source().isByArrival()) {
+      rescueStrandedEvents(nowMs);
+    }
+  }
+
+  private boolean followsAStandIn() {
+    return journal.sealedBefore() < journal.frontier().next().epoch()
+        && monitor.firstUnjudgedEpoch() > context.firstEpoch();
+  }
+
+  private void rescueStrandedEvents(long nowMs) throws IOException {
+    long from = Math.max(journal.sealedBefore(), monitor.firstUnjudgedEpoch());
+    var stranded = new StrandedEvents(source, from, this::savePost);
+    journal.readAll(stranded::survey);
+    journal.readAll(
+        entry -> {
+          stranded.rescue(entry, nowMs);
+          lastPost.join();
+        });
   }
 
   /** It is saved at once, since the next leader may find no sign of it. */

@@ -136,6 +136,8 @@ final class JournalMachine implements Machine {
   /** A snapshot need not hold this, since an open journal's last batches are never trimmed. */
   private byte @Nullable [] sourcePosition;
 
+  private long sealedBefore;
+
   JournalMachine(
       long firstEpoch,
       Settings settings,
@@ -234,6 +236,10 @@ final class JournalMachine implements Machine {
     return Optional.ofNullable(sourcePosition);
   }
 
+  synchronized long sealedBefore() {
+    return sealedBefore;
+  }
+
   Optional<byte[]> sourcePositionAt(long epoch) throws IOException {
     List<Entry> entries = entriesOf(epoch);
     return entries.isEmpty()
@@ -326,7 +332,8 @@ final class JournalMachine implements Machine {
     long keepFromStamp = in.readVarint();
     sourcePosition = in.readBytes();
     takeBatches(span, JournalCommand.Reach.read(in));
-    posts.dropBefore(frontier.next().epoch(), keepFromStamp);
+    sealedBefore = frontier.next().epoch();
+    posts.dropBefore(sealedBefore, keepFromStamp);
   }
 
   private void takeBatches(Pieces.Span span, JournalCommand.Reach reach) {

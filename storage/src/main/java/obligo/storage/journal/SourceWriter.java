@@ -51,6 +51,11 @@ record SourceWriter(
   }
 
   @Override
+  public long sealedBefore() {
+    return machine.sealedBefore();
+  }
+
+  @Override
   public Optional<String> whyFull() {
     return replica.isMajorityRoomy()
         ? Optional.empty()

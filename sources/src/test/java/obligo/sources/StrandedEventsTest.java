@@ -1,0 +1,69 @@
+package obligo.sources;
+
+import static obligo.sources.TestNode.FIRST_EPOCH;
+import static obligo.sources.TestNode.sale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import obligo.model.Schema;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stand-in has ended the epochs from 3 s to 4.5 s. */
+class StrandedEventsTest {
+  private static final String SOURCE =
+      "'time': '/ts', 'unit': 'ms', 'id': '/n', " + TopicSourceTest.TOPIC;
+  private static final long NOW_MS = Shop.NOON_MS + 90_000;
+
+  private final List<byte[]> entries = new ArrayList<>();
+
+  @ParameterizedTest(name = "the first leader saves {0} entries")
+  @ValueSource(ints = {0, 1, 2})
+  void eachIsSealedOnceAndAsLate(int savedEntries) {
+    TestNode lost = TopicSourceTest.begun(SOURCE, 1);
+    var lines =
+        List.of(
+            sale(1, 1_000),
+            sale(2, 3_000),
+            sale(3, 3_010),
+            sale(4, 4_000),
+            sale(5, 4_500),
+            sale(6, 9_000));
+    lost.feed(1, List.of(TopicSourceTest.part(0, 0, lines)));
+    entries.add(lost.lastEntry());
+
+    var _ = successor();
+    entries.subList(1 + savedEntries, entries.size()).clear();
+    LiveSource live = successor();
+
+    assertThat(live.due(NOW_MS, NOW_MS).getFirst().events())
+        .map(it -> it.words()[0])
+        .containsExactly(2L, 3L, 4L, 5L);
+    assertThat(live.status(Optional.empty(), NOW_MS).records())
+        .isEqualTo(new RecordCounts(6, 3, 0, 0));
+    assertThat(live.latenessMs()).isEqualTo(2_000);
+  }
+
+  private LiveSource successor() {
+    Schema schema = Shop.RULES.schema();
+    var context =
+        new SourceContext(
+            Shop.source(SOURCE),
+            FIRST_EPOCH,
+            false,
+            schema,
+            () -> schema,
+            EpochLimits.NONE,
+            (_, _, reader) -> entries.forEach(reader),
+            () -> 1 << 24);
+    var live = new LiveSource(context, FIRST_EPOCH + 45);
+    entries.forEach(live::restore);
+    live.begin(Optional.empty(), 0, NOW_MS);
+    var stranded = new StrandedEvents(live, FIRST_EPOCH + 30, it -> entries.add(it.entry()));
+    entries.forEach(stranded::survey);
+    List.copyOf(entries).forEach(entry -> stranded.rescue(entry, NOW_MS));
+    return live;
+  }
+}
