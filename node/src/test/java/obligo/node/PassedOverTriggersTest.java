@@ -31,10 +31,29 @@ class PassedOverTriggersTest {
     }
   }
 
+  @Test
+  void anEventIsSavedOnceItsDeclarationHasBeenAnswered(@TempDir Path folder) throws IOException {
+    try (var cluster = LocalServers.withSources(folder, SOURCE).startAll()) {
+      String rules = LocalServers.RULES;
+      for (int base = 1; base <= 2; base++) {
+        Await.until("a has just asked what is declared", () -> post(cluster, "tick"));
+        rules += " event added%d()".formatted(base);
+        var answer = NewFieldsTest.post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
+
+        assertThat(answer.statusCode()).isEqualTo(200);
+        assertThat(answerTo(cluster, "added" + base).body()).doesNotContain("\"passed_over\":1");
+      }
+    }
+  }
+
   private static boolean post(LocalServers cluster, String type) {
+    return answerTo(cluster, type).statusCode() == 200;
+  }
+
+  private static HttpResponse<String> answerTo(LocalServers cluster, String type) {
     String line = "{\"type\": \"%s\", \"ts\": \"%s\"}".formatted(type, Instant.now());
     var request = cluster.request("a", "/v1/nodes/a/events?writer=w", cluster.token);
-    return cluster.send(request.POST(BodyPublishers.ofString(line))).statusCode() == 200;
+    return cluster.send(request.POST(BodyPublishers.ofString(line)));
   }
 
   private static HttpResponse<String> tryRuleOn(String type, LocalServers cluster) {

@@ -229,6 +229,9 @@ final class Rulebooks {
           LOG.warn("Version {} abandons the open instances of {}", version, difference.abandoned());
         }
         Rulebook.Version made = host.controlLog().orElseThrow().state().rulebook().version(version);
+        if (!difference.declared().isEmpty() && !host.cluster().sources().isEmpty()) {
+          Schemas.outwaitEarlierWords();
+        }
         yield new RuleChange(
             version,
             start,

@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -135,6 +136,11 @@ final class Schemas {
               .whenComplete((_, _) -> isRefreshing.set(false));
     }
     return heardOf();
+  }
+
+  /** Waits until no process may pass a record over on a word that the control log gave before now. */
+  static void outwaitEarlierWords() {
+    var _ = new CompletableFuture<Boolean>().completeOnTimeout(true, LATELY_MS, TimeUnit.MILLISECONDS).join();
   }
 
   private boolean refresh(String token) {
