@@ -61,7 +61,7 @@ record Restore(BackupFolder backups, Manifest manifest, DataFolder target, boole
         Parallel.map(
             manifest.files().stream().filter(it -> it.group() != Manifest.CONFIGURATION).toList(),
             entry -> writeAtEachSeat(entry, deployment, cluster));
-    Secrets.of(deployment).certify(deployment.processes());
+    Secrets.of(deployment).certifyAfterARestore(deployment.processes());
     tokens.withdrawRevoked(Secrets.of(deployment), isTrial);
     new KafkaSetUp(deployment).issueTokens();
     target.writeToken(target.operatorToken(deployment));

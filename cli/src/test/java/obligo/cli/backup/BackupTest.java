@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ import obligo.client.Unavailable;
 import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
+import obligo.formats.Revocations;
 import obligo.formats.VerdictQuery;
 import obligo.golden.KnownBug;
 import obligo.node.Server;
@@ -43,6 +46,7 @@ import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.report.BackupReply.Step;
 import obligo.node.security.Grant;
+import obligo.node.security.Identity;
 import obligo.node.security.Secrets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -157,6 +161,9 @@ class BackupTest {
     assertThat(at("m1/data/till/journal-0")).isNotEmptyDirectory();
     assertThat(at("new/data/till")).doesNotExist();
     assertThat(at("new/secrets/ca.crt")).content().isNotEqualTo(read("old/secrets/ca.crt"));
+    var ofOldClients = new Revocations(Map.of("till", 1000), Set.of());
+    Identity till = Identity.load(new Secrets(at("new/secrets")), "till");
+    assertThat(ofOldClients.covers(till.certificate())).isFalse();
 
     Files.move(at("old/data/till"), at("new/data/till"));
     assertThatThrownBy(() -> Server.start(deployment, "till"))

@@ -5,9 +5,12 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
 import obligo.formats.Revocations;
@@ -60,6 +63,19 @@ public record Secrets(Path folder) {
     for (ProcessSpec process : processes) {
       all = all.withAllUpTo(Pem.certificate(identity(process.name())));
     }
+    DurableFiles.replaceSecret(revoked(), all.text());
+    certify(processes);
+  }
+
+  /**
+   * Clients may have the old cluster's revocations, of which a backup cannot know all. So these
+   * count on from the time, which has risen faster than any count of those.
+   */
+  public void certifyAfterARestore(List<ProcessSpec> processes) throws IOException {
+    int times = Math.toIntExact(Instant.now().getEpochSecond() / 10);
+    var all =
+        new Revocations(
+            processes.stream().collect(Collectors.toMap(ProcessSpec::name, _ -> times)), Set.of());
     DurableFiles.replaceSecret(revoked(), all.text());
     certify(processes);
   }
