@@ -445,6 +445,29 @@ class LostSiteTest {
   }
 
   @Test
+  void aSourceWithASurvivingCopyEndsTheLostTimeAsAGap() throws IOException {
+    String source =
+        "{'from':'http','at':'b','time':'/ts','unit':'ms','id':'/id','lateness':'100ms','writers':['w']}";
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"), "c", OTHERS);
+    try (var cluster = inThreeSites(LocalServers.withSources(folder, source), seats).startAll()) {
+      Await.until("b serves", () -> write(cluster, "b", ""));
+      cluster.stopAtOnce(WEST);
+      long lostAt =
+          cluster.server("c").host().cluster().times().epochAt(System.currentTimeMillis());
+      loseTheWest(cluster);
+      Await.until(
+          "the stand-in has begun",
+          () ->
+              cluster.server("log-1").host().controlLog().stream()
+                  .anyMatch(log -> !log.state().endsOf(1).isEmpty()));
+
+      replaceTheWest(cluster, 1);
+
+      assertThat(positionOnceAccepted(cluster, "b") - (int) lostAt).isPositive();
+    }
+  }
+
+  @Test
   void aSecondSiteIsNotLostWhileTheLogNeedsIt() throws IOException {
     try (LocalServers cluster = inThreeSites(Core.DEFAULT)) {
       startWithoutTheWest(cluster);

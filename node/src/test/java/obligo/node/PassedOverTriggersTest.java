@@ -38,7 +38,8 @@ class PassedOverTriggersTest {
       for (int base = 1; base <= 2; base++) {
         Await.until("a has just asked what is declared", () -> post(cluster, "tick"));
         rules += " event added%d()".formatted(base);
-        var answer = NewFieldsTest.post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
+        var answer =
+            NewFieldsTest.post(cluster, base, rules, "'a', 'b', 'c'", /* isDryRun= */ false);
 
         assertThat(answer.statusCode()).isEqualTo(200);
         assertThat(answerTo(cluster, "added" + base).body()).doesNotContain("\"passed_over\":1");

@@ -1,7 +1,9 @@
 package obligo.node.host;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -50,6 +52,9 @@ final class AfterStandIn {
 
   /** Whether it has found that no earlier successor has gone on. */
   private volatile boolean isTheFirst;
+
+  /** Whether a stand-in had recorded each loss, before this replica did so itself. */
+  private final Map<Integer, Boolean> hadAStandIn = new HashMap<>();
 
   AfterStandIn(
       JournalReplica replica,
@@ -132,9 +137,15 @@ final class AfterStandIn {
   private synchronized Optional<String> endTheGap(
       long leastEnd, Supplier<Optional<String>> unacceptedLoss) {
     // Until the control log has been heard, it may be no successor at all.
-    if (2 * gone() <= seats.size()
-        || !ending.isDone()
-        || replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
+    if (2 * gone() <= seats.size() || !ending.isDone() || !ends.read()) {
+      return Optional.of(ENDING);
+    }
+    // Two seats that were lost and replaced in turn had none, and took nothing with them.
+    boolean mayLackMore =
+        hadAStandIn.computeIfAbsent(lost.lossesAmong(seats), _ -> ends.lostFrom().isPresent())
+            && leastEnd > 0
+            && !journal.savedHere().closed();
+    if (replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
       return Optional.of(ENDING);
     }
     Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
@@ -142,9 +153,12 @@ final class AfterStandIn {
       return Optional.of(ENDING); // Nothing seems to be missing if the monitor has just stopped.
     }
     Position next = journal.savedHere().next();
-    long end = missing.map(gap -> Math.max(leastEnd, gap.last()) + 1).orElse(next.epoch());
+    long end =
+        missing
+            .map(gap -> Math.max(leastEnd, gap.last()) + 1)
+            .orElse(mayLackMore ? Math.max(leastEnd + 1, next.epoch()) : next.epoch());
     long closedAt = replica.cluster.offset().external(ends.closedAt().orElse(0));
-    if (ends.read() && ends.resumedAt().isEmpty()) {
+    if (ends.resumedAt().isEmpty()) {
       isTheFirst = true;
     }
     if (!recordResumption(ends.closedAt().isPresent() ? Math.max(end, closedAt) : end)) {

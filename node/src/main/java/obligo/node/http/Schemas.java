@@ -1,12 +1,12 @@
 package obligo.node.http;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -138,9 +138,14 @@ final class Schemas {
     return heardOf();
   }
 
-  /** Waits until no process may pass a record over on a word that the control log gave before now. */
+  /**
+   * Waits until no process may pass a record over on a word that the control log gave before now.
+   */
   static void outwaitEarlierWords() {
-    var _ = new CompletableFuture<Boolean>().completeOnTimeout(true, LATELY_MS, TimeUnit.MILLISECONDS).join();
+    var _ =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, LATELY_MS, TimeUnit.MILLISECONDS)
+            .join();
   }
 
   private boolean refresh(String token) {
