@@ -39,4 +39,13 @@ A model that tested the fix at f746f37c found both, with no fault. `LateMatchesT
 
 ## What is open
 
-A verdict that is given before the event has come misses it. No design can mend that.
+A verdict that is given before the event has come misses it. `LateMatchesTest.aVerdictThatCameBeforeALateEventHasIt` shows that, and is expected to fail.
+
+**No fix is possible.** Take a sale that must be paid within 5 s, and two runs. In the first nobody pays. In the second somebody pays in time, but the record is held up outside the cluster, while its writer goes on stating later times.
+
+1. In the first run the saved events prove `broken`, so the promises require that verdict at some moment T.
+2. Hold the second run's record until after T. Up to T every process has had the same inputs in both runs, so the second logs `broken` too, and that is false.
+
+So a design must give up one of these: a verdict in the first run (by waiting for ever, or by `undecided`), or one final verdict for each instance (by taking it back). A greater lateness only moves T. To refuse the record would leave the verdict as false as it is.
+
+The same holds while the news is on its way from the event's node to the owner, which takes three steps of up to 200 ms, or as long as the network is cut. The owner's inputs are the same in both runs. To delay the acknowledgement would change no verdict. To ask every node again before each verdict would let an absent node delay verdicts that no longer need it, and would still miss an event that comes just after the reply.

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import obligo.formats.BatchBytes;
 import obligo.formats.DelayedEvents;
+import obligo.formats.UnsealedEvents;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Position;
@@ -41,6 +42,7 @@ public final class MemoryJournal {
   private final DelayedEvents delayed = new DelayedEvents();
   private Frontier frontier;
   private long first;
+  private final UnsealedEvents unsealed = new UnsealedEvents();
   private long retention;
   private boolean isShortOfRoom;
   private Optional<byte[]> checkpoint = Optional.empty();
@@ -63,6 +65,11 @@ public final class MemoryJournal {
   /** Keeps so many of its newest epochs in reach even if they are released, as a real one does. */
   public void retain(long epochs) {
     retention = epochs;
+  }
+
+  /** Takes the late events of a source's post, ahead of the batch that will hold them. */
+  public void noteUnsealed(List<DelayedEvent> late) {
+    unsealed.addAll(late);
   }
 
   /** Tells its monitor that its disk is full. It takes batches all the same. */
@@ -228,6 +235,16 @@ public final class MemoryJournal {
       }
       epochsRead++;
       return Batches.join(epoch, Batches.of(epoch, batches));
+    }
+
+    @Override
+    public long unsealedAdditions() {
+      return unsealed.additions();
+    }
+
+    @Override
+    public List<DelayedEvent> unsealedAfter(long additions) {
+      return unsealed.after(additions);
     }
 
     @Override

@@ -36,7 +36,7 @@ public final class DelayedEvents {
     long known = lastSaved;
     for (DelayedEvent each : events) {
       if (each.saved() > known) {
-        all.add(bytesOf(each) > MOST_BYTES_OF_ONE ? withoutEvent(each) : each);
+        all.add(bounded(each));
         bytes += bytesOf(all.get(all.size() - 1));
         lastSaved = each.saved();
         if (bytes > MOST_BYTES) {
@@ -100,11 +100,13 @@ public final class DelayedEvents {
     return spans;
   }
 
-  private static DelayedEvent withoutEvent(DelayedEvent late) {
-    return new DelayedEvent(late.earliest(), late.saved(), null);
+  static DelayedEvent bounded(DelayedEvent late) {
+    return bytesOf(late) > MOST_BYTES_OF_ONE
+        ? new DelayedEvent(late.earliest(), late.saved(), null)
+        : late;
   }
 
-  private static long bytesOf(DelayedEvent late) {
+  static long bytesOf(DelayedEvent late) {
     Event event = late.event();
     return event == null
         ? OBJECT_BYTES

@@ -33,7 +33,7 @@ public enum Format {
    * source began to watch, a batch's late events, and the order of a post's changes of states.
    * Version 7 adds to a topic's offsets a digest of the last message that was read, to a batch how
    * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
-   * a post the digests of its records' undeclared members.
+   * a post the digests of its records' undeclared members, and a list of its late events.
    */
   JOURNAL(Scope.STORED, 'J', 2, 8),
 

@@ -6,11 +6,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import org.junit.jupiter.api.Test;
 
 class DelayedEventsTest {
+  @Test
+  void unsealedOnesCountOnceAndAFloodIsJoined() {
+    var unsealed = new UnsealedEvents();
+    var flood =
+        LongStream.range(0, 40_000).mapToObj(i -> new DelayedEvent(i, 50_000, null)).toList();
+    unsealed.addAll(flood.subList(0, 2));
+    unsealed.addAll(flood.subList(0, 3));
+    assertThat(unsealed.after(2)).containsExactly(flood.get(2));
+
+    unsealed.addAll(flood);
+    assertThat(unsealed.after(0)).containsExactly(new DelayedEvent(0, 50_000, null));
+
+    assertThat(unsealed.dropThrough(50_000)).isTrue();
+    unsealed.addAll(List.of(new DelayedEvent(-1, 50_000, null)));
+    assertThat(unsealed.bytes()).isZero();
+  }
+
   @Test
   void beyondItsRoomItJoinsTheOldestAndStillCoversAll() {
     var random = new Random(1);

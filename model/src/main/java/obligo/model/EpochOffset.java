@@ -102,6 +102,16 @@ public record EpochOffset(long firstEpoch, boolean hasPast) {
     }
 
     @Override
+    public long unsealedAdditions() {
+      return journal.unsealedAdditions();
+    }
+
+    @Override
+    public List<DelayedEvent> unsealedAfter(long additions) {
+      return journal.unsealedAfter(additions).stream().map(this::renumbered).toList();
+    }
+
+    @Override
     public List<DelayedEvent> delayedAfter(long epoch) {
       List<DelayedEvent> all = journal.delayedAfter(offset.external(epoch));
       return all.isEmpty() ? all : all.stream().map(this::renumbered).toList();

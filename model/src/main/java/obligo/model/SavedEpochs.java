@@ -55,6 +55,16 @@ public interface SavedEpochs {
     return List.of();
   }
 
+  /** A number that rises whenever a late event is saved in an open epoch. */
+  default long unsealedAdditions() {
+    return 0;
+  }
+
+  /** The late events of open epochs that have come since it was that, as they are stored. */
+  default List<DelayedEvent> unsealedAfter(long additions) {
+    return List.of();
+  }
+
   /** The newest checkpoint that is saved. */
   Optional<byte[]> checkpoint();
 

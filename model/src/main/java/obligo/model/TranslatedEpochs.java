@@ -49,6 +49,16 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
+  public long unsealedAdditions() {
+    return journal.unsealedAdditions();
+  }
+
+  @Override
+  public List<DelayedEvent> unsealedAfter(long additions) {
+    return journal.unsealedAfter(additions);
+  }
+
+  @Override
   public List<DelayedEvent> delayedAfter(long epoch) {
     return journal.delayedAfter(epoch);
   }

@@ -2,14 +2,41 @@ package obligo.sources;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.UnsealedEvents;
+import obligo.model.DelayedEvent;
+import obligo.model.EpochTimes;
+import obligo.model.Event;
 
 /** The flag of an event that came after its own epoch was sealed: where it is, and its own time. */
 public record LateEvent(long epoch, int index, long timeMs) {
   /** Those in the batches that a {@linkplain LiveSource.Seal#position position} was saved with. */
   public static List<LateEvent> allIn(byte[] position) {
     return readAll(new ByteReader(position));
+  }
+
+  /** A post's late events, as monitors need them until their epoch is sealed. */
+  public static List<DelayedEvent> allOf(Batcher.Placed post, SourceContext context) {
+    if (post.counts().late() == 0) {
+      return List.of();
+    }
+    EpochTimes times = context.source().times();
+    var late = new UnsealedEvents();
+    for (EpochPart part : EpochPart.readAll(new ByteReader(post.entry()))) {
+      var content = new EpochPart.Content();
+      content.addEncoded(part.content(), BatchBytes.stored(context.first()));
+      long startNs = times.startMs(part.epoch()) * Timestamps.NANOS_IN_MS;
+      for (EpochPart.Timed each : content.events) {
+        if (each.sinceStartNs() < 0) {
+          long own = times.epochAt(Timestamps.toMs(startNs + each.sinceStartNs()));
+          Event event = each.event().type() < 0 ? null : each.event();
+          late.addAll(List.of(new DelayedEvent(own, part.epoch(), event)));
+        }
+      }
+    }
+    return late.after(0);
   }
 
   static List<LateEvent> readAll(ByteReader in) {

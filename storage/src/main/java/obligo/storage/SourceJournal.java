@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.storage.journal.Frontier;
 
 /**
@@ -52,7 +53,8 @@ public interface SourceJournal {
   /** Gives at least the saved posts with events of these open epochs, in order. */
   void read(long fromEpoch, long throughEpoch, Consumer<byte[]> posts) throws IOException;
 
-  CompletableFuture<?> savePost(Extent extent, byte[] post);
+  /** The monitor can see its {@code late} events before the future completes. */
+  CompletableFuture<?> savePost(Extent extent, byte[] post, List<DelayedEvent> late);
 
   /**
    * Saves batches that begin at the journal's position, with the source's own position after them.

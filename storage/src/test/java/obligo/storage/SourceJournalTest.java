@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import obligo.model.DelayedEvent;
 import obligo.storage.SourceJournal.Extent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,13 +24,14 @@ class SourceJournalTest {
 
   @Test
   void aPostIsKeptWhileItsStampOrItsEpochsAreNeededAndReachesAnEmptyReplica() throws IOException {
+    var late = List.of(new DelayedEvent(100, FAR, null));
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       assertThat(Journals.position(cluster)).isEqualTo(Journals.savedUpTo(0));
       sealUntil(cluster, 0, () -> next == 60);
       assertThat(Journals.position(cluster)).isEqualTo(Journals.savedUpTo(60));
-      source(cluster).savePost(new Extent(60, 60, 5), new byte[] {1}).join();
+      source(cluster).savePost(new Extent(60, 60, 5), new byte[] {1}, List.of()).join();
       sealUntil(cluster, 5, () -> next == 120);
-      source(cluster).savePost(new Extent(FAR, FAR, 6), new byte[3 << 20]).join();
+      source(cluster).savePost(new Extent(FAR, FAR, 6), new byte[3 << 20], late).join();
       sealUntil(cluster, 5, () -> next >= 250 && view(cluster, 1).first() > 40);
 
       cluster.kill(0);
@@ -45,6 +47,7 @@ class SourceJournalTest {
       cluster.killAll();
       cluster.startAll();
       assertThat(lengthsOfPosts(cluster)).containsExactly(3 << 20);
+      assertThat(view(cluster, cluster.leader()).unsealedAfter(0)).isEqualTo(late);
     }
   }
 

@@ -281,13 +281,12 @@ final class Connection {
     } else if (canWrite) {
       writtenMs = nowMs;
       byte[] message = transport.listener().takeMessage(peer);
-      transport
-          .gossip()
-          .takeNewsFor(peer)
-          .ifPresent(news -> stream.write(news, /* isGossip= */ true, nowMs));
+      writeGossip(nowMs);
       stream.write(message, nowMs);
       receiptFor = wantsReceipt ? stream.written() : receiptFor;
       wantsReceipt = false;
+    } else if (isOpen && stream.hasRoom()) {
+      writeGossip(nowMs);
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
       probeAtMs = Math.min(probeAtMs, nowMs);
     }
@@ -313,6 +312,13 @@ final class Connection {
     if (stream.awaitsAcknowledgement() && probeAtMs == NEVER) {
       probeAtMs = nowMs + probeAfterMs;
     }
+  }
+
+  private void writeGossip(long nowMs) {
+    transport
+        .gossip()
+        .takeNewsFor(peer)
+        .ifPresent(news -> stream.write(news, /* isGossip= */ true, nowMs));
   }
 
   private Packet.Header header(Packet.Request what) {

@@ -4,7 +4,8 @@ import java.util.Optional;
 
 /**
  * What a monitor tells each peer ahead of its next message. So whoever hears anything that follows
- * from it, by whatever way, has heard it too.
+ * from it, by whatever way, has heard it too. News also spreads through the hubs when there are no
+ * messages.
  */
 public interface Gossip {
   Gossip NONE =
@@ -15,6 +16,11 @@ public interface Gossip {
         }
 
         @Override
+        public boolean takeIsFresh() {
+          return false;
+        }
+
+        @Override
         public void hear(byte[] news) {}
 
         @Override
@@ -22,6 +28,9 @@ public interface Gossip {
       };
 
   Optional<byte[]> takeNewsFor(int peer);
+
+  /** Whether it has learnt anything since the last call. */
+  boolean takeIsFresh();
 
   void hear(byte[] news);
 

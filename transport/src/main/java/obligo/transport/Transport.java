@@ -25,6 +25,9 @@ public final class Transport {
   /** Packets wait while this monitor has no fencing token. Any beyond this many are sent again. */
   private static final int MOST_EARLY_PACKETS = 256;
 
+  /** Gossip waits so long for a packet to ride on. */
+  private static final int GOSSIP_WAIT_MS = 200;
+
   /** The layer above. It writes a message only when one can leave, so that each holds the most. */
   public interface Listener {
     /** Takes the next message of a peer. Returns false to be offered it again later. */
@@ -45,6 +48,7 @@ public final class Transport {
 
   private record Arrival(Address from, Packet packet) {}
 
+  private final Layout layout;
   private final int self;
   private final Wire wire;
   private final Detours detours;
@@ -74,6 +78,7 @@ public final class Transport {
   private long dueMs = Long.MAX_VALUE;
 
   public Transport(Layout layout, int self, Wire wire, Listener listener) {
+    this.layout = layout;
     this.self = self;
     this.wire = wire;
     this.listener = listener;
@@ -221,6 +226,9 @@ public final class Transport {
 
   /** Sends what is due by the horizon, and returns when to call again. */
   public long flush(long nowMs, long horizonMs) {
+    if (gossip.takeIsFresh()) {
+      hurryGossip(nowMs);
+    }
     if (dueMs <= horizonMs) {
       dueMs = Long.MAX_VALUE;
       for (int i = 0; i < connections.size(); i++) {
@@ -233,6 +241,20 @@ public final class Transport {
       }
     }
     return dueMs;
+  }
+
+  /** It goes from a node to its hub, from there to the other hubs, and from each to its nodes. */
+  private void hurryGossip(long nowMs) {
+    for (Connection each : connections) {
+      int peer = each.peer();
+      boolean isNext =
+          layout.isHub(self)
+              ? layout.isHub(peer) || layout.hubOf(peer) == self
+              : peer == layout.hubOf(self);
+      if (isNext) {
+        each.sendBy(nowMs + GOSSIP_WAIT_MS);
+      }
+    }
   }
 
   /** When something must next be sent. */

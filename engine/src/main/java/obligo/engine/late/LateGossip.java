@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.DelayedEvents;
+import obligo.formats.UnsealedEvents;
 import obligo.model.DelayedEvent;
 import obligo.model.SavedEpochs;
 import obligo.transport.Gossip;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * tells everybody's. So an owner knows that an event was late before any answer counts it.
  *
  * <pre>
- * news = (node list)*        see {@link DelayedEvents}
+ * news = (head list)*        see {@link DelayedEvents}
+ * head = node * 2, plus 1 if these are {@link UnsealedEvents}
  * </pre>
  */
 final class LateGossip implements Gossip {
@@ -40,7 +42,17 @@ final class LateGossip implements Gossip {
   /** The peers to which a node passes on what others have answered. */
   private final Set<Integer> toldAll = new HashSet<>();
 
+  private final SortedMap<Integer, UnsealedEvents> unsealed = new TreeMap<>();
+
+  /** By peer and then by node, how many additions to those have been told. */
+  private final Map<Integer, Map<Integer, Long>> toldUnsealed = new HashMap<>();
+
+  /** By node, those in the order of their epochs. A list is dropped when they change. */
+  private final Map<Integer, DelayedEvents> sortedUnsealed = new HashMap<>();
+
   private long readThrough = -1;
+  private long additionsRead;
+  private boolean isFresh;
 
   /** A hub has no journal. */
   LateGossip(int self, @Nullable SavedEpochs journal) {
@@ -50,7 +62,16 @@ final class LateGossip implements Gossip {
 
   /** By node. Its own are read afresh, since the journal grows during a step. */
   SortedMap<Integer, DelayedEvents> known() {
-    List<DelayedEvent> fresh = journal == null ? List.of() : journal.delayedAfter(readThrough);
+    if (journal == null) {
+      return byNode;
+    }
+    // In this order, so that none is missed as its epoch is sealed.
+    long additions = journal.unsealedAdditions();
+    if (additions != additionsRead) {
+      addUnsealed(self, journal.unsealedAfter(additionsRead));
+      additionsRead = additions;
+    }
+    List<DelayedEvent> fresh = journal.delayedAfter(readThrough);
     if (!fresh.isEmpty()) {
       readThrough = fresh.getLast().saved();
       add(self, fresh);
@@ -58,17 +79,44 @@ final class LateGossip implements Gossip {
     return byNode;
   }
 
+  /** A node's late events whose epochs are open. It is the same object until they change. */
+  DelayedEvents unsealedOf(int node) {
+    return sortedUnsealed.computeIfAbsent(
+        node,
+        _ -> {
+          var sorted = new DelayedEvents();
+          sorted.addAll(
+              unsealed.getOrDefault(node, new UnsealedEvents()).after(0).stream()
+                  .sorted(Comparator.comparingLong(DelayedEvent::saved))
+                  .toList());
+          return sorted;
+        });
+  }
+
   @Override
   public Optional<byte[]> takeNewsFor(int peer) {
     if (known().isEmpty()) {
       return Optional.empty();
     }
-    byte[] news =
-        take(
-            journal == null || toldAll.contains(peer) ? byNode : byNode.subMap(self, self + 1),
-            peer,
-            told.computeIfAbsent(peer, _ -> new HashMap<>()));
-    return news.length == 0 ? Optional.empty() : Optional.of(news);
+    var lists = journal == null || toldAll.contains(peer) ? byNode : byNode.subMap(self, self + 1);
+    ByteWriter out = take(lists, peer, told.computeIfAbsent(peer, _ -> new HashMap<>()));
+    Map<Integer, Long> additionsTold = toldUnsealed.computeIfAbsent(peer, _ -> new HashMap<>());
+    unsealed.forEach(
+        (node, events) -> {
+          if (node != peer && lists.containsKey(node)) {
+            write(2L * node + 1, events.after(additionsTold.getOrDefault(node, 0L)), out);
+            additionsTold.put(node, events.additions());
+          }
+        });
+    return out.size() == 0 ? Optional.empty() : Optional.of(out.toByteArray());
+  }
+
+  @Override
+  public boolean takeIsFresh() {
+    var _ = known();
+    boolean wasFresh = isFresh;
+    isFresh = false;
+    return wasFresh;
   }
 
   void passOnTo(int peer) {
@@ -77,10 +125,10 @@ final class LateGossip implements Gossip {
 
   /** See {@link LateMatches#takeNews}. */
   byte[] takeNewsForASuccessor(Map<Integer, Long> toldThrough) {
-    return take(byNode, self, toldThrough);
+    return take(byNode, self, toldThrough).toByteArray();
   }
 
-  private static byte[] take(
+  private static ByteWriter take(
       Map<Integer, DelayedEvents> lists, int peer, Map<Integer, Long> toldThrough) {
     var out = new ByteWriter(0);
     lists.forEach(
@@ -88,28 +136,66 @@ final class LateGossip implements Gossip {
           List<DelayedEvent> untold = events.savedAfter(toldThrough.getOrDefault(node, -1L));
           if (node != peer && !untold.isEmpty()) {
             toldThrough.put(node, events.lastSaved());
-            out.writeVarint(node);
-            DelayedEvents.write(untold, out);
+            write(2L * node, untold, out);
           }
         });
-    return out.toByteArray();
+    return out;
+  }
+
+  private static void write(long head, List<DelayedEvent> events, ByteWriter out) {
+    if (!events.isEmpty()) {
+      out.writeVarint(head);
+      DelayedEvents.write(events, out);
+    }
   }
 
   @Override
   public void hear(byte[] news) {
     for (var in = new ByteReader(news); in.hasMore(); ) {
-      add(in.readInt(), DelayedEvents.read(in));
+      int head = in.readInt();
+      if (head % 2 == 0) {
+        add(head / 2, DelayedEvents.read(in));
+      } else {
+        addUnsealed(head / 2, DelayedEvents.read(in));
+      }
     }
   }
 
   @Override
   public void restarted(int peer) {
     told.remove(peer);
+    toldUnsealed.remove(peer);
+    isFresh |= !byNode.isEmpty();
+  }
+
+  /** Here too, all nodes share the room of one. */
+  private void addUnsealed(int node, List<DelayedEvent> events) {
+    UnsealedEvents known = unsealed.computeIfAbsent(node, _ -> new UnsealedEvents());
+    add(node, List.of());
+    long before = known.additions();
+    known.addAll(events);
+    if (known.additions() == before) {
+      return;
+    }
+    isFresh = true;
+    sortedUnsealed.remove(node);
+    if (unsealed.values().stream().mapToLong(UnsealedEvents::bytes).sum()
+        > DelayedEvents.MOST_BYTES) {
+      Collections.max(unsealed.values(), Comparator.comparingLong(UnsealedEvents::bytes)).join();
+      sortedUnsealed.clear();
+    }
   }
 
   /** All nodes share the room of one. */
   private void add(int node, List<DelayedEvent> events) {
-    byNode.computeIfAbsent(node, _ -> new DelayedEvents()).addAll(events);
+    DelayedEvents known = byNode.computeIfAbsent(node, _ -> new DelayedEvents());
+    long before = known.lastSaved();
+    known.addAll(events);
+    isFresh |= known.lastSaved() > before;
+    UnsealedEvents open = unsealed.get(node);
+    if (open != null && open.dropThrough(known.lastSaved())) {
+      sortedUnsealed.remove(node);
+    }
     while (byNode.values().stream().mapToLong(DelayedEvents::bytes).sum()
         > DelayedEvents.MOST_BYTES) {
       DelayedEvents longest =

@@ -34,6 +34,10 @@ final class LateIndex {
     this.reading = reading;
   }
 
+  boolean isOf(DelayedEvents list) {
+    return events.equals(list);
+  }
+
   /**
    * Whether one has moved across the start of any of these epochs, and surely matches. With a
    * basis, it is enough that it may be one of the matches of that.

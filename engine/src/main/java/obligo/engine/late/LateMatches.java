@@ -27,11 +27,13 @@ public final class LateMatches implements Doubts {
   private static final int FIRST_CHECKPOINT_WITH_THEM = 13;
   private static final int FIRST_HUB_CHECKPOINT_WITH_THEM = 3;
 
+  private record Listed(int node, boolean isSealed) {}
+
   private final int self;
   private final PendingInstances pending;
   private final LateGossip gossip;
   private final AddedTypes types;
-  private final Map<Integer, LateIndex> indexes = new HashMap<>();
+  private final Map<Listed, LateIndex> indexes = new HashMap<>();
   private final IdentityHashMap<Rule, List<Boundary>> boundaries = new IdentityHashMap<>();
   private int version;
 
@@ -131,16 +133,25 @@ public final class LateMatches implements Doubts {
       Boundary boundary, long epoch, @Nullable Event trigger, @Nullable Basis resting) {
     long first = Epochs.plus(epoch, boundary.first());
     long last = Epochs.plus(epoch, boundary.last());
-    for (Map.Entry<Integer, DelayedEvents> node : gossip.known().entrySet()) {
-      if (node.getValue().lastSaved() >= first
-          && mayInclude(boundary.atom().place(), node.getKey(), trigger)
-          && indexes
-              .computeIfAbsent(node.getKey(), _ -> new LateIndex(node.getValue(), types::numbered))
-              .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting)) {
-        return true;
+    for (Map.Entry<Integer, DelayedEvents> sealed : gossip.known().entrySet()) {
+      int node = sealed.getKey();
+      for (boolean isSealed : List.of(true, false)) {
+        DelayedEvents events = isSealed ? sealed.getValue() : gossip.unsealedOf(node);
+        if (events.lastSaved() >= first
+            && mayInclude(boundary.atom().place(), node, trigger)
+            && indexOf(new Listed(node, isSealed), events)
+                .hasAnyAcross(first, last, new Matcher(boundary.atom(), trigger), resting)) {
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  private LateIndex indexOf(Listed name, DelayedEvents events) {
+    return indexes.compute(
+        name,
+        (_, old) -> old != null && old.isOf(events) ? old : new LateIndex(events, types::numbered));
   }
 
   private boolean mayInclude(Place place, int node, @Nullable Event trigger) {

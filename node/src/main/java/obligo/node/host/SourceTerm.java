@@ -13,6 +13,7 @@ import obligo.model.Batch;
 import obligo.node.host.NodeSource.Answer;
 import obligo.node.host.NodeSource.NotSaved;
 import obligo.sources.Batcher;
+import obligo.sources.LateEvent;
 import obligo.sources.LiveSource;
 import obligo.sources.NoRoomForRecords;
 import obligo.sources.SavedPosts;
@@ -236,7 +237,7 @@ final class SourceTerm {
   private void savePost(Batcher.Placed placed) {
     var extent =
         new SourceJournal.Extent(placed.fromEpoch(), placed.throughEpoch(), source.stampMs());
-    lastPost = journal.savePost(extent, placed.entry());
+    lastPost = journal.savePost(extent, placed.entry(), LateEvent.allOf(placed, context));
   }
 
   private void take(LiveSource.Post post, long nowMs, CompletableFuture<Answer> answer) {

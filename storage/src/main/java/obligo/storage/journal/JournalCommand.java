@@ -6,8 +6,10 @@ import java.util.Optional;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.DelayedEvents;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.storage.KnownFields;
 import obligo.storage.Recovery;
 import obligo.storage.SourceJournal;
@@ -21,7 +23,7 @@ import obligo.storage.state.CommitPart;
  * command = header released BATCHES through frontier batch*
  *         | header released CHECKPOINT total offset length bytes
  *         | header released RELEASE
- *         | header released POST fromEpoch throughEpoch stamp length bytes
+ *         | header released POST fromEpoch throughEpoch stamp length bytes late?
  *         | header released SEAL keepFromStamp length position through frontier batch*
  *         | header released RECOVERY rankOffset acceptedBefore
  *         | header released CHANGES part bytes
@@ -30,7 +32,8 @@ import obligo.storage.state.CommitPart;
  *
  * Only a {@link SourceJournal} writes posts and seals, which version 2 lacks. Version 4 adds {@link
  * Recovery}, and the changes of the state store. From version 7 a seal is a {@code LATE_SEAL} if it
- * has late events, which every replica must decode.
+ * has late events, which every replica must decode. From version 8 a post that has any ends with a
+ * {@linkplain DelayedEvents list} of them.
  */
 final class JournalCommand {
   enum Kind {
@@ -75,12 +78,16 @@ final class JournalCommand {
     return endWithBatches(out, batches, codec);
   }
 
-  static byte[] post(long released, SourceJournal.Extent extent, byte[] post) {
+  static byte[] post(
+      long released, SourceJournal.Extent extent, byte[] post, List<DelayedEvent> late) {
     ByteWriter out = begin(released, Kind.POST);
     out.writeVarint(extent.fromEpoch());
     out.writeVarint(extent.throughEpoch());
     out.writeVarint(extent.stamp());
     out.writeBytes(post);
+    if (!late.isEmpty()) {
+      DelayedEvents.write(late, out);
+    }
     return out.toByteArray();
   }
 

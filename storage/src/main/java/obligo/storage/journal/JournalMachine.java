@@ -20,6 +20,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.DelayedEvents;
 import obligo.formats.Format;
+import obligo.formats.UnsealedEvents;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.storage.KnownFields;
@@ -113,6 +114,7 @@ final class JournalMachine implements Machine {
   private final Queue<Expected> expected = new ArrayDeque<>();
   private final ReadCommands lastRead;
   private final DelayedEvents delayed = new DelayedEvents();
+  private final UnsealedEvents unsealed = new UnsealedEvents();
   private Frontier frontier;
   private volatile KnownFields knownFields = KnownFields.NONE;
   private Recovery recovery = Recovery.NONE;
@@ -193,6 +195,10 @@ final class JournalMachine implements Machine {
 
   DelayedEvents delayed() {
     return delayed;
+  }
+
+  UnsealedEvents unsealed() {
+    return unsealed;
   }
 
   KnownFields knownFields() {
@@ -307,8 +313,11 @@ final class JournalMachine implements Machine {
       case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in));
       case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
-      case POST ->
-          posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
+      case POST -> {
+        posts.add(span, JournalCommand.readExtent(in), in.remaining(), frontier.next().epoch());
+        in.skip(in.readCount());
+        unsealed.addAll(in.hasMore() ? DelayedEvents.read(in) : List.of());
+      }
       case SEAL -> takeSeal(span, in);
       case LATE_SEAL -> {
         takeSeal(span, in);
@@ -316,6 +325,7 @@ final class JournalMachine implements Machine {
         while (in.hasMore()) {
           delayed.addAll(codec.read(in).delayed());
         }
+        var _ = unsealed.dropThrough(delayed.lastSaved());
       }
       case FIELDS -> knownFields = knownFields.then(KnownFields.Step.read(in));
       case RECOVERY -> recovery = recovery.with(Recovery.read(in));

@@ -352,6 +352,16 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     }
 
     @Override
+    public long unsealedAdditions() {
+      return saved.unsealed().additions();
+    }
+
+    @Override
+    public List<DelayedEvent> unsealedAfter(long additions) {
+      return saved.unsealed().after(additions);
+    }
+
+    @Override
     public List<DelayedEvent> delayedAfter(long epoch) {
       return saved.delayed().savedAfter(epoch);
     }

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.storage.SourceJournal;
 import obligo.storage.raft.LeaderTerm;
 import obligo.storage.raft.Replica;
@@ -75,8 +76,8 @@ record SourceWriter(
   }
 
   @Override
-  public CompletableFuture<?> savePost(Extent extent, byte[] post) {
-    return submit(() -> JournalCommand.post(released.getAsLong(), extent, post));
+  public CompletableFuture<?> savePost(Extent extent, byte[] post, List<DelayedEvent> late) {
+    return submit(() -> JournalCommand.post(released.getAsLong(), extent, post, late));
   }
 
   @Override

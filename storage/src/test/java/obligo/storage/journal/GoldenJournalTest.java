@@ -105,7 +105,8 @@ class GoldenJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal.2", "journal.3", "journal.4", "journal.5", "journal.6"})
+  @ValueSource(
+      strings = {"journal.2", "journal.3", "journal.4", "journal.5", "journal.6", "journal.7"})
   void theCommandsAndTheSnapshotsOfEarlierVersionsAreStillRead(String id) throws IOException {
     Snapshot ours = replay(Snapshot.NONE).dueCut().orElseThrow().snapshot();
     var stored = new ByteReader(Files.readAllBytes(Golden.DATA.resolve(id + "/commands")));
@@ -122,7 +123,7 @@ class GoldenJournalTest {
   void aSourcesCommandsAreWrittenAndReadAsTheyWere() throws IOException {
     commands =
         List.of(
-            JournalCommand.post(0, new SourceJournal.Extent(3, 50, 7), new byte[] {4}),
+            JournalCommand.post(0, new SourceJournal.Extent(3, 50, 7), new byte[] {4}, List.of()),
             JournalCommand.seal(0, 8, new byte[] {5}, EARLY, CODEC));
     GOLDEN.pin("post", commands.getFirst());
     GOLDEN.pin("seal", commands.getLast());
@@ -133,6 +134,15 @@ class GoldenJournalTest {
     assertThat(posts).containsExactly(new byte[] {4});
     assertThat(machine.sourcePosition().orElseThrow()).containsExactly(5);
     assertThat(machine.batchesOf(0)).isEqualTo(EARLY);
+  }
+
+  @Test
+  void aPostsLateEventsAreKnownBeforeTheirSeal() {
+    var late = List.of(new DelayedEvent(-5, 0, EVENT));
+    var extent = new SourceJournal.Extent(0, 0, 7);
+    commands = List.of(JournalCommand.post(0, extent, new byte[] {4}, late));
+    GOLDEN.pin("post-with-late-events", commands.getFirst());
+    assertThat(replay(Snapshot.NONE).unsealed().after(0)).isEqualTo(late);
   }
 
   @Test

@@ -21,9 +21,11 @@ import java.util.stream.IntStream;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.Tuning.Choice;
+import obligo.golden.KnownBug;
 import obligo.language.Formula;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
+import obligo.model.DelayedEvent;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
@@ -99,6 +101,44 @@ class LateMatchesTest {
     nodes.seal(StoringCluster.C, events(LEG, 1, 2));
     nodes.idle(100);
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(UNDECIDED, MET);
+  }
+
+  /** The first instance has had b's answer already, and the second has yet to ask. */
+  @ParameterizedTest
+  @CsvSource({"OLD, b", "OLD, all", "NEW, b", "NEW, all"})
+  void aLateEventCountsBeforeItsEpochIsSealed(Core core, String place) {
+    StoringCluster nodes =
+        cluster(
+            core,
+            "(once[30,90] capture(id == x.id) at %s) or eventually[0,30] leg() at c"
+                .formatted(place));
+    nodes.idle(100);
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(10);
+    for (Event each : events(CAPTURE, 1, 3)) {
+      nodes.cluster.journal(B).noteUnsealed(List.of(new DelayedEvent(50, nodes.epoch, each)));
+      nodes.cluster.runFor(1_000);
+    }
+    for (int i = 0; i < 50; i++, nodes.epoch++) {
+      nodes.cluster.save(A, Batch.sealed(nodes.epoch, events(AUTH, 2, i == 28 ? 4 : 2)));
+      nodes.cluster.save(StoringCluster.C, Batch.sealed(nodes.epoch, List.of()));
+      nodes.cluster.runFor(100);
+    }
+    nodes.cluster.save(
+        StoringCluster.C, new Batch(nodes.epoch, 0, List.of(), Batch.End.SEAL, 200, false, false));
+    nodes.cluster.runFor(2_000);
+    assertThat(nodes.verdicts).containsExactly(UNDECIDED, UNDECIDED, Verdict.BROKEN);
+  }
+
+  @Test
+  @KnownBug(value = "late-event", fails = "[BROKEN]")
+  void aVerdictThatCameBeforeALateEventHasIt() {
+    StoringCluster nodes = cluster(Core.OLD, "eventually[0,50] capture(id == x.id) at b");
+    nodes.seal(A, events(AUTH, 1, 2));
+    nodes.idle(100);
+    nodes.end(B, late(Batch.sealed(nodes.epoch, events(CAPTURE, 1, 2)), 1, 80));
+    nodes.idle(30);
+    assertThat(nodes.verdicts).containsExactly(MET);
   }
 
   /** Only c hears from b. It keeps shares of the group, or is the first node of a chain. */
