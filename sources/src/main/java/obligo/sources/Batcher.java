@@ -1,7 +1,6 @@
 package obligo.sources;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -324,9 +323,7 @@ public final class Batcher {
 
   /** An epoch, with as many of the empty ones that follow it as end in the same way. */
   private Batch batch(long epoch, Content content, long emptyBefore, Coverage seen) {
-    // The sort is stable, so ties stay in the order of arrival.
-    content.events.sort(
-        Comparator.comparingLong(Timed::sinceStartNs).thenComparingInt(Timed::writer));
+    content.sort();
     List<Batch.Delay> delays = new ArrayList<>();
     for (Timed timed : content.events) {
       if (timed.sinceStartNs() < 0) {

@@ -1,6 +1,8 @@
 package obligo.sources;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -59,6 +61,31 @@ record EpochPart(long epoch, Usage usage, byte[] content) {
       }
       // Sealed epochs have the state wrong, and later events of its key may be saved already.
       isGap |= isLate && (record.changesState() || record.restates());
+    }
+
+    /**
+     * Orders the events by time, writer and arrival. But the events that follow a restatement may
+     * be any writer's, so at one time it goes first, with whatever its own writer sent before it.
+     */
+    void sort() {
+      events.sort(Comparator.comparingInt(Timed::writer));
+      Set<Timed> restatements = new HashSet<>();
+      List<Timed> upToOne = new ArrayList<>();
+      List<Timed> others = new ArrayList<>(events.size());
+      for (Timed each : events.reversed()) {
+        if (each.restates()) {
+          restatements.add(each);
+        }
+        boolean isUpToOne =
+            !restatements.isEmpty()
+                && restatements.contains(Timed.restatement(each.sinceStartNs, each.writer));
+        (isUpToOne ? upToOne : others).add(each);
+      }
+      events.clear();
+      events.addAll(upToOne.reversed());
+      events.addAll(others.reversed());
+      // Both sorts are stable.
+      events.sort(Comparator.comparingLong(Timed::sinceStartNs));
     }
 
     /** How many events come before the last restatement, or -1 if there is none. */
