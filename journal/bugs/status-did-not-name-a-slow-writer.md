@@ -8,4 +8,6 @@ Found by a model that tested the clients.
 
 **Fix.** `status` names such a writer, and says to mend its clock or to stop it. It costs nothing.
 
+The source still waits while that writer posts, even after `skip`. A shipper that is truly an hour behind sends the same posts, and to go on would make all its events late. On a cluster, the verdicts went on once the writer was stopped and skipped, as `status` advises.
+
 **Test.** `CoverageTest.statusNamesAWriterWhoseTimesAreFarBehind`.

@@ -15,6 +15,8 @@ The rest of this entry is about other clusters, where no fix is possible in the 
 **Why it stays.** A history that is fed alone must get its verdicts, so the leap's far epochs get theirs, under the rules in force. A verdict is never reversed, and its version follows from its epoch alone. So the next version must begin after them.
 The test below and `silentOrUnreachableLedgersHoldNobodyBackForMoreThanASecond` show this: they give the throttle the same first twelve epochs, and one needs it to have followed where the other needs it not to.
 
+**What was tried.** A build kept an owner that no second ledger agrees with to the clock's pace. The marked test then passed. But a history of 100,000 epochs that was fed alone had come only to epoch 116 where it had been done, and would have taken nearly three hours. It was not kept.
+
 **What was considered.** None of this was built.
 - Hold an owner that is far ahead of the timetable and has gone back to the clock's pace. A lone node that is fed its history and then goes live does the same, and its verdicts would be hours late, which is worse.
 - Let a version begin at another epoch for each owner. That would fix it. Records, checkpoints, `explain` and subscribers all find a version from an epoch, and rules of `on epoch` would still leap.
