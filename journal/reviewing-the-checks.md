@@ -75,6 +75,25 @@ The models that tested the fixes after 32e096cd also read each changed test. The
 | `LateTriggersTest` | Its events have a delay of 0, which the check of late matches passes over | `LateMatchesTest` has real delays, but its random cases accept any `undecided` |
 | `ConsoleListsTest` | It restarts the log, and so never uses the times of logging | `FiguresAgreeTest` does, without a browser |
 
+## Tests that were changed last
+
+Another model, which wrote none of these changes, read them at 00813cf4. Two had lost a case.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `NewWritersTest` | A first post that was sent three times in 5 s became one that is sent twice in 0.5 s. With the old input "it leaves no gap" **fails**: the third copy makes the writer known, so its silence ends as a gap | Both inputs are waited for, and the old one must leave its gap. That gives no false verdict, and [the fix meant it](bugs/a-new-writer-was-not-waited-for.md), but it is a change of behaviour |
+| `PastOfStatesTest` | A window of 600 took the place of 5,000, so no keys came while instances took turns | Both windows. Only the shorter must fill the node |
+
+These are as strict as they were.
+
+| test | change | why it is no weaker |
+| --- | --- | --- |
+| `Broker` | It counts its ports up | No assertion changed |
+| `TopicReadingTest` | Its producer has one request in flight | The messages and the assertions are the same, and it had always waited for them all |
+| `IndexedLogTest` | It waits for `settled` before it lists | The list is exact only then, and the wait is bounded |
+| `InstancesTest` | It weighs the heap as the collector left it | With 200,000 boxed numbers kept on purpose, it fails |
+| the chores `describe` and `feed` | as above | A status must still be the listed refusal, or be described by its number. The second cluster's calls are tried again until they give 200 |
+
 ## What the fault check has gained
 
 | addition | run, on five cores | seen to fail with |

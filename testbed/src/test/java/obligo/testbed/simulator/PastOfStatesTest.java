@@ -81,18 +81,20 @@ class PastOfStatesTest {
     }
   }
 
-  @Test
-  void keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs() {
+  @ParameterizedTest
+  @ValueSource(ints = {SmallCluster.LONGEST_NEAR_WINDOW, 5_000})
+  void keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs(int window) {
     var cluster =
         start(
             """
             event ask(k: int, n: int)
-            rule slow on a: ask at busy expect eventually[0,600] ack(k == a.k) at busy
-            """);
+            rule slow on a: ask at busy expect eventually[0,%d] ack(k == a.k) at busy
+            """
+                .formatted(window));
     cluster.idle(10, ASKER, BUSY);
     cluster.seal(BUSY, events(2, 30_000, i -> -1 - i));
     cluster.idle(10, ASKER, BUSY);
-    if (ON_OLD_CORE) {
+    if (ON_OLD_CORE && window == SmallCluster.LONGEST_NEAR_WINDOW) {
       assertThat(cluster.pressure(BUSY).full()).isTrue();
     }
 
