@@ -33,7 +33,7 @@ With 3 million and 1 GiB, the leaders of the till and the bank were killed in tu
 Some tests filled a node with long windows until it refused. `InstanceHeapTest`, `LargeTurnTest`, `ThreeFullNodesTest` and `ObligationRoomTest` now do that with a window of 600, and run their old windows too, without the refusal. `aLedgerThatNobodyWaitsForStaysRefused` asserted this very bug, and now has a window of 600. So has `keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs`, which needs a full node.
 Two tests of abandoning send enough to be refused still. `aTurnEndsOnceItsSlicesHaveCaughtUp` begins with older instances, so that its own takes turns.
 
-**Cost.** A node that is over its room has late verdicts where it had a refusal, even for instances that used to fit. A small rule with a deadline of five minutes was 8 to 44 s late beside a large one. Turns ask their obligations again and have settlers read their journals, for as long as they last.
+**Cost.** A node that is over its room has late verdicts where it had a refusal, even for instances that used to fit. At first that [included small rules](a-small-rule-took-turns-beside-a-large-one.md). Turns ask their obligations again and have settlers read their journals, for as long as they last.
 Journals are kept from the oldest instance that waits. No format changed.
 
 **Not built.** To be on time, a settler would have to watch for instances that their owner has no room for. To have no limit, the pending set would have to be on disk. The new core does both.

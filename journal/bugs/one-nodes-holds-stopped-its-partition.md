@@ -11,3 +11,12 @@ Found by a model that tested the fix of [H65](h65-open-holds-fill-a-node.md).
 **Tests.** `TurnsTest.theyLeaveRoomInTheLogForANeighbourWhoseInstancesFit` fails without the fix.
 
 **What is left.** The neighbours share that eighth and their reserves, where 0.2.0 left them nearly all. And if some of those that wait have no deadline, their owner goes on as before. Both make [H66](h66-old-pending-epochs.md) come sooner.
+`TurnsTest.andForManySuchNeighbours` shows the first, and is expected to fail.
+
+We tried to call the log short sooner, in that test. What is declared cannot be given back, so the neighbours gain only what the first node loses. We left the rule as it was.
+
+| the first node stops once | its instances | of the neighbours' 58,500 verdicts |
+| --- | --- | --- |
+| an eighth is left | 54,250 | 27,200 |
+| it has more than is left | 21,600 | 53,650 |
+| it has a third of what is left | 5,450, and another test's ledger is refused as in H65 | all |

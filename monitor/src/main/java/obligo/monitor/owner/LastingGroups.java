@@ -6,6 +6,7 @@ import obligo.monitor.owner.Turns.Turn;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.verdicts.pending.EpochInstances;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups whose open instances all have a distant deadline, or none. If they filled an owner's
@@ -15,7 +16,8 @@ import obligo.verdicts.pending.EpochInstances;
  *
  * <p>Of the room that other groups leave, turns have half. The oldest keep an eighth, since their
  * deadlines come first and answers often come in order. The newest keep at least as much, since
- * most answers come soon.
+ * most answers come soon. Before all these, rules that have a deadline and few instances keep up to
+ * an eighth, since they have not filled the room.
  */
 public final class LastingGroups {
   /** Room that is freed within so many epochs is better waited for. */
@@ -26,6 +28,7 @@ public final class LastingGroups {
 
   private static final int ROUND_PART = 2;
   private static final int OLDEST_PART = 8;
+  private static final int SMALL_RULES_PART = 8;
 
   /** They have this part of the room whatever else wants it. With less, they are not to blame. */
   private static final int LEAST_PART = 4;
@@ -42,6 +45,9 @@ public final class LastingGroups {
 
   /** Their turns are renewed for as long as no older one waits. */
   private final Turns oldest;
+
+  /** These would have had to leave. */
+  private final Turns ofSmallRules;
 
   private long nowMs;
   private long limitBytes;
@@ -64,6 +70,7 @@ public final class LastingGroups {
     this.evaluator = evaluator;
     round = new Turns(evaluator);
     oldest = new Turns(evaluator);
+    ofSmallRules = new Turns(evaluator);
   }
 
   /** Whether any are out of memory. */
@@ -113,13 +120,13 @@ public final class LastingGroups {
     reviewGuess();
     for (int left = MOST_AT_ONCE; left > 0; left--) {
       Turn ofRound = round.takeEnded(nowMs);
-      Turn ofOldest = ofRound == null ? oldest.takeEnded(nowMs) : null;
+      Turn renewable = ofRound == null ? takeRenewable() : null;
       if (ofRound != null) {
         end(ofRound);
-      } else if (ofOldest == null) {
+      } else if (renewable == null) {
         return false;
       } else if (areWaiting()) {
-        var _ = keepIfOldest(ofOldest.group());
+        var _ = keepIfOldest(renewable.group());
       }
     }
     return true;
@@ -135,6 +142,7 @@ public final class LastingGroups {
     long mostBytes = otherBytes + room / 4 * 3;
     cutShort(round, room / ROUND_PART, 1);
     cutShort(oldest, room / OLDEST_PART, 0);
+    cutShort(ofSmallRules, room / SMALL_RULES_PART, 0);
     boolean noneWaited = !areWaiting();
     int left = MOST_AT_ONCE;
     for (EventOwner.LoadedEpoch loadedEpoch : owner.loadedEpochs()) {
@@ -195,6 +203,7 @@ public final class LastingGroups {
     if (group.hasTurn) {
       round.remove(group);
       oldest.remove(group);
+      ofSmallRules.remove(group);
     }
   }
 
@@ -216,7 +225,7 @@ public final class LastingGroups {
     if (nowMs >= censusAtMs) {
       censusAtMs = nowMs + CENSUS_EVERY_MS;
       census = Census.of(owner.loadedEpochs(), evaluator, owner.node());
-      otherBytes = (long) (evaluator.bytes() * (1 - census.partOfBytes()));
+      otherBytes = (long) (evaluator.bytes() * (1 - census.partOfBytes())) + ofSmallRules.bytes();
     }
     return census;
   }
@@ -242,6 +251,19 @@ public final class LastingGroups {
     } else if (areWaiting()) {
       takeOut(turn.group());
     }
+  }
+
+  private @Nullable Turn takeRenewable() {
+    Turn ended = oldest.takeEnded(nowMs);
+    return ended == null ? ofSmallRules.takeEnded(nowMs) : ended;
+  }
+
+  /** A rule is small if few of those that wait are its own, and all of these could be kept. */
+  private boolean keepIfOfASmallRule(TriggerInstances group) {
+    long few =
+        Math.ceilDiv(Math.min(waiting.size(), roomBytes() / bytesOf(group)), SMALL_RULES_PART);
+    return group.hasADeadlineOf(rule -> waitingByRule().getOrDefault(rule, 0L) < few)
+        && keep(group, ofSmallRules, SMALL_RULES_PART);
   }
 
   private boolean keepIfOldest(TriggerInstances group) {
@@ -295,8 +317,12 @@ public final class LastingGroups {
     }
   }
 
+  /** One of a small rule gets another turn instead. */
   private void takeOut(TriggerInstances group) {
     forget(group);
+    if (group.isLive && keepIfOfASmallRule(group)) {
+      return;
+    }
     evaluator.moveOn(group);
     if (!group.isLive) {
       return;

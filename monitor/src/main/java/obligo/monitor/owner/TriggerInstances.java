@@ -3,6 +3,7 @@ package obligo.monitor.owner;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import obligo.language.Place;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -115,6 +116,18 @@ final class TriggerInstances extends InstanceGroup {
       }
     }
     return true;
+  }
+
+  /** Whether an open instance has a deadline, and a rule whose name passes the test. */
+  boolean hasADeadlineOf(Predicate<String> rule) {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null
+          && wholeRule(slot).reach().bounded()
+          && rule.test(plan.written(ruleNumber(slot)).name())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds one at the number of each open instance's rule. */

@@ -5,6 +5,7 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.engine.heap.HeapShare;
@@ -160,12 +161,22 @@ class TurnsTest {
 
   @Test
   void theyLeaveRoomInTheLogForANeighbourWhoseInstancesFit() {
+    assertThatNeighboursFindRoomInTheLog(14, 1);
+  }
+
+  @Test
+  @KnownBug(value = "H66", core = "old", fails = "the neighbours' verdicts")
+  void andForManySuchNeighbours() {
+    assertThatNeighboursFindRoomInTheLog(40, 39);
+  }
+
+  private static void assertThatNeighboursFindRoomInTheLog(int nodes, int busyNeighbours) {
     var cluster =
         new SmallCluster(
-            IntStream.range(0, 14).mapToObj(node -> "n" + node).toList(),
+            IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList(),
             """
             rule long on r: req at all expect eventually[0,864000] ack(k == r.k) at here
-            rule prompt on r: req at n1 expect not ack at here
+            rule prompt on r: req at others expect not ack at here
             """,
             SMALL);
     for (int epoch = 0; epoch < 10 * EPOCHS; epoch++) {
@@ -175,14 +186,42 @@ class TurnsTest {
     }
     assertThat(cluster.pressure(A).nextEpoch()).isLessThan(cluster.nextEpoch(A) - 100);
 
+    int[] busy = IntStream.rangeClosed(1, busyNeighbours).toArray();
     for (int epoch = 0; epoch < 30; epoch++) {
       long first = (long) RATE * epoch;
-      cluster.seal(B, events(REQ, RATE, i -> first + i));
+      IntStream.of(busy).forEach(node -> cluster.seal(node, events(REQ, RATE, i -> first + i)));
       cluster.tick();
     }
-    cluster.idle(50, B);
+    cluster.idle(50, busy);
 
-    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(30 * RATE);
+    assertThat(cluster.verdictsOf("prompt").size())
+        .as("the neighbours' verdicts")
+        .isEqualTo(busyNeighbours * 30 * RATE);
+  }
+
+  @Test
+  void aRuleWithFewInstancesAndADeadlineOfFiveMinutesIsOnTimeBesideThem() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            """
+            rule long on r: req at a expect eventually[0,864000] ack(k == r.k) at b
+            rule small on s: ack at a expect eventually[0,3000] req(k == s.k) at b
+            """,
+            SMALL);
+    int age = 100;
+    for (int epoch = 0; epoch < 3 * EPOCHS; epoch++) {
+      long key = epoch;
+      var triggers = new ArrayList<>(events(REQ, epoch < EPOCHS ? RATE : 0, i -> RATE * key + i));
+      triggers.addAll(events(ACK, epoch % 2, _ -> key));
+      assertThat(cluster.offer(A, triggers)).isTrue();
+      cluster.seal(B, events(REQ, epoch % 2, _ -> key - age));
+      cluster.tick();
+
+      assertThat(cluster.verdictsOf("small").size()).isGreaterThanOrEqualTo((epoch - age - 3) / 2);
+    }
+    assertThat(cluster.verdictsOf("small")).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(A).status().costly()).containsOnlyKeys("long");
   }
 
   /** No batch is refused meanwhile, and the other rule is on time. */
