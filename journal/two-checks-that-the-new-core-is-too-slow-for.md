@@ -14,6 +14,9 @@ The new core stores its instances instead of refusing them. No process died in e
 
 To pass, the store must become faster, or the node must refuse events that it has room for.
 
+`StoreLimitsTest.instancesThatComeFasterThanTheyAgeDelayNoOtherRule` has the second half at a 32nd of its size, and is expected to fail. There the time to store them is not the main cause.
+The node stops at 150,000 instances, since those that wait fill their room, and then idles until they are old enough for the store. With an age of 3 epochs in place of 100, the test passes.
+
 ## The loaded seed 782291690220
 
 `./obligo simulate --seed 782291690220 --mode loaded --core new` ends with two thirds of its verdicts missing.

@@ -20,3 +20,4 @@ A stored sum, minimum or maximum of a fixed window keeps a running total, large 
 ## The test
 
 `StoredAnswersTest.aBusyKeysPastIsAnsweredInPieces` and `aStoredSumKeepsATotalOfItsBusyPast`. `DurablePathTest.answersInTinyPiecesAreRightThroughCrashesAndLostStores` checks the verdicts of divided searches.
+`OwnerLimitsTest.soAreAHundredOfTheSameKey` is expected to fail. One sum over 20,000 matches is on time, and a hundred with different conditions are not.

@@ -12,3 +12,5 @@ epochs go to the members. A state's table is useless unless it is whole, so that
 **Test.** `LogHeapTest.whatARendezvousIsFedStaysWithinItsShare`, for events and for a state. It takes the place of the bound that the earlier engine's `PoolTest` had.
 
 **Cost.** A hub whose tables do not fit asks every member, which takes more messages. The members go on feeding it meanwhile. A hub with several routers divides the share equally among them.
+
+Its reproduction once ran the new core out of heap. It was run again there before the release that followed 0.2.0, and passed.

@@ -1,39 +1,53 @@
 # Limits that only the journal had admitted
 
-**Still open.** A model that read the journal at e2d2d397 found these, and the README had none of them. Each rests on the entry that it links to. Unless a row says otherwise, nobody has tried to fix it, and no test shows it.
+**Still open.** A model that read the journal at e2d2d397 found these, and the README had none of them. Unless a row's entry says otherwise, nobody has tried to fix it.
+Another model wrote the tests. They run in virtual time with small heaps, and are expected to fail.
 
 ## The control log
 
-Without a majority of the control log, all verdicts stop after 5 s, and no monitor can start. That breaks D7. `GrantTest.norWhileItIsAwayForForty` shows it, and is expected to fail.
+Without a majority of the control log, all verdicts stop after 5 s, and no monitor can start. That breaks D7. `GrantTest.norWhileItIsAwayForForty` shows it.
 A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-that-hold-in-a-copy.md): taking them back gave wrong verdicts. Partitions could vouch for each other meanwhile, which was not built.
 
 ## Memory and work with no bound, on the new core
 
-| what | entry |
-| --- | --- |
-| One member's matches for a batch at a hub, those that wait for an owner, and the questions of every version | [Keys and heaps](../mechanisms/new-core-keys-and-heaps.md) |
-| An `on epoch` rule keeps every match of its window in its hub's heap. Beyond 4 MiB of checkpoint it holds back all journals | [Every rule durable](../every-rule-durable.md) |
-| Each instance of a long count over a busy key reads all its matches | [The store on real processes](../the-state-store-on-real-processes.md) |
-| The store is read on the monitor's thread, and was measured only from the page cache | [The durable path](../the-durable-path.md) |
-| A switch of cores decodes all old instances at once. Some that were old at format level 3 never reach the store | [Taking over](../taking-over-a-cluster-of-the-old-core.md) |
-| A rule that is costly at a hub is not named | [The layout](../new-core-layout.md) |
-| With both keepers of a large group's share away, its stored instances wait | [The durable path](../mechanisms/durable-path.md) |
+| what | test | what it saw |
+| --- | --- | --- |
+| [One member's matches](../mechanisms/new-core-keys-and-heaps.md) for a batch at a hub | `HubLimitsTest.aMembersMatches…` | 1.8 MB in a heap of 1 MiB, for 300,000 |
+| Those that wait there for an owner | `HubLimitsTest.soDoThoseForAnOwner…` | about 3 bytes more for each, past the heap's size |
+| The questions of every version | only that of [H63](h63-every-version-keeps-its-rules.md), which weighs all that a version keeps | |
+| An `on epoch` rule [keeps every match](../mechanisms/durable-path.md#limits) of its window in its hub's heap | `HubLimitsTest.soDoesTheWindow…` | 3.7 MB for 80,000 |
+| Beyond 4 MiB of checkpoint it holds back all journals | `HubLimitsTest.soDoesOneWhoseMatches…` | no trimming with 500,000 matches, unlike with 100 |
+| Each instance of a long count over a busy key [reads all its matches](../the-state-store-on-real-processes.md) | that of [H120](h120-one-answer-for-a-busy-past.md), for instances in the heap | |
+| The store is [read on the monitor's thread](../the-durable-path.md) | `StoreLimitsTest.norDoesAStore…` | 3,000 reads in a row. At 1 ms each, another rule is late |
+| Some instances that were old at format level 3 never reach the store | `StoreLimitsTest.anInstanceWithAStep…`, which writes that level's choice into a new store | trimming stops at the instance's epoch |
+| A rule that is costly at a hub [is not named](../new-core-layout.md) | `HubLimitsTest.aRuleThatIsCostly…` | over 5 s late, and no name |
+| With both keepers of a large group's share away, its stored instances wait | `StoreLimitsTest.aMemberDecides…` | 83 of 100 verdicts, and all with two other members away |
 
 ## Memory and waiting, on the default core
 
-| what | entry |
-| --- | --- |
-| A successor can need three times its predecessor's heap, and then refuses its ledger | [H52](h52-a-successors-instances-did-not-share.md) |
-| A hub does not count the verdicts of its last 128 epochs | [H57](h57-one-event-that-broke-many-rules-killed-the-log.md) |
-| A triggered instance with nested windows of weeks keeps to no share of the heap | [Limits and the heap](../mechanisms/limits-and-heap.md) |
-| A slow hub holds up every owner that has a message there | [Overload](../recovering-from-overload.md) |
-| Sliced instances that do not need an absent node are 16 epochs late, and beside a member that flaps, 30 s | [P19](p19-sliced-instances-waited-for-an-absent-node.md) |
+| what | test | what it saw |
+| --- | --- | --- |
+| A successor can need [three times its predecessor's heap](h52-a-successors-instances-did-not-share.md), and then refuses its ledger | `OwnerLimitsTest.aSuccessor…` | 1.7 times beside 1,000 other events an epoch, and 1.1 without |
+| A hub [does not count](h57-one-event-that-broke-many-rules-killed-the-log.md) the verdicts of its last 128 epochs | `HubLimitsTest.theRecentInstances…` | 36,300 at once, with 2 MiB |
+| A triggered instance with [nested windows of weeks](../mechanisms/limits-and-heap.md) keeps to no share of the heap | `OwnerLimitsTest.soDoesOneWithNested…` | by its own estimate, 5.6 times its share |
+| A slow hub [holds up every owner](../recovering-from-overload.md) that has a message there | `HubLimitsTest.aSlowHub…` | 12 of a local rule's 100 verdicts |
+| [Sliced instances](p19-sliced-instances-waited-for-an-absent-node.md) that do not need an absent node are 16 epochs late, and beside a member that flaps, 30 s | `SlicedInstancesTest.aVerdictThatDoesNotNeed…`, for the first | late only if the node is absent |
 
 ## Want of processor time, or of pacing
 
-| what | entry |
+| what | test | what it saw |
+| --- | --- | --- |
+| One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | that of [H121](h121-one-judgement-stalled-other-rules.md), for the first | twelve nested windows over 20 nodes took about 0.1 s |
+| On the new core, other rules are late beside [a million deadlines](../the-figures-for-days.md) | `StoreLimitsTest.norDoManyDeadlines…` | late beside 30,000, if the log takes 0.1 ms for each |
+| After a pause, one second has [2.3 times the usual bytes](../bytes-at-full-size.md) | `DelayAndTrafficTest.aNodeThatReturns…` | 2.2 times on the new core, and 3.0 on the default |
+| A reader's `find` takes a core at every node for up to 4 s | **none**: the simulator has no readers, and no threads that share a core | |
+| On the new core, triggers that differ only in general conditions [cost rules times events](../planner-triggers-and-keys.md) | **none** | |
+
+## What did not reproduce
+
+These tests pass, and are not marked.
+
+| what | what was run |
 | --- | --- |
-| One evaluation cannot be interrupted, and deeply nested operators at a large group took 100 s | [The outside review](../outside-review.md) |
-| Verdicts wait behind evidence with huge texts | [Taking over](../taking-over.md) |
-| A reader's `find` takes a core at every node for up to 4 s | [Operations](../mechanisms/operations.md) |
-| After a pause, one second has 2.3 times the usual bytes | [Bytes at full size](../bytes-at-full-size.md) |
+| A switch of cores [decodes all old instances at once](../taking-over-a-cluster-of-the-old-core.md), which could fill the heap | `OwnerLimitsTest.aSwitchOfCores…`. They took up to three times what they had, but a checkpoint is at most a 128th of the heap. In six runs with 1,000 to 10,000 instances, the monitor stayed under half of its 4 MiB. It was weighed only between steps, and the heap was not made smaller |
+| Verdicts [wait behind evidence](../taking-over.md) with huge texts | `OwnerLimitsTest.hugeTexts…`, with 30 texts of a million characters, on both cores. Evidence now keeps 1,000 characters of an event |

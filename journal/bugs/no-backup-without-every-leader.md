@@ -17,6 +17,7 @@ No backup can be whole then, since acknowledged events are only on disks that ca
 | the image of a replica that still answers | it may lack acknowledged events, or hold ones that were never committed |
 
 **Tests.** `BackupTest.aBackupNeedsNoJournalThatIsLostWithItsSite` and `.aPartialBackupIsMadeWhileAJournalIsAwayAndDisplacesNoWholeOne`. The second replaces the marked test, which only pinned.
+`LeaderlessBackupTest` is expected to fail, since nothing is saved while the log has no leader.
 
 **Cost.** `--keep N` can leave N whole backups and N partial ones. Earlier releases do not list partial backups, and delete their files.
 

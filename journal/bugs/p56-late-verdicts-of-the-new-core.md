@@ -1,6 +1,6 @@
 # P56: a few verdicts of the new core were late among healthy nodes
 
-**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy: by 4 ms in the first epoch of a large cluster, and by up to three epochs with `journal: sites` on slow disks. No small test shows either.
+**Still open.** Under the new core, a few verdicts miss five epochs though all nodes are healthy: by 4 ms in the first epoch of a large cluster, and by up to three epochs with `journal: sites` on slow disks. `HubLimitsTest.withNoPatienceVerdictsAreOnTimeThoughCommitsAreSlow` shows the cause of the second, and is expected to fail on the new core. No small test shows the first.
 
 No verdict was wrong in any of these runs.
 

@@ -44,7 +44,7 @@ A record is often due a few milliseconds before its node's epoch ends, and then 
 up to 20 ms from the margin that real processes need ([P8](p8-five-epochs.md)). We left it.
 
 **Tests.** In `DelayAndTrafficTest`, `verdictsThatAHubsWatermarkProvesShareThePacketsOfTheirNode` and `quietNodesThatAllAskEachOtherGoThroughTheirHubs` fail without the fixes.
-`messagesStayBelowATenthWhereNodesAreNotBusy` is still expected to fail.
+`messagesStayBelowATenthWhereNodesAreNotBusy` is still expected to fail. So is `bytesStayBelowATenthWhereRulesSearchAGroup`, at 14 to 15%. Its eight nodes stay under a tenth if holds name their node, so it does not show the 10.04% of Meridian at full size.
 
 **Cost.** The median delay is 15 to 35 ms longer, since such records now use the time that they are allowed. The longest is about the same. A hub of quiet nodes relays more: on `orders`, up to a fifth more work.
 

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.engine.Core;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.AddedNodes;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Seats;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
+import obligo.node.host.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +120,40 @@ class NewNodesTest {
   }
 
   @Test
+  @KnownBug(value = "live change", fails = "the replicas that share its heap")
+  void aProcessThatGetsAReplicaOfItsJournalDividesItsHeapAnew(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LocalServers(folder, NEW_CORE, RULES).startAll()) {
+      cluster.addProcessOf("east");
+      Host host =
+          hostOf(
+              cluster,
+              hostOf(cluster, "east").followDeployment().addedNodes().getFirst().seats().getLast());
+      var _ = host.followDeployment();
+      assertThat(host.replicas()).hasSize(4);
+
+      assertThat(host.replicas())
+          .as("the replicas that share its heap")
+          .extracting("heap.seats")
+          .containsOnly(4);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "live change", fails = "the replicas that it holds")
+  void noOtherJournalNeedsTheProcessOfARetiredNode(@TempDir Path folder) throws IOException {
+    try (var cluster = new LocalServers(folder, NEW_CORE, RULES).trimSoon().startAll()) {
+      cluster.addProcessOf("east");
+      list(cluster, 1, "'a', 'b', 'east'");
+      Await.until("c closes", () -> cluster.status("a").nodes().get(2).closed());
+
+      assertThat(new Seats(hostOf(cluster, "c").followDeployment()).heldBy("c"))
+          .as("the replicas that it holds")
+          .hasSizeLessThan(2);
+    }
+  }
+
+  @Test
   void itsJournalGetsNoReplicaAtAProcessThatIsDown() {
     Deployment before = Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), NEW_CORE);
     String machine = before.process("a").machine();
@@ -128,6 +165,10 @@ class NewNodesTest {
         before.processes().stream().map(ProcessSpec::name).collect(Collectors.toSet());
     assertThatThrownBy(() -> AddedNodes.place("east", machine, before, all))
         .hasMessageContaining("which is down");
+  }
+
+  private static Host hostOf(LocalServers cluster, String process) {
+    return cluster.server(process).host();
   }
 
   private static int ask(LocalServers cluster, String node) {

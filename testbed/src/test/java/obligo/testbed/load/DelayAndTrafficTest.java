@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
 import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Folders;
@@ -64,6 +65,31 @@ class DelayAndTrafficTest {
     assertOnTimeWithATenthOfTheMessages();
   }
 
+  @Test
+  @NewCoreOnly // Both cores have it, and one costly run is enough.
+  @KnownBug(value = "bytes", fails = "the share of bytes")
+  void bytesStayBelowATenthWhereRulesSearchAGroup() throws IOException {
+    write(new Sizing(Variant.UNADDRESSED, NODES, 3_000 * NODES, 50, 6, 1));
+
+    assertThat(study(Capacity.UNLIMITED, Optional.empty()).get("byte_share").asDouble())
+        .as("the share of bytes")
+        .isLessThan(0.1);
+  }
+
+  @Test
+  @NewCoreOnly // Both cores have it, and one costly run is enough.
+  @KnownBug(value = "pause-bytes", fails = "the worst second's bytes")
+  void aNodeThatReturnsFromAPauseDoesNotDoubleTheTraffic() throws IOException {
+    writeMeridian(NODES, 400, 26);
+    var pause = new Disturbance(Disturbance.Kind.PAUSE, 8, 15, List.of());
+
+    JsonNode recovery = study(Capacity.ONE_CORE, Optional.of(pause)).get("recovery");
+
+    assertThat(recovery.get("worst_bytes_an_event").asDouble())
+        .as("the worst second's bytes")
+        .isLessThan(2 * recovery.get("usual_bytes_an_event").asDouble());
+  }
+
   private void assertOnTimeWithATenthOfTheMessages() throws IOException {
     JsonNode results = study(Capacity.UNLIMITED, Optional.empty());
 
@@ -73,8 +99,11 @@ class DelayAndTrafficTest {
   }
 
   private void writeMeridian(int nodes, int rateANode, int seconds) throws IOException {
-    var workload =
-        new Meridian(new Sizing(Variant.MERIDIAN, nodes, rateANode * nodes, 50, seconds, 1));
+    write(new Sizing(Variant.MERIDIAN, nodes, rateANode * nodes, 50, seconds, 1));
+  }
+
+  private void write(Sizing sizing) throws IOException {
+    var workload = new Meridian(sizing);
     Folders.writeRules(workload, folder);
     Folders.writeTrace(workload, folder, () -> {});
   }

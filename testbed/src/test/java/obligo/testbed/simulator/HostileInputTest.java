@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
 import obligo.golden.OldCoreOnly;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
@@ -46,6 +47,14 @@ class HostileInputTest {
     for (Attack attack : List.of(Attack.HOT_KEY_AT_HOME, Attack.HOT_KEY_AT_A_GROUP)) {
       assertThat(new HostileRun(attack.ordinal()).on(Core.NEW).run().violations()).isEmpty();
     }
+  }
+
+  @Test
+  @NewCoreOnly
+  void norDoNestedWindows() {
+    long seed = 2L * Attack.values().length + Attack.NESTED_WINDOWS.ordinal();
+
+    assertThat(new HostileRun(seed).run().violations()).isEmpty();
   }
 
   @Test

@@ -95,6 +95,24 @@ class SlicedInstancesTest {
     assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
   }
 
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "H89", fails = "to be less than: 1048576L")
+  void norWhileANodeIsSilent() {
+    SmallCluster cluster =
+        afterADensePast(
+            "rule all on r: req at n0 expect count[-6000,-1](ack(k == r.k) at others) == 60000");
+    long before = Scales.bytesReachedFrom(cluster.monitor(ASKER));
+    cluster.virtual.leader(OTHERS).orElseThrow().stop();
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+
+    for (int epoch = 0; epoch < 50; epoch++) {
+      sealAll(cluster);
+      cluster.tick();
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
+    }
+  }
+
   /** One of the 60,000 acks is in an epoch that is a gap, which may hide more. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -255,6 +273,26 @@ class SlicedInstancesTest {
     cluster.seal(ASKER, events(REQ, 1, _ -> 1));
     cluster.idle(100, IntStream.range(0, OTHERS).toArray());
     assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug(value = "P19", core = "old", fails = "actual: .. to contain exactly")
+  void aVerdictThatDoesNotNeedAnAbsentNodeIsOnTime() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule r on r: req at n0 expect historically[1,5000] nodes(ack(k == r.k) at others) >= 10
+              and eventually[0,2000] req(k == 7) at others
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.idle(100, IntStream.rangeClosed(0, OTHERS).toArray());
+    int[] present = IntStream.range(0, OTHERS).toArray();
+    cluster.idle(1, present);
+
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(5, present);
+
+    assertThat(cluster.verdictsOf("r")).as("verdicts").containsExactly(Verdict.MET);
   }
 
   /** The first scout passes over n1 and n10, and so ends with nothing. */

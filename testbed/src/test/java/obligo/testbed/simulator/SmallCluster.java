@@ -91,6 +91,10 @@ final class SmallCluster {
 
   /** Each packet takes so long. */
   SmallCluster(List<String> nodes, String rules, Budget budget, long delayMs) {
+    this(nodes, rules, budget, delayMs, Tuning.DEFAULT);
+  }
+
+  SmallCluster(List<String> nodes, String rules, Budget budget, long delayMs, Tuning tuning) {
     usualBudget = budget;
     topology = new Topology(nodes, Map.of("others", nodes.subList(1, nodes.size())));
     var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
@@ -124,7 +128,7 @@ final class SmallCluster {
     virtual =
         new VirtualCluster(
             new VirtualCluster.Plan(
-                Rules.compile(EVENTS + rules, topology), layout, Tuning.DEFAULT, 0, false),
+                Rules.compile(EVENTS + rules, topology), layout, tuning, 0, false),
             time,
             conditions,
             (rule, _, epoch, _, verdict, _) ->

@@ -47,6 +47,7 @@ class StoringCluster implements Conditions {
   /** Those of the verdicts that are not met. */
   final List<String> reasons = new ArrayList<>();
 
+  final VirtualTime time = new VirtualTime();
   final VirtualCluster cluster;
   long epoch;
   private long term;
@@ -57,7 +58,7 @@ class StoringCluster implements Conditions {
         new VirtualCluster(
             new VirtualCluster.Plan(
                 Rules.compile(EVENTS + rules, NODES), layout, tuning(), 0, false),
-            new VirtualTime(),
+            time,
             this,
             (_, _, _, _, verdict, evidence) -> {
               verdicts.add(verdict);

@@ -1,0 +1,239 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
+import obligo.engine.Tuning;
+import obligo.golden.KnownBug;
+import obligo.golden.NewCoreOnly;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+
+/** A hub must keep to its heap, and delay no rule that asks little of it. */
+class HubLimitsTest {
+  private static final List<String> NODES = List.of("a", "b", "c");
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final int HUB = 3;
+  private static final int HEAP = 1 << 20;
+  private static final int MEMBERS = 10;
+  private static final List<String> GROUP =
+      IntStream.rangeClosed(0, MEMBERS).mapToObj(node -> "n" + node).toList();
+
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "no bound", fails = "the hub's bytes")
+  void aMembersMatchesForOneBatchKeepToItsHeap() {
+    SmallCluster cluster = withAGroup("sum[-100,0](n of ack(k == r.k) at others) >= 0");
+    endEpoch(cluster, List.of(), amounts(new SplittableRandom(1), 300_000, 1));
+    long[] most = {0};
+    cluster.beforeHubAnswers(() -> most[0] = Math.max(most[0], hubBytes(cluster)));
+
+    endEpoch(cluster, events(REQ, 100, i -> i), List.of());
+    for (int epoch = 0; epoch < 10; epoch++) {
+      most[0] = Math.max(most[0], hubBytes(cluster));
+      cluster.tick();
+    }
+
+    assertThat(cluster.verdictsOf("r")).hasSize(100).containsOnly(Verdict.MET);
+    assertThat(most[0]).as("the hub's bytes").isLessThan(HEAP);
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "no bound", fails = "the hub's bytes")
+  void soDoThoseForAnOwnerThatIsPaused() {
+    SmallCluster cluster = withAGroup("sum[0,250](n of ack(k == r.k) at others) == 0");
+    endEpoch(cluster, events(REQ, 100, i -> i), List.of());
+    IntStream.range(0, 5).forEach(_ -> endEpoch(cluster, List.of(), List.of()));
+
+    cluster.virtual.leader(A).orElseThrow().pause(20_000);
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 200; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 8_000, 100));
+      assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(HEAP);
+    }
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "no bound", fails = "the hub's bytes")
+  void soDoesTheWindowOfAGlobalSum() {
+    var cluster =
+        new SmallCluster(
+            NODES, "rule r on epoch expect sum[-36000,0](n of ack at b) >= 0", Budget.DEFAULT);
+    cluster.failOver(HUB, Budget.forHeap(HEAP));
+
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 200; epoch++) {
+      endEpoch(cluster, List.of(), amounts(random, 400, 1));
+    }
+
+    assertThat(cluster.verdictsOf("r")).hasSizeGreaterThan(190).containsOnly(Verdict.MET);
+    assertThat(hubBytes(cluster)).as("the hub's bytes").isLessThan(HEAP);
+  }
+
+  @Test
+  @NewCoreOnly
+  void aGlobalRuleWithFewMatchesLetsTheJournalsBeTrimmed() {
+    assertThatJournalsAreTrimmed(100);
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "no bound", fails = "the first epoch kept")
+  void soDoesOneWhoseMatchesExceedACheckpoint() {
+    assertThatJournalsAreTrimmed(500_000);
+  }
+
+  private static void assertThatJournalsAreTrimmed(int matches) {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on epoch expect distinct[0,36000](n of ack at b) < 9000000",
+            Budget.DEFAULT,
+            0,
+            tuning(100, 10));
+    var random = new SplittableRandom(1);
+    for (int epoch = 0; epoch < 40; epoch++) {
+      cluster.seal(A, List.of());
+      cluster.seal(B, amounts(random, epoch == 0 ? matches : 0, 1));
+      cluster.seal(C, List.of());
+    }
+    cluster.idle(100);
+
+    assertThat(cluster.virtual.journal(C).first()).as("the first epoch kept").isPositive();
+  }
+
+  @Test
+  @NewCoreOnly
+  @KnownBug(value = "no bound", fails = "the costly rules")
+  void aRuleThatIsCostlyAtAHubIsNamed() {
+    SmallCluster cluster = withAGroup("always[0,2] not ack(k == r.k) at others");
+    int hub = MEMBERS + 1;
+    cluster.failOver(hub, Capacity.ONE_CORE.withCores(0.01));
+
+    Set<String> named = new HashSet<>();
+    for (int epoch = 0; epoch < 100; epoch++) {
+      long first = 1_000L * epoch;
+      endEpoch(cluster, events(REQ, 1_000, i -> first + i), List.of());
+      IntStream.rangeClosed(0, hub)
+          .forEach(each -> named.addAll(cluster.monitor(each).status().costly().keySet()));
+    }
+
+    assertThat(cluster.verdicts()).as("it is five seconds late").isLessThan(50_000);
+    assertThat(named).as("the costly rules").containsExactly("r");
+  }
+
+  @Test
+  @KnownBug(value = "memory and waiting", core = "old", fails = "local verdicts")
+  void aSlowHubDelaysNoRuleThatAsksNothingOfIt() {
+    SmallCluster cluster =
+        withAGroup(
+            "always[0,2] not ack(k == r.k) at others rule local on l: ack at n0 expect ack at here");
+    cluster.failOver(MEMBERS + 1, new Capacity(100_000, 0, 0, 200, 8 << 20));
+
+    for (int epoch = 0; epoch < 100; epoch++) {
+      long first = 1_000L * epoch;
+      var all = new java.util.ArrayList<>(events(REQ, 1_000, i -> first + i));
+      all.addAll(events(ACK, 1, _ -> 0));
+      endEpoch(cluster, all, List.of());
+    }
+
+    assertThat(cluster.verdictsOf("local").size()).as("local verdicts").isGreaterThanOrEqualTo(95);
+  }
+
+  @Test
+  @KnownBug(value = "H57", core = "old", fails = "verdicts at once")
+  void theRecentInstancesOfManyRulesThatOneEventBreaksComeInParts() {
+    String many = LogHeapTest.copies(300, "many", "on epoch expect always not ack(k != #) at b");
+    var cluster = new SmallCluster(NODES, many, Budget.forHeap(2 * HEAP));
+    cluster.idle(120, A, B, C);
+
+    cluster.seal(B, events(ACK, 1, _ -> -1));
+    int most = 0;
+    for (int ms = 0; ms < 10_000; ms++) {
+      int before = cluster.verdicts();
+      cluster.virtual.runFor(1);
+      most = Math.max(most, cluster.verdicts() - before);
+    }
+
+    assertThat(cluster.verdicts()).isGreaterThanOrEqualTo(300 * 120);
+    assertThat(100L * most).as("bytes of verdicts at once").isLessThan(2 * HEAP);
+  }
+
+  /**
+   * Saving, committing and serving take 300 of the 500 ms here, so the operator allows no waits.
+   */
+  @Test
+  @KnownBug(value = "P56", core = "new", fails = "verdicts within 200 ms")
+  void withNoPatienceVerdictsAreOnTimeThoughCommitsAreSlow() {
+    var cluster =
+        new SmallCluster(
+            GROUP,
+            "rule r on r: req at n0 expect not ack(k == r.k) at others",
+            Budget.DEFAULT,
+            2,
+            tuning(0, 300));
+
+    for (int epoch = 0; epoch < 50; epoch++) {
+      long first = 100L * epoch;
+      endEpoch(cluster, events(REQ, 100, i -> first + i), List.of());
+      assertThat(cluster.verdicts())
+          .as("verdicts within 200 ms")
+          .isGreaterThanOrEqualTo(100 * epoch);
+    }
+  }
+
+  private static Tuning tuning(int patiencePercent, int checkpointEpochs) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        usual.epochMs(),
+        patiencePercent,
+        usual.relay(),
+        usual.fingerprintBits(),
+        usual.rendezvous(),
+        usual.subformulas(),
+        usual.historyEvents(),
+        usual.lagEpochs(),
+        checkpointEpochs,
+        usual.routerThreads());
+  }
+
+  /** Only the hub's heap is small. */
+  private static SmallCluster withAGroup(String formula) {
+    var cluster =
+        new SmallCluster(GROUP, "rule r on r: req at n0 expect " + formula, Budget.DEFAULT);
+    cluster.failOver(MEMBERS + 1, Budget.forHeap(HEAP));
+    return cluster;
+  }
+
+  private static List<Event> amounts(SplittableRandom random, int count, int keys) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> new Event(ACK, new long[] {i % keys, random.nextLong(1L << 62)}, Event.NO_TEXTS))
+        .toList();
+  }
+
+  private static void endEpoch(SmallCluster cluster, List<Event> atA, List<Event> atB) {
+    cluster.seal(A, atA);
+    cluster.seal(B, atB);
+    cluster.idle(1, IntStream.range(C, cluster.virtual.plan().layout().nodes()).toArray());
+  }
+
+  private static long hubBytes(SmallCluster cluster) {
+    return Scales.bytesReachedFrom(cluster.monitor(cluster.virtual.plan().layout().hub(0)));
+  }
+}
