@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import obligo.formats.Folders;
+import obligo.node.host.Replica;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,15 +32,39 @@ class CopiedFoldersTest {
       cluster.start("b");
       cluster.awaitFirstSeats();
 
-      Await.until(
-          "a verdict",
-          () -> {
-            post(cluster, "a", "");
-            post(cluster, "b", "");
-            return !cluster.get("c", "/v1/verdicts").body().isEmpty();
-          });
-      assertThat(cluster.get("c", "/v1/verdicts").body()).contains("\"broken\"");
+      assertIsBrokenOnceTheWritersGoOn(cluster);
     }
+  }
+
+  @Test
+  void norDoTwoThatBeginEmptyInTurnWhileTheWriterIsSilent(@TempDir Path folder) throws Exception {
+    try (var cluster = LocalServers.withSources(folder, SOURCES).startAll()) {
+      post(cluster, "b", "");
+      post(cluster, "a", "{\"type\": \"ask\", \"id\": 1, \"ts\": \"" + Instant.now() + "\"}");
+
+      for (String follower : List.of("a", "c")) {
+        cluster.stop(follower);
+        Folders.delete(Path.of(cluster.deployment().process(follower).data()));
+        cluster.start(follower);
+        var host = cluster.server(follower).host();
+        Await.until("it has caught up", () -> host.replicas().stream().allMatch(Replica::serving));
+      }
+      Thread.sleep(Duration.ofSeconds(2)); // A process does its chores once a second.
+      cluster.stop("b");
+
+      assertIsBrokenOnceTheWritersGoOn(cluster);
+    }
+  }
+
+  private static void assertIsBrokenOnceTheWritersGoOn(LocalServers cluster) {
+    Await.until(
+        "a verdict",
+        () -> {
+          post(cluster, "a", "");
+          post(cluster, "b", "");
+          return !cluster.get("c", "/v1/verdicts").body().isEmpty();
+        });
+    assertThat(cluster.get("c", "/v1/verdicts").body()).contains("\"broken\"");
   }
 
   private static void post(LocalServers cluster, String node, String lines) {

@@ -8,15 +8,16 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.node.host.FolderOrigin.Kind;
 import obligo.storage.ControlLog;
-import obligo.storage.Transport;
 
 /**
  * Asks a source's other replicas where their folders come from. One folder cannot tell a restore:
  * it may be a copy on a new disk, or an empty one that was filled from restored peers.
  */
-record OriginCalls(Transport transport, List<String> peers) {
+record OriginCalls(SourceTime time, List<String> peers) {
   private static final int TAG = ControlLog.GROUP - 6;
   private static final long PATIENCE_MS = 3000;
+  private static final long ASK_AGAIN_MS = 1000;
+  private static final long NOT_KNOWN = Long.MAX_VALUE;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   static boolean takes(byte[] request) {
@@ -27,7 +28,30 @@ record OriginCalls(Transport transport, List<String> peers) {
     var in = new ByteReader(request);
     var _ = in.readVarint();
     Kind kind = time.folderSince(in.readVarint());
-    return CompletableFuture.completedFuture(new byte[] {(byte) KINDS.indexOf(kind)});
+    var out = new ByteWriter();
+    out.writeVarint(KINDS.indexOf(kind));
+    out.writeVarint(time.copyBeganMs());
+    return CompletableFuture.completedFuture(out.toByteArray());
+  }
+
+  /** Asks each peer once while it is there, since it may be its leaving that brings the lead. */
+  void askAhead() {
+    for (String peer : peers) {
+      time.copiesHeardOf()
+          .compute(
+              peer,
+              (_, asked) ->
+                  asked == null || asked.getNow(0L) == NOT_KNOWN ? askWhenCopied(peer) : asked);
+    }
+  }
+
+  private CompletableFuture<Long> askWhenCopied(String peer) {
+    var answer = new CompletableFuture<Long>();
+    var _ =
+        call(peer, 0)
+            .thenAccept(
+                reply -> answer.complete(new ByteReader(reply, 1, reply.length - 1).readVarint()));
+    return answer.completeOnTimeout(NOT_KNOWN, ASK_AGAIN_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Whether a restore may have lost posts after a time. It blocks if it must ask. */
@@ -48,12 +72,26 @@ record OriginCalls(Transport transport, List<String> peers) {
   }
 
   private CompletableFuture<Kind> ask(String peer, long sinceMs) {
+    return call(peer, sinceMs)
+        .handle((reply, failure) -> failure == null ? KINDS.get(reply[0]) : recall(peer, sinceMs));
+  }
+
+  /**
+   * A restore would have restarted this process too, so an earlier answer rules one out. But it
+   * does not show that the folder has been kept since.
+   */
+  private Kind recall(String peer, long sinceMs) {
+    var asked = time.copiesHeardOf().get(peer);
+    long beganMs = asked == null ? NOT_KNOWN : asked.getNow(NOT_KNOWN);
+    return beganMs > 0 && time.mayBeAfter(beganMs, sinceMs) ? Kind.UNKNOWN : Kind.NEW;
+  }
+
+  private CompletableFuture<byte[]> call(String peer, long sinceMs) {
     var out = new ByteWriter();
     out.writeVarint(TAG);
     out.writeVarint(sinceMs);
-    return transport
+    return time.calls()
         .call(peer, TAG, out.toByteArray())
-        .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-        .handle((reply, failure) -> failure == null ? KINDS.get(reply[0]) : Kind.UNKNOWN);
+        .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
   }
 }

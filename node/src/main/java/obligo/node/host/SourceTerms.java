@@ -24,6 +24,7 @@ record SourceTerms(
     implements Supplier<Optional<SourceTerm>> {
   @Override
   public Optional<SourceTerm> get() {
+    origins().askAhead();
     return time.isKnown() && replica.firstUnjudgedEpoch().isPresent()
         ? journal
             .forSource()
@@ -34,7 +35,7 @@ record SourceTerms(
   private OriginCalls origins() {
     var peers = new ArrayList<>(replica.cluster.seats().of(replica.address.participant()));
     peers.remove(replica.address.replica());
-    return new OriginCalls(time.calls(), peers);
+    return new OriginCalls(time, peers);
   }
 
   private SourceContext context(SavedPosts posts) {

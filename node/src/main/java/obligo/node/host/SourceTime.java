@@ -1,6 +1,9 @@
 package obligo.node.host;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import obligo.node.host.FolderOrigin.Kind;
 import obligo.storage.Transport;
 
@@ -9,9 +12,18 @@ import obligo.storage.Transport;
  *
  * @param origin empty if it has no source
  * @param calls by which it asks when other folders began
+ * @param copiesHeardOf the {@link #copyBeganMs} of each peer that it has asked
  */
-record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls) {
+record SourceTime(
+    AgreedClock clock,
+    Optional<FolderOrigin> origin,
+    Transport calls,
+    Map<String, CompletableFuture<Long>> copiesHeardOf) {
   private static final long MOST_SKEW_MS = 1000;
+
+  SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport calls) {
+    this(clock, origin, calls, new ConcurrentHashMap<>());
+  }
 
   /** Whether its clock has been checked against another, and has dated its folder. */
   boolean isKnown() {
@@ -28,9 +40,18 @@ record SourceTime(AgreedClock clock, Optional<FolderOrigin> origin, Transport ca
     return origin.map(FolderOrigin::beganMs).orElse(Long.MAX_VALUE);
   }
 
-  /** Clocks that are still behind that time cannot show that the folder began before it. */
+  /** The same, or 0 if the folder is known to be no copy. */
+  long copyBeganMs() {
+    return origin.filter(it -> it.kind() != Kind.COPY).isPresent() ? 0 : folderBeganMs();
+  }
+
   Kind folderSince(long timeMs) {
     Kind kind = origin.map(FolderOrigin::kind).orElse(Kind.UNKNOWN);
-    return timeMs < folderBeganMs() || timeMs > clock.nowMs() + MOST_SKEW_MS ? kind : Kind.KEPT;
+    return mayBeAfter(folderBeganMs(), timeMs) ? kind : Kind.KEPT;
+  }
+
+  /** Clocks that are still behind that time cannot show that a folder began before it. */
+  boolean mayBeAfter(long beganMs, long timeMs) {
+    return timeMs < beganMs || timeMs > clock.nowMs() + MOST_SKEW_MS;
   }
 }
