@@ -372,6 +372,15 @@ class CommandsTest {
     assertThat(outcome.err())
         .contains(data.deployment().processesOn("m1").getFirst().name() + " does not answer");
     assertThat(data.deployment().processesOn("m9")).isNotEmpty();
+
+    Deployment replaced = data.deployment();
+    Outcome again = run("replace", data.deploymentFile(), "m2", "m9", "--give-up");
+    assertThat(again.status()).as(again.err()).isZero();
+    assertThat(again.err()).contains(" does not answer");
+    assertThat(run("replace", data.deploymentFile(), "m2", "m1", "--host=127.0.9.1").status())
+        .as("a machine that has replaced none")
+        .isEqualTo(2);
+    assertThat(data.deployment()).isEqualTo(replaced);
   }
 
   private Deployment createCluster() throws IOException {

@@ -3,6 +3,8 @@ package obligo.cli.deploy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
@@ -52,13 +54,19 @@ public final class ReplaceCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Deployment replaced =
-        DeploymentFile.readAsWritten(file)
-            .replacing(lost, machine, host.isEmpty() ? machine : host);
     Deployment before = DeploymentFile.read(file);
-    Connection survivors = giveUp ? new Connection(before, token()) : null;
-    Secrets.of(before).certify(replaced.processesOn(machine));
-    DeploymentFile.write(replaced, file);
+    String address = host.isEmpty() ? machine : host;
+    Optional<String> token = giveUp ? Optional.of(token()) : Optional.empty();
+    List<ProcessSpec> gone = before.processesOn(lost);
+    List<ProcessSpec> successors = before.processesOn(machine);
+    if (gone.isEmpty() && areAllSuccessors(successors, address)) {
+      System.err.printf("%s has already taken another machine's place.%n", machine);
+      gone = successors;
+    } else {
+      Deployment replaced = DeploymentFile.readAsWritten(file).replacing(lost, machine, address);
+      Secrets.of(before).certify(replaced.processesOn(machine));
+      DeploymentFile.write(replaced, file);
+    }
     System.err.printf(
         """
         Copy %1$s to every machine: their processes see the change by themselves.
@@ -66,12 +74,22 @@ public final class ReplaceCommand implements Subcommand {
         Or have ./obligo invite %2$s do both.
         """,
         file, machine);
-    if (survivors != null) {
-      before.processes().parallelStream()
-          .filter(process -> !process.machine().equals(lost))
-          .forEach(process -> tell(process, survivors));
+    if (token.isPresent()) {
+      giveUpOn(gone, new Connection(before, token.get()));
     }
     return 0;
+  }
+
+  /** The command may be run again, after it was interrupted or to add --give-up. */
+  private static boolean areAllSuccessors(List<ProcessSpec> processes, String address) {
+    return !processes.isEmpty()
+        && processes.stream().allMatch(it -> it.generation() > 0 && it.host().equals(address));
+  }
+
+  private void giveUpOn(List<ProcessSpec> gone, Connection cluster) {
+    cluster.deployment().processes().parallelStream()
+        .filter(process -> !gone.contains(process))
+        .forEach(survivor -> tell(survivor, gone, cluster));
   }
 
   private String token() throws IOException {
@@ -79,11 +97,11 @@ public final class ReplaceCommand implements Subcommand {
   }
 
   /** One that is down must not keep the others waiting. */
-  private void tell(ProcessSpec survivor, Connection connection) {
+  private void tell(ProcessSpec survivor, List<ProcessSpec> gone, Connection connection) {
     var operator = new Operator(connection.only(survivor).withPatience(PATIENCE));
     try {
-      for (ProcessSpec gone : connection.deployment().processesOn(lost)) {
-        operator.post("/v1/processes/" + gone.name() + "/lost", "{}");
+      for (ProcessSpec process : gone) {
+        operator.post("/v1/processes/" + process.name() + "/lost", "{}");
       }
     } catch (Unavailable e) {
       System.err.printf(
