@@ -7,13 +7,7 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 - If one copy of a journal outlives its site, an event that it had sealed just before the loss, or had taken by `"arrival"`, can get no verdict ([stranded events](a-surviving-copy-stranded-its-unsealed-events.md)).
 - A rule that was removed before a late trigger came gets no instance for it.
 
-## Lost sites and restores
-
-- A second restore of one backup learns of revoked tokens from the first cluster's folder. Give it the newer cluster's file with `--tokens`.
-- A local journal that has lost its close can take epochs beyond it for a moment after it starts.
-
 ## Others
 
-- A torn copy of a state store that 0.2.0 wrote goes unnoticed ([W124](w124-a-store-ahead-of-its-log.md)).
 - A control log that takes over 3 s for every commit can keep a new hub waiting ([H101](h101-a-new-hub-was-never-confirmed.md)).
 - Clients that are not ours, such as `curl`, [accept a revoked certificate](the-python-client-accepted-a-revoked-key.md) until the authority is replaced.

@@ -26,6 +26,7 @@ With a local journal it was 10 of 15. Now none is, in either.
 | a newly sealed chunk, the term, any file that is replaced whole | were right: each is written again from its start |
 
 A folder can only be synced again. That relies on the file system to stay failed, or to try again, when it cannot write its own records.
+In one run on real processes, `strace` failed the sync of a local journal's folder as its log began a new file. That batch got 503. The replica started again, and wrote the file anew under another name before it acknowledged anything. No file system that really drops a name was tried.
 
 ## Under load
 
