@@ -13,4 +13,8 @@ In this layout a source without named writers also did not wait for `skip`. It d
 
 **Cost.** The epochs that take those events are gaps too, since no entry says which of them change a state.
 
-**What is left.** An event that the survivor had sealed, and that the verdict log had not heard of when the site was lost, still gets no verdict. It counts as a match where it is, so saving it again would count it twice. Nor is an event by `"arrival"` saved again, since it has no time to be late for. Both were found by reading, and have no test.
+**Still open.** An event that the survivor had sealed, and that the verdict log had not heard of when the site was lost, gets no verdict. `LostSiteTest.soIsOneThatItHadSealedBeforeTheLogHeardOfIt` is marked for it.
+In three of four more runs on the new core, the seals were two epochs ahead of the log, and one sale had no verdict. In the fourth they were level, and every sale had one.
+Such an event counts as a match where it is, so saving it again would count it twice, and could give a false `broken`. A fix would have the log take instances for epochs that the stand-in has ended. Neither was built.
+
+Nor is an event by `"arrival"` saved again, since it has no time to be late for. That was found by reading.

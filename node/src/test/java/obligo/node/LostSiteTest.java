@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import obligo.engine.Core;
 import obligo.formats.Folders;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -252,6 +253,64 @@ class LostSiteTest {
           () -> judged(cluster, topic, SEATS).containsAll(List.of("a 3", "b 3", "c 3")));
 
       assertThat(judged(cluster, topic, SEATS)).hasSize(9).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aMessageThatASurvivingCopyHadYetToSealIsJudged() throws IOException {
+    assertThatASurvivorsLastMessageIsJudged(false);
+  }
+
+  @Test
+  @KnownBug(value = "stranded", fails = "Expected size: 6 but was: 5")
+  void soIsOneThatItHadSealedBeforeTheLogHeardOfIt() throws IOException {
+    assertThatASurvivorsLastMessageIsJudged(true);
+  }
+
+  private void assertThatASurvivorsLastMessageIsJudged(boolean isSealed) throws IOException {
+    List<String> away = isSealed ? List.of("log-1", "log-2") : List.of();
+    String source =
+        "{'from':'kafka','at':'%s','topic':'%<s','properties':'k.properties','time':'record','lateness':'100ms'}";
+    List<String> ofB = List.of("b", "a", "c");
+    var seats = Map.of("b", ofB, "c", OTHERS);
+    var servers =
+        LocalServers.withSources(folder, source.formatted("b") + "," + source.formatted("c"));
+    try (LocalServers cluster = inThreeSites(servers, Map.of("a", WEST, "b", ofB)).startAll()) {
+      var topic = new FakeTopic(cluster);
+      topic.add("{'type':'ask','id':1}");
+      Await.until("both judge the first", () -> judged(cluster, topic, seats).size() == 2);
+      cluster.stop("a"); // So the survivor has all that is saved.
+      cluster.stopAtOnce(away);
+      topic.add("{'type':'ask','id':2}");
+      Await.until(
+          "b has saved the second",
+          () -> {
+            if (isSealed) {
+              topic.add("{'type':'tick'}");
+            }
+            topic.feed("b", List.of("b", "c"));
+            var status = cluster.status("c").nodes().get(1).source();
+            return status != null
+                && status.records().saved() == 2
+                && (!isSealed || status.unsealedEvents() == 0);
+          });
+      if (isSealed) {
+        topic.add("{'type':'tick'}");
+        topic.feed("b", List.of("b", "c")); // The seal is committed before this is.
+      }
+      WEST.stream().filter(it -> !it.equals("a")).forEach(cluster::stop);
+      away.forEach(cluster::start);
+      loseTheWest(cluster);
+      Await.until(
+          "b has a stand-in", () -> judged(cluster, topic, Map.of("c", OTHERS)).contains("c 2"));
+
+      replaceTheWest(cluster, 1);
+      topic.add("{'type':'ask','id':3}");
+      Await.until(
+          "both judge the third",
+          () -> judged(cluster, topic, seats).containsAll(List.of("b 3", "c 3")));
+
+      assertThat(judged(cluster, topic, seats)).hasSize(6).doesNotHaveDuplicates();
     }
   }
 
