@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools at 00813cf4.
 
 **Tests.** `LostSiteTest.aSourceWithASurvivingCopyEndsTheLostTimeAsAGap`.
 
-**Cost.** By reading, a failover just as the second of two such seats is given up leaves a needless gap.
+**Cost.** None.

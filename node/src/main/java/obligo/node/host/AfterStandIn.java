@@ -1,9 +1,7 @@
 package obligo.node.host;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -52,9 +50,6 @@ final class AfterStandIn {
 
   /** Whether it has found that no earlier successor has gone on. */
   private volatile boolean isTheFirst;
-
-  /** Whether a stand-in had recorded each loss, before this replica did so itself. */
-  private final Map<Integer, Boolean> hadAStandIn = new HashMap<>();
 
   AfterStandIn(
       JournalReplica replica,
@@ -140,12 +135,11 @@ final class AfterStandIn {
     if (2 * gone() <= seats.size() || !ending.isDone() || !ends.read()) {
       return Optional.of(ENDING);
     }
-    // Two seats that were lost and replaced in turn had none, and took nothing with them.
-    boolean mayLackMore =
-        hadAStandIn.computeIfAbsent(lost.lossesAmong(seats), _ -> ends.lostFrom().isPresent())
-            && leastEnd > 0
-            && !journal.savedHere().closed();
-    if (replica.firstUnloggedEpoch().filter(ends::recordLoss).isEmpty()) {
+    Optional<Long> unlogged = replica.firstUnloggedEpoch();
+    // Two seats that were lost and replaced in turn had no stand-in, and took nothing with them.
+    boolean wasLost =
+        gone() == seats.size() || ends.lostFrom().isPresent() || replica.lostEpochs().isPresent();
+    if (unlogged.filter(epoch -> !wasLost || ends.recordLoss(epoch)).isEmpty()) {
       return Optional.of(ENDING);
     }
     Optional<JournalLoss.Epochs> missing = replica.lostEpochs();
@@ -153,6 +147,7 @@ final class AfterStandIn {
       return Optional.of(ENDING); // Nothing seems to be missing if the monitor has just stopped.
     }
     Position next = journal.savedHere().next();
+    boolean mayLackMore = wasLost && leastEnd > 0 && !journal.savedHere().closed();
     long end =
         missing
             .map(gap -> Math.max(leastEnd, gap.last()) + 1)
