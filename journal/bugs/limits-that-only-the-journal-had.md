@@ -37,7 +37,7 @@ A hub needs a grant for each epoch, and [longer grants were tried](u10-grants-th
 
 | what | test | what it saw |
 | --- | --- | --- |
-| One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | that of [H121](h121-one-judgement-stalled-other-rules.md), for the first | twelve nested windows over 20 nodes took about 0.1 s |
+| One evaluation cannot be interrupted, and deeply nested operators at a large group [took 100 s](../outside-review.md) | that of [H121](h121-one-judgement-stalled-other-rules.md), for the first | twelve nested windows over 20 nodes took about 0.1 s. But `--mode faulty --seed 363764123175` takes 76 s of processor time on the default core, with no wrong verdict, and once ran out of time in a nested operator on full cores |
 | On the new core, other rules are late beside [a million deadlines](../the-figures-for-days.md) | `StoreLimitsTest.norDoManyDeadlines…` | late beside 30,000, if the log takes 0.1 ms for each |
 | After a pause, one second has [2.3 times the usual bytes](../bytes-at-full-size.md) | `DelayAndTrafficTest.aNodeThatReturns…` | 2.2 times on the new core, and 3.0 on the default |
 | A reader's `find` takes a core at every node for up to 4 s | **none**: the simulator has no readers, and no threads that share a core | |
