@@ -39,6 +39,19 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: '{alertname="ObligoWatchdog"}', value: 1}]
 
+  - name: a source's lateness is no delay
+    interval: 30s
+    input_series:
+      - {series: 'obligo_ledger_origin_seconds{node="a"}', values: 1000x20}
+      - {series: 'obligo_ledger_origin_seconds{node="b"}', values: 1000x20}
+      - {series: 'obligo_ledger_origin_seconds{node="patient"}', values: 1009x20}
+      - {series: 'obligo_source_lateness_seconds{node="patient"}', values: 10x20}
+      - {series: 'obligo_verdict_origin_seconds{partition="0", statistic="p99"}', values: 1009.25x20}
+    promql_expr_test:
+      - expr: obligo:delay_seconds:estimate + 0
+        eval_time: 9m
+        exp_samples: [{labels: '{statistic="p99"}', value: 0.25}]
+
   - name: each trouble raises its alert
     interval: 30s
     input_series:

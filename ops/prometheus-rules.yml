@@ -17,10 +17,13 @@ groups:
           sum(rate(obligo_sent_bytes_total{kind="monitoring"}[1m]))
             / sum(rate(obligo_estimated_lean_central_bytes_total[1m]))
 
+      # An epoch ends when the median ledger ends it, but not before every source has, by its own lateness.
       - record: obligo:delay_seconds:estimate
         expr: |
           clamp_min(
-            max by (statistic) (obligo_verdict_origin_seconds) - scalar(quantile(0.5, obligo_ledger_origin_seconds)), 0)
+            max by (statistic) (obligo_verdict_origin_seconds)
+              - scalar(max(quantile(0.5, obligo_ledger_origin_seconds)
+                or (obligo_ledger_origin_seconds and on (node) obligo_source_lateness_seconds))), 0)
 
   - name: obligo-alerts
     rules:

@@ -549,7 +549,9 @@ public final class JournalReplica extends Replica {
         counted = batch.next();
         central.saved(batch);
         if (batch.end() != Batch.End.MORE) {
-          originMs = arrivedMs - batch.through() * epochMs;
+          // A source whose writers post seldom seals many epochs at once, and the first waits most.
+          long epoch = source.isPresent() ? saved.getFirst().epoch() : batch.through();
+          originMs = arrivedMs - epoch * epochMs;
           sendingUntilMs = arrivedMs + Math.max(SENDING_MS, 2L * epochMs);
         }
       }

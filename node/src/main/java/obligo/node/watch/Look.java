@@ -79,7 +79,10 @@ public record Look(long atMs, List<ProcessReport> reports) {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** Epochs are taken to end when the median ledger ends them, so a few late ones hide nothing. */
+  /**
+   * Epochs are taken to end when the median ledger ends them, so a few late ones hide nothing. But
+   * a source ends them late by design, so the last of those counts.
+   */
   private Optional<Percentiles> delayMs() {
     List<Long> ledgers =
         reports.stream()
@@ -92,10 +95,20 @@ public record Look(long atMs, List<ProcessReport> reports) {
     if (ledgers.isEmpty() || hubs.isEmpty()) {
       return Optional.empty();
     }
-    long originMs = ledgers.get((ledgers.size() - 1) / 2);
+    long originMs =
+        reports.stream()
+            .flatMap(Look::originsOfSources)
+            .reduce(ledgers.get((ledgers.size() - 1) / 2), Math::max);
     return Optional.of(
         new Percentiles(
             slowest(hubs, Percentiles::p99, originMs), slowest(hubs, Percentiles::max, originMs)));
+  }
+
+  private static Stream<Long> originsOfSources(ProcessReport report) {
+    return report.replicas().stream()
+        .filter(replica -> replica.lead() != null && replica.lead().source() != null)
+        .flatMap(replica -> intakes(report).filter(node -> node.node().equals(replica.name())))
+        .flatMap(node -> Stream.ofNullable(node.originMs()));
   }
 
   private static long slowest(

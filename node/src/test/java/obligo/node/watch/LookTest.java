@@ -12,6 +12,9 @@ import obligo.node.report.Activity.Percentiles;
 import obligo.node.report.Counts;
 import obligo.node.report.ObligationCounts;
 import obligo.node.report.ProcessReport;
+import obligo.sources.RecordCounts;
+import obligo.sources.SourceStatus;
+import obligo.storage.KnownFields;
 import org.junit.jupiter.api.Test;
 
 class LookTest {
@@ -45,6 +48,57 @@ class LookTest {
   }
 
   @Test
+  void aSourcesLatenessIsNoDelay() {
+    var source =
+        new SourceStatus(
+            "",
+            0,
+            8000,
+            8000,
+            0,
+            RecordCounts.NONE,
+            null,
+            null,
+            null,
+            false,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            Map.of());
+    var lead =
+        new ProcessReport.Lead(
+            null,
+            0,
+            false,
+            true,
+            false,
+            false,
+            true,
+            0,
+            0,
+            0,
+            0,
+            true,
+            List.of(),
+            Map.of(),
+            KnownFields.NONE,
+            source,
+            null);
+    var seat = new ProcessReport.Replica("patient", 2, 0, "leading", 1, lead, null, Map.of());
+    Look look =
+        new Look(
+            1,
+            List.of(
+                node("a", 1, 0, 1000),
+                node("b", 2, 0, 1000),
+                node("patient", 3, 0, 9000, seat),
+                log(0, new Percentiles(9200, 9300))));
+
+    assertThat(look.since(new Look(0, List.of())).delayMs()).isEqualTo(new Percentiles(200, 300));
+  }
+
+  @Test
   void theRecentCursorIsOfEveryPartition() {
     Look look = new Look(0, List.of(log(0, new Percentiles(0, 0))));
 
@@ -69,7 +123,8 @@ class LookTest {
     assertThat(stopwatch.origins(60_000)).isEmpty();
   }
 
-  private static ProcessReport node(String name, long pid, long events, long originMs) {
+  private static ProcessReport node(
+      String name, long pid, long events, long originMs, ProcessReport.Replica... seats) {
     var activity =
         new Activity(List.of(new Activity.Intake(name, events, 0, 0, 0, originMs)), List.of());
     return new ProcessReport(
@@ -84,7 +139,7 @@ class LookTest {
         NONE,
         NONE,
         ObligationCounts.ZERO,
-        List.of(),
+        List.of(seats),
         null,
         activity,
         List.of());
