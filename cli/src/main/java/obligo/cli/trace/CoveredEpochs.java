@@ -41,11 +41,13 @@ record CoveredEpochs(List<RecordFile> all, EpochTimes times, EpochOffset offset)
   /** Files that are not named after the writers are taken to hold the records of them all. */
   private static long latestOfSlowestWriterMs(
       int node, List<String> writers, List<RecordFile> own) {
-    if (!writers.containsAll(own.stream().map(RecordFile::writer).toList())) {
-      return latestMs(node, own.stream());
-    }
     return writers.stream()
-        .mapToLong(writer -> latestMs(node, own.stream().filter(it -> it.writer().equals(writer))))
+        .mapToLong(
+            writer ->
+                latestMs(
+                    node,
+                    own.stream()
+                        .filter(it -> it.writerAmong(writers).orElse(writer).equals(writer))))
         .min()
         .orElseThrow();
   }

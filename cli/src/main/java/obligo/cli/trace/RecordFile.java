@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -134,5 +136,12 @@ record RecordFile(
     } catch (IOException e) {
       throw new BadInput("cannot read " + path + ": " + e.getMessage(), e);
     }
+  }
+
+  /** The one that it is named after, perhaps with a number or a date, as a rotated log is. */
+  Optional<String> writerAmong(List<String> writers) {
+    return writers.stream()
+        .filter(name -> writer().matches(Pattern.quote(name) + "([-._][0-9].*)?"))
+        .max(Comparator.comparingInt(String::length));
   }
 }

@@ -77,7 +77,7 @@ final class SourceTrace implements AutoCloseable {
     // As in a cluster, the list of writers orders records of the same time.
     List<String> writers = source.timing().writers();
     for (RecordFile file : files) {
-      int listed = writers.indexOf(file.writer());
+      int listed = file.writerAmong(writers).map(writers::indexOf).orElse(-1);
       cursors.add(new Cursor(file, listed >= 0 ? listed : writers.size() + cursors.size()));
     }
     unfinished.addAll(cursors);

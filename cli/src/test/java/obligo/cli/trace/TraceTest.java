@@ -262,6 +262,17 @@ class TraceTest {
     assertThat(backtest()).containsExactlyInAnyOrder("0.0 met", "0.1 broken");
   }
 
+  @ParameterizedTest
+  @CsvSource({"a.1, undecided", "a-2030-01-31, undecided", "b.1, broken", "both, broken"})
+  void aRotatedFileCoversOnlyItsOwnWriter(String name, String verdict) throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
+    write("trace/till.jsonl", line("sale", 1, 0) + line("tick", 0, 5000));
+    write("trace/bank/a.jsonl", line("tick", 0, 5000));
+    write("trace/bank/b.jsonl", line("tick", 0, 200));
+    write("trace/bank/" + name + ".jsonl", line("tick", 0, 4000));
+    assertThat(backtest()).containsExactly("0.0 " + verdict);
+  }
+
   @Test
   void aNodeIsCompleteOnlyAsFarAsItsSlowestWriter() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
