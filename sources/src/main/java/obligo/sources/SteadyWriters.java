@@ -38,8 +38,14 @@ final class SteadyWriters {
   private static final int MOVED = 1;
   private static final int FORGOTTEN = 2;
 
-  /** Marks a steady writer that is to be forgotten when it would be lost, unless it posts first. */
+  /**
+   * Marks a steady writer that is to be forgotten when it would be lost, unless it posts first. A
+   * newcomer that has had to repeat a post is waited for likewise, with the number of further posts
+   * that it needs added.
+   */
   private static final long GIVEN_UP = 0;
+
+  private static final long MOST_POSTS_OWED = STEADY_AFTER_MS / CREDIT_OF_A_POST_MS;
 
   /**
    * A writer's posts, which have brought it to {@code reachedMs}.
@@ -52,12 +58,17 @@ final class SteadyWriters {
     }
 
     boolean isGivenUp() {
-      return firstMs == GIVEN_UP;
+      return firstMs <= GIVEN_UP + MOST_POSTS_OWED;
+    }
+
+    Run awaited() {
+      long owed = (STEADY_AFTER_MS - 1 - (lastMs - firstMs)) / CREDIT_OF_A_POST_MS;
+      return isSteady() ? this : new Run(GIVEN_UP + owed, lastMs, reachedMs);
     }
 
     /** A successor takes a writer's last post to have come at the time that it reached. */
     void write(ByteWriter out) {
-      out.writeVarint(isGivenUp() ? GIVEN_UP : firstMs - (lastMs - reachedMs));
+      out.writeVarint(isGivenUp() ? firstMs : firstMs - (lastMs - reachedMs));
       out.writeVarint(reachedMs);
     }
 
@@ -88,7 +99,11 @@ final class SteadyWriters {
     Run run = runs.get(writer);
     long reachedMs = Math.max(postReachedMs, run == null ? 0 : run.reachedMs);
     if (run != null && run.isGivenUp()) {
-      runs.put(writer, new Run(arrivedMs - STEADY_AFTER_MS, arrivedMs, reachedMs));
+      long pauseMs = arrivedMs - run.lastMs;
+      int credit = pauseMs > CREDIT_OF_A_POST_MS && pauseMs <= LONGEST_PAUSE_MS ? 2 : 1;
+      long left = run.firstMs - credit;
+      long firstMs = left < GIVEN_UP || isRepeat ? arrivedMs - STEADY_AFTER_MS : left;
+      runs.put(writer, new Run(firstMs, arrivedMs, reachedMs));
     } else if (run != null && arrivedMs - run.lastMs <= LONGEST_PAUSE_MS) {
       long lastMs = Math.max(run.lastMs, arrivedMs);
       long shortfallMs =
@@ -102,8 +117,7 @@ final class SteadyWriters {
     }
     if (isRepeat) {
       // Others of its posts may wait behind this one.
-      runs.computeIfPresent(
-          writer, (_, it) -> it.isSteady() ? it : new Run(GIVEN_UP, it.lastMs, it.reachedMs));
+      runs.computeIfPresent(writer, (_, it) -> it.awaited());
     }
   }
 

@@ -121,6 +121,21 @@ class CoverageTest {
     assertThat(startsOfThoseWith(new Batch.Delay(0, 80), node)).containsExactly(28_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 6})
+  void aRepeatMakesNoWriterKnownBeforeItsSixthPost(int posts) {
+    var node = new TestNode(ANY);
+    node.runUntil(20_000);
+    for (int post = 1; post <= posts; post++) {
+      node.post("job", sale(Math.max(2, post), 20_000));
+      node.failOverFor(0);
+    }
+    node.runUntil(70_000);
+    assertThat(node.sealedUntilMs()).isEqualTo(18_000);
+    node.runUntil(200_000);
+    assertThat(node.gaps().isEmpty()).isEqualTo(posts < 6);
+  }
+
   @Test
   void aWriterThatHasLeftIsNotWaitedFor() {
     TestNode node = withAWriterUntilAMinute(1_000);
