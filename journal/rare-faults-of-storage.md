@@ -13,7 +13,7 @@ Earlier entries each left a case open, most of which take several faults at once
 | local-journal | A replaced machine whose clock stands still goes on acknowledging | [Fixed](bugs/w5-replaced-machine-wakes-up.md). It asks the log before each answer | `ReplacedLocalJournalTest` |
 | judged-twice | The control log, a partition and the journals are lost together, and ledgers send again | Open. No fix is possible: all copies are gone. A cut by the clock would drop a backlog that was never judged | (`AcceptedLossTest`) |
 | accepted-cut | `accept-loss` of a partition drops an instance whose deadline is far away | Open. In general no fix is possible, since only the lost copies knew whether it had its verdict. [Keeping those of the copy open](#attempts-that-failed) halted their nodes | (`AcceptedLossTest`) |
-| lost-checkpoint | An old instance is `undecided` though its trigger is sent again | Open. No fix is possible where it needs epochs that other nodes have trimmed. Deciding the others was not tried | `LostJournalTest` expects it |
+| lost-checkpoint | An old instance is `undecided` though its trigger is sent again | [Fixed](bugs/w52-a-lost-site.md#an-instance-whose-checkpoint-was-lost). It now is only if it needs epochs that other nodes have trimmed | `LostJournalTest` |
 | W57-rest | `accept-loss` gives up the sound parts of a damaged chunk or list | [Fixed](bugs/w57-a-torn-copy.md#a-list-that-no-replica-has) for a list whose files are all sound. Open for the rest, since nothing proves that the remains are of this history | `TooManyFaultsTest`, and for the rest (`ArchiveTest`) |
 | W43-rest | A folder mixes files of two histories that happen to follow on | [Fixed](bugs/w43-a-folder-that-mixed-two-copies.md) for the log's files. Open for a snapshot of another history | `TooManyFaultsTest`, and for a snapshot (`TooManyFaultsTest`) |
 | one-commit | A build that misreads the last entry takes over within a round trip | [Fixed](bugs/a-successor-of-another-build-replaced-a-verdict.md) for a build that runs already. Open if the checksum is lost, and an upgrade comes before any further commit | `TooManyFaultsTest`, and for the rest (`LastEntryTest`) |

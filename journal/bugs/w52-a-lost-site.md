@@ -45,8 +45,9 @@ A position, a 409 or a gap would let a ledger go on past the loss, so those wait
 ## An instance whose checkpoint was lost
 
 An instance that is older than the other nodes' journals lives only in its own journal's checkpoint. When its ledger sent its trigger again, the old core stopped the whole monitor, and blamed a restore.
-That was right while the log could be put back alone, since `undecided` could then take back a verdict. Such a log now halts, so the instance becomes `undecided`.
-Treating the dropped epochs as gaps would decide a few more, but an instance with no deadline might then wait for ever.
+That was right while the log could be put back alone, since `undecided` could then take back a verdict. Such a log now halts, so the instance was made `undecided` at once.
+That was wrong where a later event proved it. An instance with a trigger now takes the dropped epochs for a gap, and like any that reads a gap it stays open until it is decided or has its deadline.
+In `LostJournalTest.anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule`, an order with a later reply is now `met`, and one with none is `undecided` at its deadline. In one run we also saw that journals are trimmed meanwhile.
 
 ## Results
 

@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.formats.Json;
-import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import obligo.node.host.LeaseRanks;
 import org.junit.jupiter.api.Test;
@@ -249,19 +248,6 @@ class LostJournalTest {
   @ParameterizedTest
   @EnumSource(Core.class)
   void anOldInstanceWhoseCheckpointIsLostHoldsUpNoOtherRule(Core core) throws IOException {
-    assertThat(verdictOfAnOldInstanceAfterALoss(core))
-        .isEqualTo(core == Core.OLD ? "0.0 undecided" : "0.0 met");
-  }
-
-  @Test
-  @KnownBug(value = "lost-checkpoint", fails = "a later reply proves it")
-  void itIsDecidedByEventsThatAreStillSaved() throws IOException {
-    assertThat(verdictOfAnOldInstanceAfterALoss(Core.OLD))
-        .as("a later reply proves it")
-        .isEqualTo("0.0 met");
-  }
-
-  private String verdictOfAnOldInstanceAfterALoss(Core core) throws IOException {
     String rules =
         """
         event ask(id: int)
@@ -272,7 +258,8 @@ class LostJournalTest {
         """;
     try (var cluster = new LocalServers(folder, Settings.DEFAULT.withCore(core), rules)) {
       cluster.trimSoon().startAll();
-      String order = "{'node':'a','epoch':0,'events':[{'type':'order','id':1}]}";
+      String order =
+          "{'node':'a','epoch':0,'events':[{'type':'order','id':1},{'type':'order','id':2}]}";
       save(cluster, order);
       save(cluster, "{'node':'b','epoch':0}");
       save(cluster, "{'node':'c','epoch':0}");
@@ -300,10 +287,15 @@ class LostJournalTest {
       save(cluster, "{'node':'b','epoch':%d,'events':[{'type':'reply','id':1}]}".formatted(end));
 
       Await.until("both have verdicts", () -> verdicts(cluster).size() >= 2);
-      List<String> both = verdicts(cluster).stream().sorted().toList();
-      assertThat(both).hasSize(2).endsWith(end + ".0 met");
+      assertThat(verdicts(cluster)).containsExactlyInAnyOrder("0.0 met", end + ".0 met");
       assertThat(cluster.status("b").stopped()).isEmpty();
-      return both.getFirst();
+
+      for (int from = end + 1; from <= 1_000_000; from += 100_000) {
+        String silence = "{'node':'b','epoch':%d,'through':%d}".formatted(from, from + 99_999);
+        Await.until("it is saved", () -> cluster.postToLeader(silence).statusCode() == 200);
+      }
+      Await.until("the other has its deadline", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).contains(core == Core.OLD ? "0.1 undecided" : "0.1 broken");
     }
   }
 

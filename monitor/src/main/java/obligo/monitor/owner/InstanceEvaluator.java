@@ -590,7 +590,8 @@ public final class InstanceEvaluator {
       if (group.rules[slot] == null && group.open > 0) {
         wake(group); // Only a turn of all that are left shows which obligations nobody reads.
       }
-    } else if (progression.lacksThePast(group, slot)) {
+    } else if (!(group instanceof TriggerInstances) && progression.lacksThePast(group, slot)) {
+      // A trigger's instance takes those epochs for a gap, since later ones may still decide it.
       group.lackThePast(slot, progression);
     } else {
       group.progress(slot, progression);
