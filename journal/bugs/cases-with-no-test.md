@@ -5,7 +5,6 @@ Each is the remainder of a fixed bug, or was seen once. Most were found by readi
 ## Sources
 
 - If one copy of a journal outlives its site, an event that it had taken by `"arrival"` and not yet sealed can get no verdict ([stranded events](a-surviving-copy-stranded-its-unsealed-events.md)).
-- A rule that was removed before a late trigger came gets no instance for it.
 
 ## Others
 

@@ -23,6 +23,8 @@ Found by a model that compared the manual with the promises at e2d2d397.
 
 **Test.** `LateMatchesTest`, on both cores. It replaces `CoverageTest.aLateEventIsAMatchInNoEpochButItsOwn`, which wanted the event out of its batch, though K12 promises that it is saved there.
 
+Its first random cases passed without the fix, since one late event seldom changes another's verdict. A search for cases where it does was stopped after ten minutes on a loaded machine. `ofManyRandomKeysNoneHasAVerdictThatItsSortedEventsLack` has 300 keys and about 400 late events, and fails on both cores without the fix.
+
 **Cost.**
 
 - Version 7 of the journal, and a new kind of message between monitors. Each replica of a journal and each monitor keeps up to 4 MiB of late events.

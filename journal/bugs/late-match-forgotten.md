@@ -1,6 +1,6 @@
 # late-match-forgotten: an owner counted a match without knowing that it was late
 
-An owner must know of a [late event](late-event.md) before any verdict counts it. There were two ways round that, and each gave a false `met` in the simulator. Neither was seen on a real cluster.
+An owner must know of a [late event](late-event.md) before any verdict counts it. There were two ways round that, and each gave a false `met` in the simulator. A model that tested the two cores at 00813cf4 also saw the second on a real cluster, with a chain.
 
 **A successor.** Found by reading, by the model that made the first fix. An owner stored a late match and failed over, while that match's node was away and the hub restarted too. The list of late events was only in memory. It showed on both cores, for the rules of nodes and of hubs, and across a switch of cores.
 

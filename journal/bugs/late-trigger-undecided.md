@@ -12,6 +12,8 @@ An owner cannot declare an instance in an epoch that it has reported. So any oth
 
 **A fault of the first fix.** A model that tested the clients found a late sale `broken` by a limit that was lowered after it happened. A rule now judges a late trigger only if it was in force then.
 
+**A change of other rules** since the trigger happened also made it `undecided`. Now it is enough that its own rule has been in force, unchanged. `aChangeOfOtherRulesLeavesItsInstancesAlone` shows that on both cores, with a failover.
+
 **Test.** `CoverageTest.byArrivalARefusalPutsOffOnlyItsOwnWritersEvents`, `LateTriggersTest`, and the random cases of `LateMatchesTest`. `itsWindowsCountFromItsOwnEpochAcrossFailovers` replaces `aLongDeadlineIsMetByASavedPayment`, whose batch did not say when the sale happened.
 
 **Cost.** Version 12 of checkpoints and 4 of the state store. By arrival, other writers' events in a marked epoch count as late too.
@@ -20,9 +22,9 @@ An owner cannot declare an instance in an epoch that it has reported. So any oth
 
 These are still `undecided`, though a run over the sorted records would decide them:
 
-- The rules have changed since the trigger happened, even if its own rule has not. A rule that was removed meanwhile gets no instance.
-- The rule tests `before` or `after` the trigger, whose place in its own epoch is not kept.
-- The epochs that it reads are trimmed. For states, and on the default core, that can be any epoch before the last checkpoint.
-- A [late event](late-event.md) has crossed an end of its windows. That includes the trigger, if the rule counts it.
+- **Its own rule has changed since the trigger happened.** If the rule was removed, there is no instance at all. The log names an instance by its saved epoch, and by its rule's number in that epoch's version, so it cannot name a rule that this version lacks. A fix needs a new form of records and verdicts. None was built.
+- **The rule tests `before` or `after` the trigger.** Against an event of the trigger's own epoch and node no fix is possible, since a sealed batch keeps no times. Other cases could be decided. No fix was built.
+- **The epochs that it reads are trimmed.** What is deleted decides nothing. But for states, and on the default core, any epoch before the last checkpoint counts as trimmed while the journal still has it. Monitors could release epochs `max_lateness` later, at the cost of keeping that much more of their states' past. That was not built.
+- **A [late event](late-event.md) has crossed an end of its windows.** That includes the trigger, if the rule counts it. That entry lists the ways that were tried or ruled out.
 
-`LateTriggersTest.itCountsItselfInItsOwnEpoch` is expected to fail.
+In `LateTriggersTest`, `itCountsItselfInItsOwnEpoch` and `aRuleThatWasRemovedMeanwhileJudgesIt` are expected to fail.

@@ -1,5 +1,6 @@
 package obligo.engine.late;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Conditions;
 import obligo.language.Formula;
@@ -55,14 +56,17 @@ public final class LateTriggers {
       var broken = new Evidence(trigger, "the triggering event breaks the rule by itself");
       for (int slot = 0, slots = instances.slots(entry); slot < slots; slot++) {
         Rule rule = version.ruleSet().rules().get(instances.rule(entry, slot));
-        boolean isItsRule = isInForce(rule, earliest, epoch.epoch(), pending.rulebook());
+        boolean isItsRule =
+            version.starts().of(instances.rule(entry, slot)) <= earliest
+                || isInForce(rule, earliest, epoch.epoch(), pending.rulebook());
         switch (isItsRule ? truthInAnyEpoch(rule.formula(), trigger) : Truth.UNKNOWN) {
           case TRUE -> pending.decide(instances, entry, slot, Verdict.MET, late);
           case FALSE -> pending.decide(instances, entry, slot, Verdict.BROKEN, broken);
           case UNKNOWN -> {
             // Nobody knows its place among the events of its own epoch.
             if (delayOf(epoch, instances.index(entry)) == 0
-                || earliest < version.starts().of(instances.rule(entry, slot))
+                || !isItsRule
+                || earliest < 0
                 || Boundary.readsTheTriggersPlace(rule.formula())) {
               pending.decide(instances, entry, slot, Verdict.UNDECIDED, late);
             }
@@ -73,12 +77,17 @@ public final class LateTriggers {
     return entry;
   }
 
-  /** Whether the versions of earlier epochs, back to the first, have a rule of the last one's. */
+  /** Whether a rule of the last epoch's has had instances, in that form, since the first. */
   private static boolean isInForce(Rule rule, long first, long last, Rulebook rulebook) {
-    return IntStream.range(
-            rulebook.inForceAt(Math.max(0, first)).number(), rulebook.inForceAt(last).number())
-        .allMatch(
-            it -> rulebook.version(it).ruleSet().rules().stream().anyMatch(rule::meansTheSameAs));
+    long from = Math.max(0, first);
+    Rulebook.Version then = rulebook.inForceAt(from);
+    List<Rule> rules = then.ruleSet().rules();
+    return IntStream.range(0, rules.size())
+            .anyMatch(it -> rule.meansTheSameAs(rules.get(it)) && then.starts().of(it) <= from)
+        && IntStream.range(then.number() + 1, rulebook.inForceAt(last).number())
+            .allMatch(
+                it ->
+                    rulebook.version(it).ruleSet().rules().stream().anyMatch(rule::meansTheSameAs));
   }
 
   /** What the trigger's fields alone prove. */

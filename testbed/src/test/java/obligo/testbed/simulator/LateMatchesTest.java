@@ -13,20 +13,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.engine.Core;
 import obligo.engine.Tuning;
 import obligo.engine.Tuning.Choice;
 import obligo.golden.KnownBug;
 import obligo.language.Formula;
 import obligo.language.RuleSet;
+import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.DelayedEvent;
 import obligo.model.Event;
+import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.RandomCase;
@@ -306,6 +312,79 @@ class LateMatchesTest {
           check(core, seed, isWhole ? RandomCase.ofWholeLanguage(seed, 20) : RandomCase.of(seed));
     }
     assertThat(withheld).isPositive();
+  }
+
+  /** Each key has a few events, and its trigger comes after them all, so none may be missed. */
+  @ParameterizedTest
+  @EnumSource
+  void ofManyRandomKeysNoneHasAVerdictThatItsSortedEventsLack(Core core) {
+    List<String> formulas =
+        List.of(
+            "eventually[5,20] P",
+            "always[5,20] not P",
+            "count[5,20](P) <= 1",
+            "(not Q) until[0,20] P",
+            "eventually[0,15] (P and eventually[0,5] Q)",
+            "always[0,20] (not P or once[0,5] Q)");
+    var text =
+        new StringBuilder(
+            "event x(id: int, r: int) event p(id: int, r: int) event q(id: int, r: int)\n");
+    for (int i = 0; i < formulas.size(); i++) {
+      String formula =
+          formulas.get(i).replace("P", "p(id == t.id) at b").replace("Q", "q(id == t.id) at b");
+      text.append("rule r%d on t: x at a expect once[60,60] (%s)\n".formatted(i, formula));
+    }
+    RuleSet rules = Rules.compile(text.toString(), new Topology(List.of("a", "b"), Map.of()));
+    var random = new Random(1);
+    List<DelayedEvent> all = new ArrayList<>();
+    for (int i = 0; i < 100 * SEEDS; i++) {
+      int own = random.nextInt(30);
+      int saved = own + (random.nextInt(3) == 0 ? random.nextInt(1, 10) : 0);
+      all.add(new DelayedEvent(own, saved, events(1 + i % 2, i / 4, i / 4 + 1).getFirst()));
+    }
+    all.sort(Comparator.comparingLong(DelayedEvent::earliest));
+
+    var truth =
+        verdictsOfKeys(
+            core,
+            rules,
+            epoch ->
+                Batch.sealed(
+                    epoch,
+                    all.stream()
+                        .filter(it -> it.earliest() == epoch)
+                        .map(DelayedEvent::event)
+                        .toList()));
+    var got =
+        verdictsOfKeys(
+            core,
+            rules,
+            epoch -> {
+              var saved = all.stream().filter(it -> it.saved() == epoch).toList();
+              var delays =
+                  saved.stream()
+                      .map(it -> epoch - it.earliest())
+                      .filter(by -> by > 0)
+                      .map(by -> new Batch.Delay(by, by));
+              return with(
+                  Batch.sealed(epoch, List.of()),
+                  saved.stream().map(DelayedEvent::event).toList(),
+                  new Batch.Marks(delays.toList(), 0, false));
+            });
+    assertThat(got.keySet()).isEqualTo(truth.keySet());
+    got.values().removeIf(UNDECIDED::equals);
+    assertThat(got).hasSizeGreaterThan(truth.size() / 3);
+    got.forEach((each, verdict) -> assertThat(verdict).as("%s", each).isEqualTo(truth.get(each)));
+  }
+
+  private static Map<Instance, Verdict> verdictsOfKeys(
+      Core core, RuleSet rules, LongFunction<Batch> atB) {
+    LongFunction<Batch> atA =
+        epoch -> Batch.sealed(epoch, events(0, 0, epoch == 60 ? 25L * SEEDS : 0));
+    return LateTriggersTest.verdicts(
+        core,
+        rules,
+        Stream.of(atA, atB).map(node -> LongStream.range(0, 70).mapToObj(node).toList()).toList());
   }
 
   /** Makes one event late. Returns how many verdicts its saved epoch would have made false. */

@@ -159,6 +159,40 @@ class LateTriggersTest {
     assertThat(nodes.verdicts).containsExactlyInAnyOrder(Verdict.MET, Verdict.UNDECIDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"OLD, b", "OLD, all", "NEW, b", "NEW, all"})
+  void aChangeOfOtherRulesLeavesItsInstancesAlone(Core core, String place) {
+    String formula = "eventually[0,900] capture(id == x.id) at " + place;
+    StoringCluster nodes = LateMatchesTest.cluster(core, formula);
+    IntStream.rangeClosed(A, C).forEach(node -> nodes.cluster.journal(node).retain(300));
+    nodes.idle(9);
+    nodes.seal(B, events(CAPTURE, 1, 2));
+    nodes.seal(B, events(CAPTURE, 2, 3));
+    nodes.change(
+        "rule added on x: leg at c expect once[0,5] leg() at b\nrule r on x: auth at a expect "
+            + formula);
+    nodes.idle(199);
+    assertThat(nodes.cluster.rulebook(0).inForceAt(nodes.epoch).start()).isGreaterThan(10);
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(210, events(AUTH, 1, 5)), 4, 200));
+    nodes.idle(699);
+    IntStream.rangeClosed(A, HUB).forEach(nodes::restart);
+    nodes.end(B, Batch.sealed(910, events(CAPTURE, 3, 4)));
+    nodes.seal(B, events(CAPTURE, 4, 5));
+    nodes.idle(50);
+    assertThat(nodes.verdicts).containsExactlyInAnyOrder(BROKEN, MET, MET, BROKEN);
+  }
+
+  @Test
+  @KnownBug(value = "late-trigger-undecided", fails = "[BROKEN]")
+  void aRuleThatWasRemovedMeanwhileJudgesIt() {
+    var nodes = new StoringCluster("rule r on x: auth at a expect x.id <= 100");
+    nodes.change("rule other on x: leg at a expect x.id <= 100");
+    nodes.idle(200);
+    nodes.end(A, LateMatchesTest.late(Batch.sealed(200, events(AUTH, 500, 501)), 1, 200));
+    nodes.idle(10);
+    assertThat(nodes.verdicts).containsExactly(BROKEN);
+  }
+
   /** Only the new core takes conditions. */
   private static List<Verdict> ofALateSale(String formula) {
     RuleSet rules =
