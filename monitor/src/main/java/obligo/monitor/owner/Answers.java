@@ -306,6 +306,11 @@ final class Answers implements Knowledge {
     }
   }
 
+  /** Earlier epochs have left the node's journal, and so look like a gap. */
+  long firstReadable(int node) {
+    return node == AnswerView.SEVERAL ? 0 : gaps.of(node).firstReadable();
+  }
+
   private void fillInDefaults(AtomQuery query, OwnedObligation asked, AnswerView answer) {
     StateValues.fillInDefaults(
         answer.series,

@@ -65,27 +65,30 @@ final class Reasons {
       RulePlan.Window window = rule.windows()[i];
       List<String> found = new ArrayList<>();
       List<String> unknown = new ArrayList<>();
+      boolean mayBeUnread = false;
       for (NodeAnswer nodeAnswer : nodeAnswers) {
         int node = ((Answers.AnswerView) nodeAnswer).node;
         String name = node == Answers.AnswerView.SEVERAL ? "a member" : nodes.get(node);
-        // What a settler has trimmed looks like a gap too, so name gaps only where they matter.
+        long readable = answers.firstReadable(node);
         if (undecided
             && parts.size() <= MOST_ITEMS
             && nodeAnswer.gaps().meets(Math.max(0, first), last)) {
-          parts.add(name + " has a gap or is closed");
+          boolean isGap = nodeAnswer.gaps().meets(Math.max(readable, first), last);
+          parts.add(name + (isGap ? " has a gap or is closed" : " has trimmed the first epochs"));
         }
         String where = nodeAnswers.length > 1 ? name + " " : "";
         list(epochs(nodeAnswer, query, MatchSeries.ON, first, last), where, anchor, found);
         if (query.index().ofState()) {
           // Outside its own window a key's value is not told, and so looks unknown after a gap.
-          long from = anchor + window.first();
+          long from = Math.max(anchor + window.first(), readable > 0 ? readable : Long.MIN_VALUE);
+          mayBeUnread |= undecided && from > anchor + window.first();
           long to = plus(anchor, window.last());
           list(epochs(nodeAnswer, query, MatchSeries.UNKNOWN, from, to), where, anchor, unknown);
         }
       }
       if (!found.isEmpty()) {
         parts.add(query.name() + " at " + listed(found, ", "));
-      } else if (unknown.isEmpty()) {
+      } else if (unknown.isEmpty() && !mayBeUnread) {
         absence(query, window, answers, anchor, hasPast).ifPresent(parts::add);
       }
       if (!unknown.isEmpty() && (undecided || found.isEmpty())) {

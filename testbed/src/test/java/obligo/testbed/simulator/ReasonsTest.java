@@ -131,6 +131,29 @@ class ReasonsTest {
     assertThat(reasons).containsExactly("no primary; no waiver");
   }
 
+  @Test
+  void norIsOneWhoseEpochsHaveLeftTheJournal() {
+    List<String> reasons = new ArrayList<>();
+    VirtualCluster cluster =
+        start(
+            """
+            event up(id: int) event down(id: int)
+            state primary(id) from up to down
+            rule r on start expect always[0,4000] not primary(id == 7) at b
+            """,
+            reasons);
+    for (int epoch = 0; epoch < 4_100; epoch += 10) {
+      for (int node = 0; node < 4; node++) {
+        Batch.End end = node == 1 && epoch == 3_900 ? Batch.End.GAP : Batch.End.SEAL;
+        cluster.save(node, new Batch(epoch, 0, List.of(), end, epoch + 9, false, false));
+      }
+      cluster.runFor(1_000);
+    }
+
+    assertThat(cluster.journal(1).first()).isPositive();
+    assertThat(reasons).singleElement().asString().endsWith("primary unknown at +3900");
+  }
+
   /** A hold comes in epoch 0, and each other event in the given epoch, at a node of its own. */
   private static String reasonOf(String formula, Map<String, Integer> epochs) {
     var text = new StringBuilder("rule r on h: hold at a expect " + formula);
