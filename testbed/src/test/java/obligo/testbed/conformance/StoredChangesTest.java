@@ -77,7 +77,9 @@ class StoredChangesTest {
     "level-5/grown, false",
     "level-5/grown, true",
     "level-6/grown, false",
-    "level-6/grown, true"
+    "level-6/grown, true",
+    "level-7/grown, false",
+    "level-7/grown, true"
   })
   void storedStepsGoOnWithAnAddedFieldAndNode(String sample, boolean fromBackup) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -148,7 +150,9 @@ class StoredChangesTest {
         "level-5/lost-site-old",
         "level-5/lost-site-new",
         "level-6/lost-site-old",
-        "level-6/lost-site-new"
+        "level-6/lost-site-new",
+        "level-7/lost-site-old",
+        "level-7/lost-site-new"
       })
   void theOtherSitesGoOnWithoutALostOne(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {
@@ -174,7 +178,9 @@ class StoredChangesTest {
         "level-5/lost-site-old",
         "level-5/lost-site-new",
         "level-6/lost-site-old",
-        "level-6/lost-site-new"
+        "level-6/lost-site-new",
+        "level-7/lost-site-old",
+        "level-7/lost-site-new"
       })
   void aBackupFromBeforeTheLossBringsEverySiteBack(String sample) throws Exception {
     try (var cluster = SampledCluster.ofSample(sample, root)) {

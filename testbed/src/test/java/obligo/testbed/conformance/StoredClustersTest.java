@@ -50,7 +50,9 @@ class StoredClustersTest {
     "level-5/replicated, replicated, old",
     "level-5/stored, replicated, new",
     "level-6/replicated, replicated, old",
-    "level-6/stored, replicated, new"
+    "level-6/stored, replicated, new",
+    "level-7/replicated, replicated, old",
+    "level-7/stored, replicated, new"
   })
   void aClusterThatAReleaseWroteGoesOnToTheRightVerdicts(String name, String journal, String core)
       throws Exception {

@@ -83,7 +83,9 @@ class StoredSourcesTest {
         "level-5/sources-old",
         "level-5/sources-new",
         "level-6/sources-old",
-        "level-6/sources-new"
+        "level-6/sources-new",
+        "level-7/sources-old",
+        "level-7/sources-new"
       })
   void sourcesAndASinkGoOnFromWhereAReleaseLeftThem(String sample, @TempDir Path kafka)
       throws Exception {
