@@ -23,6 +23,9 @@ final class RestoredTokens {
   /** The file beside a cluster's tokens that names those of the cluster restored in its place. */
   private static final String SUCCESSOR = "tokens-successor";
 
+  /** The file beside a restored cluster's tokens that has all those of its backup. */
+  private static final String OF_THE_BACKUP = "tokens-of-backup";
+
   @Option(
       names = "--tokens",
       paramLabel = "FILE",
@@ -37,6 +40,8 @@ final class RestoredTokens {
 
   void withdrawRevoked(Secrets restored, boolean isTrial) throws IOException {
     Tokens tokens = restored.tokens();
+    DurableFiles.replaceSecret(
+        tokens.file().resolveSibling(OF_THE_BACKUP), Files.readString(tokens.file()));
     List<Path> lineage = takeLineage(restored);
     boolean isWhole = !lineage.isEmpty();
     for (Path file : lineage) {
@@ -48,9 +53,14 @@ final class RestoredTokens {
     List<Path> witnesses = newest != null ? List.of(newest) : isWhole ? lineage : List.of();
     if (!witnesses.isEmpty()) {
       for (Path witness : witnesses) {
+        // An earlier restore may be of an older backup, which lacked some tokens.
+        int withdrawn =
+            witness.equals(witnesses.getFirst())
+                ? tokens.keepOnlyThoseIn(witness)
+                : tokens.withdrawThoseDropped(witness.resolveSibling(OF_THE_BACKUP), witness);
         System.err.printf(
             "The backup's tokens still work, except for %d that %s no longer lists.%n",
-            tokens.keepOnlyThoseIn(witness), witness);
+            withdrawn, witness);
       }
     } else if (noneRevoked) {
       var _ = tokens.keepOnlyThoseIn(tokens.file());

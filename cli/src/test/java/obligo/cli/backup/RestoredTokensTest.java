@@ -63,6 +63,26 @@ class RestoredTokensTest {
     assertThat(workAfterReplacing("first")).isEmpty();
   }
 
+  @Test
+  void itKeepsOutWhatTheFirstKeptOutButNotATokenThatCameAfterItsBackup() throws Exception {
+    Files.copy(
+        tokens("old").file(),
+        Files.createDirectories(folder.resolve("fewer/secrets")).resolve("tokens"));
+    assertThat(tokens("fewer").revoke(ledger)).isOne();
+    String older = new BackupFolder(folder.resolve("backups")).names().getLast();
+    Grant later = new Grant.Ledger("bank");
+    issued = List.of(issued.get(0), issued.get(1), tokens("old").issue(later));
+    try (var _ = new Shop(folder.resolve("old"))) {
+      assertThat(new CommandLine(new BackupCommand()).execute(at("backups"), "--data", at("old")))
+          .isZero();
+    }
+    var options =
+        Stream.of("--gone", "local", "--backup", older, "--tokens", at("fewer/secrets/tokens"));
+    assertThat(workAfter("first", options)).containsExactly(reader);
+
+    assertThat(workAfterReplacing("second")).containsExactly(reader, later);
+  }
+
   private List<Grant> workAfterReplacing(String target) {
     return workAfter(target, Stream.of("--gone", "local"));
   }

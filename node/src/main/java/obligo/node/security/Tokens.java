@@ -170,6 +170,13 @@ public final class Tokens {
     return -edit(all -> all.entrySet().retainAll(kept.entrySet()));
   }
 
+  /** Withdraws every token that one file lists and a later one does not, and says how many. */
+  public int withdrawThoseDropped(Path earlier, Path later) throws IOException {
+    Set<String> dropped = new Tokens(earlier).parse(SecretFiles.read(earlier)).keySet();
+    dropped.removeAll(new Tokens(later).parse(SecretFiles.read(later)).keySet());
+    return -edit(all -> all.keySet().removeAll(dropped));
+  }
+
   /** Whether the other file lists any of these tokens, as only one of the same cluster does. */
   public boolean sharesAnyWith(Path other) {
     return !Collections.disjoint(byHash.keySet(), new Tokens(other).byHash.keySet());
