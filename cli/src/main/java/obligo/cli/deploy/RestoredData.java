@@ -58,8 +58,8 @@ record RestoredData(Path root, Deployment deployment, String machine) {
 
   private void requireArrived() throws IOException {
     var reports = new Reports(new Connection(deployment, new DataFolder(root).token()), PATIENCE);
-    ProcessSpec first = deployment.processesOn(machine).getFirst();
-    if (reports.complaintAbout(first, _ -> Optional.empty()).isPresent()) {
+    if (deployment.processesOn(machine).stream()
+        .allMatch(it -> reports.complaintAbout(it, _ -> Optional.empty()).isPresent())) {
       throw new BadInput(
           "the restored data of %s is in the pack %s, and that machine does not run. Start it from that pack, or if that is gone, restore again. If it has its data already, give --without-data"
               .formatted(machine, Files.readString(note())));

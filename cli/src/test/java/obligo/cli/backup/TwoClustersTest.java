@@ -3,7 +3,9 @@ package obligo.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import obligo.cli.deploy.PackCommand;
 import obligo.golden.KnownBug;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,20 @@ class TwoClustersTest {
 
       assertThat(old.position("till")).as("what the old one has acknowledged").isZero();
     }
+  }
+
+  @Test
+  void itsMachineIsPackedAgainThoughOnlySomeOfItsProcessesAnswer() throws IOException {
+    assertThat(pack("packed")).isZero();
+    Files.copy(folder.resolve("first/token"), folder.resolve("packed/token"));
+
+    try (var _ = new Shop(folder.resolve("packed"), it -> it.name().startsWith("log"))) {
+      assertThat(pack("again")).isZero();
+    }
+  }
+
+  private int pack(String target) {
+    return new CommandLine(new PackCommand()).execute(at("first/deployment.json"), "m", at(target));
   }
 
   private int restore(String target, String host) {
