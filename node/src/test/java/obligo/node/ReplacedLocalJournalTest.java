@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
@@ -63,6 +64,17 @@ class ReplacedLocalJournalTest {
 
     LOG.forEach(cluster::start);
     Await.until("a serves again", () -> post(1) == 200);
+  }
+
+  @Test
+  @KnownBug(value = "P6", fails = "with two seats")
+  void aMajorityOfTheLogWillDoForThat() {
+    cluster.stop("a");
+    cluster.start("a", ownFile);
+    LOG.subList(0, 2).forEach(cluster::start);
+    Await.until("it has its lease", () -> position().statusCode() == 200);
+
+    assertThat(post(1)).as("with two seats").isEqualTo(200);
   }
 
   /** The old process is cut off by its file, in which the log has the ports that it has left. */
