@@ -46,6 +46,9 @@ final class TopicReading implements AutoCloseable {
   /** A partition that waits is offered again this often, since its flaw may have been mended. */
   private static final long OFFER_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** By older ends, a partition could seem to be read while another brings much newer messages. */
+  private static final long ENDS_ARE_OLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** {@code ends} is empty unless the leader of every partition has just answered. */
   private record Fetched(List<Part> parts, List<Long> ends) {
     static final Fetched NOTHING = new Fetched(List.of(), List.of());
@@ -172,12 +175,12 @@ final class TopicReading implements AutoCloseable {
       TimeUnit.NANOSECONDS.sleep(postedNanos + LINGER_NANOS - System.nanoTime());
     }
     postedNanos = System.nanoTime();
-    Map<Integer, ListOffsetsResultInfo> ends = facts.ends(buffers.keySet());
-    List<Long> offsets =
-        new TreeMap<>(ends).values().stream().map(ListOffsetsResultInfo::offset).toList();
-    return new Fetched(nextParts(saved, wanted, ends), offsets);
+    Map<Integer, ListOffsetsResultInfo> ends = new TreeMap<>(facts.ends(buffers.keySet()));
+    List<Part> parts = nextParts(saved, wanted, ends);
+    return new Fetched(parts, ends.values().stream().map(ListOffsetsResultInfo::offset).toList());
   }
 
+  /** It renews {@code ends} if they have grown old, as in a pause. */
   private List<Part> nextParts(
       TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends)
       throws InterruptedException {
@@ -186,6 +189,9 @@ final class TopicReading implements AutoCloseable {
       poll(wanted);
     } catch (OffsetOutOfRangeException gone) {
       losses = losses.isEmpty() ? losses(gone, saved) : losses;
+    }
+    if (System.nanoTime() - postedNanos > ENDS_ARE_OLD_NANOS) {
+      ends.putAll(facts.ends(ends.keySet()));
     }
     var replaced = new ReplacedMessages(clients, facts, saved);
     if (hasConnected()) {
@@ -197,7 +203,7 @@ final class TopicReading implements AutoCloseable {
     if (!losses.isEmpty()) {
       return noted(replaced.backToTheUnread(losses));
     }
-    return isChecked ? partsOf(wanted, ends, cutsIdle ? saved.nowMs() : 0) : List.of();
+    return isChecked ? partsOf(saved, wanted, ends) : List.of();
   }
 
   /** Else the first fetches would be dropped, for the connections that they make. */
@@ -352,9 +358,23 @@ final class TopicReading implements AutoCloseable {
     return facts.afterLosses(asked, gone);
   }
 
+  /**
+   * An empty part short of its partition's end has the node wait for the rest. So there is none
+   * while the rest can be fetched only once the node has taken other messages.
+   */
   private List<Part> partsOf(
-      List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends, long endedAtMs) {
-    wanted.removeIf(number -> !cutsIdle && !buffer(number).hasNews());
+      TopicPosition saved, List<Integer> wanted, Map<Integer, ListOffsetsResultInfo> ends) {
+    long endedAtMs = cutsIdle ? saved.nowMs() : 0;
+    boolean canFetch = bufferedBytes(buffers.keySet()) < mostBytes();
+    boolean hasNews = wanted.stream().anyMatch(number -> buffer(number).hasNews());
+    wanted.removeIf(
+        number -> {
+          boolean isOfUseEmpty =
+              buffer(number).position().offset() < Objects.requireNonNull(ends.get(number)).offset()
+                  ? hasNews && canFetch && !saved.partitions().get(number).waits()
+                  : cutsIdle;
+          return !isOfUseEmpty && !buffer(number).hasNews();
+        });
     Collections.rotate(wanted, turn++);
     long share = Math.max(LEAST_BYTES_OF_A_PART, POST_BYTES / Math.max(1, wanted.size()));
     long room = POST_BYTES;

@@ -34,6 +34,9 @@ public final class TopicSource {
   private static final long PAUSE_AFTER_A_REFUSAL_MS = 200;
   private static final long READER_IS_SILENT_AFTER_MS = 10_000;
 
+  /** A client that waits for a close asks more often, so after this an operator has begun anew. */
+  private static final long CLOSE_IS_ASKED_FOR_EVERY_MS = 2000;
+
   /** Nothing has been changed. */
   public static final class NotHalted extends RuntimeException {
     private NotHalted(String message) {
@@ -71,7 +74,9 @@ public final class TopicSource {
   private long closingMs = Long.MAX_VALUE;
 
   private List<Long> lastEnds = List.of();
+  private List<Long> newestEnds = List.of();
   private long answeredMs;
+  private long askedToCloseMs;
 
   /** For a source of one node that has begun. {@code journal} must save each entry, in order. */
   public TopicSource(LiveSource live, Consumer<Batcher.Placed> journal, long nowMs) {
@@ -120,16 +125,21 @@ public final class TopicSource {
     if (scans) {
       readable.forEach(scan::take);
     }
-    boolean hasRoom = !scans && takeInStep(readable, nowMs);
+    boolean hasRoom = !scans && takeInStep(readable, post.ends(), nowMs);
     if (hasAnswers) {
-      answeredMs = nowMs;
-      lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
+      noteEnds(post, nowMs);
       scan.noteProgress(post.ends());
       if (!scans) {
         endOutages(post.ends(), hasRoom);
       }
       noteWatch();
     }
+  }
+
+  private void noteEnds(TopicPost post, long nowMs) {
+    answeredMs = nowMs;
+    newestEnds = post.ends();
+    lastEnds = lastEnds.isEmpty() && post.answeredAfterMs() >= closingMs ? post.ends() : lastEnds;
   }
 
   private void endOutages(List<Long> ends, boolean hasRoom) {
@@ -153,10 +163,11 @@ public final class TopicSource {
   }
 
   /** Returns false if only a seal can make room for more. */
-  private boolean takeInStep(List<TopicRecords> parts, long nowMs) {
+  private boolean takeInStep(List<TopicRecords> parts, List<Long> ends, long nowMs) {
+    FirstCopies copies = firstCopies(parts, ends);
     List<Progress> all = new ArrayList<>();
     for (TopicRecords part : parts) {
-      all.add(new Progress(part));
+      all.add(new Progress(part, copies));
     }
     try {
       for (boolean moved = !sealsLag(); moved; ) {
@@ -174,6 +185,36 @@ public final class TopicSource {
       return false;
     }
     return !sealsLag();
+  }
+
+  /**
+   * A partition with more to read is waited for where its part ends. One that has no part, or is
+   * stuck, lets the others come up to the horizon, since the reader may lack the room for both.
+   */
+  private FirstCopies firstCopies(List<TopicRecords> parts, List<Long> ends) {
+    Map<Integer, TopicRecords> current = new TreeMap<>();
+    for (TopicRecords read : parts) {
+      int number = read.part().partition();
+      if (offsets.of(number).offset() == read.part().from()
+          && !second.holdsUp(Integer.toString(number))) {
+        current.put(number, read);
+      }
+    }
+    long horizonMs = horizonMs();
+    long seenUntilMs = Long.MAX_VALUE;
+    for (int number = 0; number < Math.min(ends.size(), offsets.partitions()); number++) {
+      TopicRecords read = current.get(number);
+      long offset = offsets.of(number).offset();
+      long seenMs = horizonMs;
+      if (read != null && read.flaw().isEmpty()) {
+        offset = read.part().next();
+        seenMs = read.records().stream().mapToLong(SourceRecord::timeMs).max().orElse(0);
+      }
+      if (offset < ends.get(number)) {
+        seenUntilMs = Math.min(seenUntilMs, Math.max(seenMs, greatestMs(number)));
+      }
+    }
+    return new FirstCopies(List.copyOf(current.values()), offsets, seenUntilMs);
   }
 
   private boolean isHeldUp(int partition, long horizonMs) {
@@ -198,6 +239,7 @@ public final class TopicSource {
     if (offsets.describe(topic)) {
       flaws.clear();
       lastEnds = List.of();
+      newestEnds = List.of();
       withMore.clear();
       frontiers.keepOnly(offsets.writers());
       journal.accept(live.noteOffsets(offsets.writers(), nowMs));
@@ -205,7 +247,10 @@ public final class TopicSource {
   }
 
   /** A post cannot be taken now. Its messages wait in Kafka. */
-  public void refuse(String why, long nowMs) {
+  public void refuse(TopicPost post, String why, long nowMs) {
+    if (post.answeredAfterMs() > 0 && post.topic().id().equals(offsets.id())) {
+      noteEnds(post, nowMs);
+    }
     heardMs = nowMs;
     refusedMs = nowMs;
     scan.noteLackOfRoom();
@@ -249,11 +294,15 @@ public final class TopicSource {
   }
 
   /**
-   * Returns whether the node may close: once it has saved all that the topic held when this was
-   * first called, or the topic cannot be read. Until then, no idle partition holds up the others.
+   * Returns whether the node may close: once it has saved all that the topic held when this run of
+   * calls began, or the topic cannot be read. Until then, no idle partition holds up the others.
    */
   public boolean prepareToClose(long nowMs) {
     closingMs = Math.min(closingMs, nowMs);
+    if (nowMs - askedToCloseMs > CLOSE_IS_ASKED_FOR_EVERY_MS && !lastEnds.isEmpty()) {
+      lastEnds = nowMs - answeredMs > TopicPost.MOST_MS_BETWEEN_ANSWERS ? List.of() : newestEnds;
+    }
+    askedToCloseMs = nowMs;
     if (nowMs - Math.max(closingMs, answeredMs) > READER_IS_SILENT_AFTER_MS) {
       return true;
     } else if (lastEnds.isEmpty()) {
@@ -359,11 +408,13 @@ public final class TopicSource {
     private final TopicRecords read;
     private final TopicPost.Part part;
     private final String writer;
+    private final FirstCopies copies;
     private long offset;
     private int taken;
     private boolean hasBegun;
 
-    Progress(TopicRecords read) {
+    Progress(TopicRecords read, FirstCopies copies) {
+      this.copies = copies;
       this.read = read;
       part = read.part();
       writer = Integer.toString(part.partition());
@@ -396,7 +447,9 @@ public final class TopicSource {
       for (int i = taken; i < read.records().size(); i++) {
         SourceRecord record = forThisNode(read.records().get(i));
         var sorted = second.sort(record, part.messages().get(i).timestampMs(), writer, unsavedMs);
-        if (record.timeMs() > horizonMs || sorted.isEmpty()) {
+        if (record.timeMs() > horizonMs
+            || sorted.isEmpty()
+            || copies.mustWait(record, part.partition())) {
           break;
         }
         records.add(sorted.get());
@@ -408,6 +461,10 @@ public final class TopicSource {
     private void save(List<SourceRecord> records, int end, long nowMs) {
       List<SourceRecord> all = read.records();
       long nextMs = end < all.size() ? all.get(end).timeMs() : 0;
+      if (nextMs > 0 && context.source().takesSilenceForIdleness()) {
+        // It may wait for an idle partition, which is cut no later than the time that was stated.
+        live.writersClock().stated(nextMs, nowMs);
+      }
       long idleAtMs =
           end == part.messages().size()
               ? Math.max(0, live.writersTimeMs(Math.min(part.idleAtMs(), nowMs)))

@@ -60,7 +60,7 @@ class BacklogScanTest {
   void soIsItIfTheJournalFillsFirst() {
     begin(new Log(260_000, it -> sale(it, it == 259_999 ? 1_500 : it)));
     readUntil(() -> node.sealedUntilMs() > 0);
-    node.topic().refuse("the disk is full", node.clock());
+    node.topic().refuse(TopicPost.saying(""), "the disk is full", node.clock());
     readUntil(() -> node.sealedUntilMs() > 2_000);
     assertThat(node.gaps()).hasSize(10).startsWith(1_000L);
   }

@@ -213,6 +213,25 @@ class TopicReadingTest {
   }
 
   @Test
+  void aPartitionWhoseMessagesHaveYetToComeHasAnEmptyPart() throws Exception {
+    broker.create("uneven", 3);
+    write("uneven", bornMs, 1, at(bornMs));
+    try (var producer = broker.producer(Map.of("transactional.id", "open"));
+        TopicReading reading = reading("uneven")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("uneven", 1, bornMs, null, at(bornMs))).get();
+      List<Partition> saved = Collections.nCopies(3, position(0, 0));
+      TopicPost post = TopicPost.saying("");
+      while (post.parts().isEmpty()) {
+        post = reading.next(new TopicPosition(1, post.topic().id(), saved), "");
+      }
+      assertThat(post.parts()).map(Part::partition).containsExactlyInAnyOrder(0, 1);
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
   void aMessageThatTheNodeWouldRefuseIsPostedWithoutItsValue() throws Exception {
     broker.create("large", 1);
     write("large", bornMs, 1, "x".repeat(17 << 20));
@@ -250,7 +269,9 @@ class TopicReadingTest {
         TopicPost post = reading.next(new TopicPosition(1, id, saved), "");
         assertThat(threads.getCurrentThreadAllocatedBytes() - allocated).isLessThan(200 << 20);
         assertThat(reading.bufferedBytes(all)).isLessThan(45 << 20);
-        post.parts().forEach(part -> saved.set(part.partition(), waiting));
+        post.parts().stream()
+            .filter(part -> !part.messages().isEmpty())
+            .forEach(part -> saved.set(part.partition(), waiting));
         id = post.topic().id();
       }
     }

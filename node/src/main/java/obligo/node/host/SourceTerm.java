@@ -216,7 +216,7 @@ final class SourceTerm {
         (reading, nowMs) -> {
           Optional<String> why = journal.whyFull().or(() -> whyTooBusy(nowMs));
           if (why.isPresent() && !parts.isEmpty()) {
-            reading.refuse(why.get(), nowMs);
+            reading.refuse(post, why.get(), nowMs);
           } else {
             reading.take(post, parts, nowMs);
           }

@@ -1,0 +1,17 @@
+# A backlog kept a repeat, and dropped its original
+
+Found by a model that tested clients at 00813cf4.
+
+**How it showed.** A topic had two partitions, an `id` and `"time": "record"`. Payments were sent again 7 s later, to the other partition. With the connector paused meanwhile, 10 of 20 paid sales were `broken`.
+
+**Cause.** The node took one partition after another, each up to 10 s past the slowest, and kept the copy that it saw first.
+
+**Fix.** `FirstCopies` has a record wait for an earlier copy in the same post. A record with an id also waits while another partition with more to read has not come as far. The reader shows such a partition by an empty part, and asks for the ends again after a fetch of over a second.
+
+A strict merge by time was weighed and not built. It takes an entry of the journal for each change of partition. And when a post has no room for every partition, it would save only a few records of each post.
+
+**What is left.** The others still come up to 10 s past a partition that has halted, or for which the reader has no room: with over 48 partitions in a large backlog, or with messages of megabytes. Those limits were read from the code. `TopicBacklogTest.aRepeatWaitsForAPartitionThatThePostHadNoRoomFor` is expected to fail.
+
+**Tests.** The first three of `TopicBacklogTest`, and `TopicReadingTest.aPartitionWhoseMessagesHaveYetToComeHasAnEmptyPart`. No test covers the second question about the ends.
+
+**Cost.** A map of each post's ids, which was not measured. While a transaction is open in one partition, newer records with ids in the others are posted again and again. No seal could have passed them.
