@@ -380,6 +380,8 @@ class CommandsTest {
     assertThat(run("replace", data.deploymentFile(), "m2", "m1", "--host=127.0.9.1").status())
         .as("a machine that has replaced none")
         .isEqualTo(2);
+    assertThat(run("replace", data.deploymentFile(), "typo", "m9", "--give-up").status())
+        .isEqualTo(2);
     assertThat(data.deployment()).isEqualTo(replaced);
   }
 

@@ -1,6 +1,7 @@
 package obligo.cli.deploy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +11,7 @@ import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
 import obligo.client.Unavailable;
+import obligo.formats.DurableFiles;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -59,12 +61,13 @@ public final class ReplaceCommand implements Subcommand {
     Optional<String> token = giveUp ? Optional.of(token()) : Optional.empty();
     List<ProcessSpec> gone = before.processesOn(lost);
     List<ProcessSpec> successors = before.processesOn(machine);
-    if (gone.isEmpty() && areAllSuccessors(successors, address)) {
-      System.err.printf("%s has already taken another machine's place.%n", machine);
+    if (gone.isEmpty() && hasBeenDone(successors, address)) {
+      System.err.printf("%s has already taken the place of %s.%n", machine, lost);
       gone = successors;
     } else {
       Deployment replaced = DeploymentFile.readAsWritten(file).replacing(lost, machine, address);
       Secrets.of(before).certify(replaced.processesOn(machine));
+      DurableFiles.replace(note(), lost);
       DeploymentFile.write(replaced, file);
     }
     System.err.printf(
@@ -81,9 +84,16 @@ public final class ReplaceCommand implements Subcommand {
   }
 
   /** The command may be run again, after it was interrupted or to add --give-up. */
-  private static boolean areAllSuccessors(List<ProcessSpec> processes, String address) {
+  private boolean hasBeenDone(List<ProcessSpec> processes, String address) throws IOException {
     return !processes.isEmpty()
-        && processes.stream().allMatch(it -> it.generation() > 0 && it.host().equals(address));
+        && processes.stream().allMatch(it -> it.generation() > 0 && it.host().equals(address))
+        && DurableFiles.exists(note())
+        && Files.readString(note()).equals(lost);
+  }
+
+  /** Names the machine that the new one has replaced, so that a mistyped name is still refused. */
+  private Path note() {
+    return file.resolveSibling("replaced-by-" + machine);
   }
 
   private void giveUpOn(List<ProcessSpec> gone, Connection cluster) {
