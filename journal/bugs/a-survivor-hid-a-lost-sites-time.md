@@ -10,4 +10,12 @@ Found by a model that tested the operator's tools at 00813cf4.
 
 **Tests.** `LostSiteTest.aSourceWithASurvivingCopyEndsTheLostTimeAsAGap`.
 
-**Cost.** None.
+## Without `lose-site`
+
+A model that tested that fix replaced the machines at once, so there was no stand-in, and got the same 20 `broken`.
+
+A source's new leader now asks whether both seats of such a site have folders that began empty after its last saved post. If so, it ends the time since as a gap, as after a restore. `LostSiteTest.soDoesOneWhoseSiteIsReplacedWithoutLoseSite` shows it.
+
+We thought of doing that for any two new folders. But [moves under a silent writer](a-new-disk-was-taken-for-a-restore.md) look the same, so it is kept to the one layout in which a single failure takes two seats. `status` names that layout.
+
+**Cost.** In that layout, moving both seats while all writers are silent leaves a needless gap.

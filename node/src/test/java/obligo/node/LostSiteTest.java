@@ -445,12 +445,14 @@ class LostSiteTest {
   }
 
   private static boolean write(LocalServers cluster, String node, String records) {
-    String path = "/v1/nodes/%s/events?writer=w&until=%s".formatted(node, Instant.now());
     return SEATS.getOrDefault(node, OTHERS).stream()
-        .map(
-            seat ->
-                cluster.request(seat, path, cluster.token).POST(BodyPublishers.ofString(records)))
-        .anyMatch(request -> cluster.send(request).statusCode() == 200);
+        .anyMatch(seat -> writeAt(cluster, seat, node, records));
+  }
+
+  private static boolean writeAt(LocalServers cluster, String seat, String node, String records) {
+    String path = "/v1/nodes/%s/events?writer=w&until=%s".formatted(node, Instant.now());
+    var request = cluster.request(seat, path, cluster.token).POST(BodyPublishers.ofString(records));
+    return cluster.send(request).statusCode() == 200;
   }
 
   private static void startWithoutTheWest(LocalServers cluster) {
@@ -523,6 +525,35 @@ class LostSiteTest {
       replaceTheWest(cluster, 1);
 
       assertThat(positionOnceAccepted(cluster, "b") - (int) lostAt).isPositive();
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseSiteIsReplacedWithoutLoseSite() throws IOException {
+    String source =
+        "{'from':'http','at':'all','time':'/ts','unit':'ms','id':'/id','lateness':'100ms','retry':'500ms','writers':['w']}";
+    var seats = Map.of("a", WEST, "b", List.of("b", "a", "c"), "c", OTHERS);
+    try (var cluster = inThreeSites(LocalServers.withSources(folder, source), seats).startAll()) {
+      Await.until("both serve", () -> write(cluster, "b", "") && write(cluster, "c", ""));
+      Await.until(
+          "the survivor has a seal",
+          () ->
+              write(cluster, "b", "")
+                  && cluster.server("c").host().journal(1).orElseThrow().savedHere().wholeEpochs()
+                      > cluster.deployment().settings().timetable().firstEpoch());
+      cluster.stopAtOnce(WEST);
+      String ask = "{\"type\":\"ask\",\"id\":1,\"ts\":%d}".formatted(System.currentTimeMillis());
+      Await.until("c saves it", () -> write(cluster, "c", ask));
+
+      replaceTheWest(cluster, 1);
+
+      Await.until(
+          "it is judged",
+          () ->
+              (write(cluster, "b", "") || writeAt(cluster, "c", "b", ""))
+                  && write(cluster, "c", "")
+                  && !verdicts(cluster).isEmpty());
+      assertThat(verdicts(cluster)).singleElement().asString().endsWith("undecided");
     }
   }
 

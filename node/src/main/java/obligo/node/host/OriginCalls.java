@@ -12,8 +12,10 @@ import obligo.storage.ControlLog;
 /**
  * Asks a source's other replicas where their folders come from. One folder cannot tell a restore:
  * it may be a copy on a new disk, or an empty one that was filled from restored peers.
+ *
+ * @param pair two seats, perhaps with its own, that share a site which the third is not in
  */
-record OriginCalls(SourceTime time, List<String> peers) {
+record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
   private static final int TAG = ControlLog.GROUP - 6;
   private static final long PATIENCE_MS = 3000;
   private static final long ASK_AGAIN_MS = 1000;
@@ -61,6 +63,21 @@ record OriginCalls(SourceTime time, List<String> peers) {
     }
     var calls = peers.stream().map(peer -> ask(peer, sinceMs)).toList();
     return mayBeRestored(own, calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Two seats can acknowledge posts while their site is cut off, and then be lost with it. */
+  boolean mayHaveLostItsSite(long sinceMs) {
+    return sinceMs > 0
+        && !pair.isEmpty()
+        && pair.stream().allMatch(seat -> saysItIsNew(seat, sinceMs));
+  }
+
+  private boolean saysItIsNew(String seat, long sinceMs) {
+    return peers.contains(seat)
+        ? call(seat, sinceMs)
+            .handle((reply, failure) -> failure == null && KINDS.get(reply[0]) == Kind.NEW)
+            .join()
+        : time.folderSince(sinceMs) == Kind.NEW;
   }
 
   /** Each saved post was on one of the others, so nothing is lost if all those were kept. */

@@ -113,6 +113,8 @@ final class SourceTerm {
         && context.source().timing().writers().isEmpty()) {
       // Its epochs so far end with a stand-in's gap, so it may not know all its writers.
       noteRestore(nowMs, nowMs);
+    } else if (!followsAStandIn() && origins.mayHaveLostItsSite(servedMs)) {
+      noteRestore(nowMs, nowMs);
     }
     // By arrival an event cannot be late, and would seem to happen now.
     if (followsAStandIn() && !context.source().isByArrival()) {

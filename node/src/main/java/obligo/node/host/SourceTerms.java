@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import obligo.engine.heap.ProcessHeap;
 import obligo.formats.AddedTypes;
 import obligo.model.Batch;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.sources.SavedPosts;
 import obligo.sources.Source;
@@ -34,8 +36,20 @@ record SourceTerms(
 
   private OriginCalls origins() {
     var peers = new ArrayList<>(replica.cluster.seats().of(replica.address.participant()));
+    List<String> pair = pairAmong(peers);
     peers.remove(replica.address.replica());
-    return new OriginCalls(time, peers);
+    return new OriginCalls(time, peers, pair);
+  }
+
+  private List<String> pairAmong(List<String> seats) {
+    return seats.stream()
+        .map(replica.cluster.seats().deployment()::process)
+        .collect(Collectors.groupingBy(ProcessSpec::site))
+        .values()
+        .stream()
+        .filter(site -> site.size() == 2)
+        .flatMap(site -> site.stream().map(ProcessSpec::name))
+        .toList();
   }
 
   private SourceContext context(SavedPosts posts) {
