@@ -17,8 +17,8 @@ It does not end the lost epochs as a gap by itself, since their ledger may send 
 **What the first fix missed.** A model that tested it refilled a local journal at once, and that never closed: it had not noticed its loss, and so never asked. A local journal now asks at every start.
 `LostSiteTest.aLocalJournalThatIsRefilledAtOnceClosesWhereItHad` shows it.
 
-That fix did not wait for the answer. With the control log away, an emptied journal acknowledged epoch 1 though it had closed before it. A local journal now takes no batch until it has the answer, and its own close waits for the record even in one site.
-`LostSiteTest.itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway` failed before. The cost is that a local journal which starts, or closes, while the control log has no leader answers 503 until it has one.
+That fix did not wait for the answer. A local journal's first batch now waits up to 2 s for it, and its own close waits for the record even in one site. `ReplacedLocalJournalTest.theFirstBatchAfterItsDiskIsLostCannotPassItsClose` covers that.
 
-A model that tested this at 20de3307 restarted all machines but one. The control log then [has no leader](p6-one-dead-and-one-restart.md), so the node answered 503 until the third was back, where 0.2.0 took events at once.
-We kept the fix: a sound disk looks the same as an old one that lacks its close, and no verdict comes in that state anyway. `ReplacedLocalJournalTest` used to begin with only two seats, and now starts all three. What it had asserted is the marked test `aMajorityOfTheLogWillDoForThat`.
+**Still open (lost-close).** If the control log is away for longer, an emptied journal acknowledges epochs beyond its close. `LostSiteTest.itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway` is marked for it.
+Waiting for as long as it takes was built, and passed that test. But a model that tested it at 20de3307 restarted all machines but one. The control log then [has no leader](p6-one-dead-and-one-restart.md), so a node with a sound disk refused all events until the third was back.
+A sound disk looks the same as an old one that lacks its close. The open case also needs a ledger that sends beyond its own close, so we undid that.

@@ -23,5 +23,3 @@ A model that tested the fix found that pledges took 21 s, and not the 15 that we
 **What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 
 **Tests.** `RecoveryBarrierTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` restarts the second at once, and is expected to fail. `LongAbsenceTest` has the fix and its cost. `HaltedGroupTest` checks what is said.
-
-While the control log is stopped in this way, a [local journal that has restarted](a-close-was-lost-with-its-journal.md) takes no events either.

@@ -385,6 +385,7 @@ class LostSiteTest {
   }
 
   @Test
+  @KnownBug(value = "lost-close", fails = "offset.*whether it had closed")
   void itTakesNoEpochBeyondThatCloseWhileTheControlLogIsAway() throws IOException {
     var local = Settings.DEFAULT.withJournal(JournalMode.LOCAL);
     try (var cluster = new LocalServers(folder, local, RULES).startAll()) {

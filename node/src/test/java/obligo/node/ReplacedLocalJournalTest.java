@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import obligo.golden.KnownBug;
+import obligo.formats.Folders;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
@@ -40,11 +40,8 @@ class ReplacedLocalJournalTest {
     DeploymentFile.write(deployment, cluster.file);
     ownFile = Files.copy(cluster.file, folder.resolve("on-m1.json"));
     cluster.start("a", ownFile, nowMs::get);
-    LOG.forEach(cluster::start);
-    Await.until("a has learnt that it had not closed", () -> post(0) == 200);
-    cluster.stop(LOG.getLast());
-    nowMs.addAndGet(40_000);
-    Await.until("two seats give it a new lease", () -> post(0) == 200);
+    LOG.subList(0, 2).forEach(cluster::start);
+    Await.until("a serves", () -> post(0) == 200);
     LOG.subList(0, 2).parallelStream().forEach(cluster::stop);
   }
 
@@ -67,14 +64,22 @@ class ReplacedLocalJournalTest {
   }
 
   @Test
-  @KnownBug(value = "P6", fails = "with two seats")
-  void aMajorityOfTheLogWillDoForThat() {
+  void theFirstBatchAfterItsDiskIsLostCannotPassItsClose() throws IOException {
+    LOG.forEach(cluster::start);
+    String close = "{'node':'a','epoch':1,'close':true}";
+    Await.until("it closes", () -> cluster.post("a", close).statusCode() == 200);
     cluster.stop("a");
-    cluster.start("a", ownFile);
-    LOG.subList(0, 2).forEach(cluster::start);
-    Await.until("it has its lease", () -> position().statusCode() == 200);
+    Folders.delete(Path.of(cluster.deployment().process("a").data()));
 
-    assertThat(post(1)).as("with two seats").isEqualTo(200);
+    cluster.start("a", ownFile);
+
+    Await.until(
+        "it is refused",
+        () -> {
+          int status = cluster.post("a", "{'node':'a','epoch':0,'through':2}").statusCode();
+          assertThat(status).isNotEqualTo(200);
+          return status == 409;
+        });
   }
 
   /** The old process is cut off by its file, in which the log has the ports that it has left. */

@@ -38,6 +38,7 @@ final class JournalEnds {
   private final LostProcesses lost;
   private final Transport transport;
   private final Set<JournalEnd> known = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Boolean> firstAnswer = new CompletableFuture<>();
   private volatile int readAtLoss = -1;
   private long calledNanos = System.nanoTime() - BETWEEN_CALLS_NANOS;
 
@@ -93,15 +94,12 @@ final class JournalEnds {
     return readAtLoss == loss();
   }
 
-  /** Completes once {@link #read} would return true, which may be never. */
-  CompletableFuture<Boolean> awaitRead() {
-    var answered = new CompletableFuture<Boolean>();
-    if (readAtLoss == loss()) {
-      answered.complete(true);
-    } else {
-      callNow(Optional.empty(), () -> answered.complete(true));
+  /** Completes once the control log has answered, or so long after the first call. */
+  synchronized CompletableFuture<?> awaitFirstAnswer(int seconds) {
+    if (!firstAnswer.isDone()) {
+      callNow(Optional.empty(), () -> {});
     }
-    return answered;
+    return firstAnswer.completeOnTimeout(false, seconds, TimeUnit.SECONDS);
   }
 
   /** The first epoch of the stand-ins' gap. */
@@ -158,6 +156,7 @@ final class JournalEnds {
       known.add(JournalEnd.read(reply));
     }
     readAtLoss = loss;
+    firstAnswer.complete(true);
   }
 
   static boolean takes(byte[] request) {

@@ -43,8 +43,10 @@ record RecordedClose(JournalReplica replica, Journal journal, JournalEnds ends) 
 
   /** Why a journal that has lost its close may not take these batches. It may wait briefly. */
   Optional<Outcome> refusal(List<Batch> more) {
-    if (mayHaveLostIt()
-        && !ends.awaitRead().completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS).join()) {
+    if (mayHaveLostIt()) {
+      ends.awaitFirstAnswer(PATIENCE_S).join();
+    }
+    if (replica.lostEpochs().isPresent() && !ends.read()) {
       return Optional.of(unavailable("it is asking the control log whether it had closed"));
     }
     return lostClose()
