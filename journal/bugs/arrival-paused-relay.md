@@ -1,6 +1,6 @@
 # arrival-paused-relay: by arrival, a post that hung or failed gave a false `broken`
 
-**Fixed for a failover, for a replica or a known relay that has just fallen silent, and for a token that was just revoked.** Found by a model that tested the sources' fixes at 23900b49. A model that tested the clients found the two cases of a failover.
+**Fixed for a failover, and for a replica or a known relay that has just fallen silent.** Found by a model that tested the sources' fixes at 23900b49. A model that tested the clients found the two cases of a failover.
 
 **How it showed.** A payment was posted 2 s after its sale, at a paused follower. It hung for 4 s, and the leader sealed that time as empty. With the leader paused, 6 of 9 paid sales were `broken`. With the leader killed, a sale that was sent again after 8 s counted as prompt.
 
@@ -12,17 +12,21 @@
 
 **Test.** In `CoverageTest`: `byArrivalAReplicaThatFallsSilentLeavesAGapThatEnds`, `byArrivalPostsMayHangAtTheLastLeader` and `byArrivalEvenAShortFailoverGivesWritersTheirRetry`.
 
-## Other processes, and revoked tokens
+## Other processes
 
-That left a process which has no replica of the node, and [a writer whose token was revoked](arrival-with-writers-locked-out.md#a-revoked-token).
+That left a process which has no replica of the node.
 
 **Fix.** A process names itself in each post that it passes on. The leader's `RelayWatch` then calls it five times a second, and the first `retry` of a silence counts as a refusal. To call every process would make any restart a gap at every such source.
 
-A process also remembers for ten minutes the tokens that it has seen leave its file. A post with one gets status 401 and saves nothing, but its source hears of that refusal.
-
-**Cost.** A relay that is silent for over a second leaves a gap of up to twice `retry`. A thief of a revoked token can keep that node's epochs gaps for those ten minutes, which `status` shows.
+**Cost.** A relay that is silent for over a second leaves a gap of up to twice `retry`. That gap [can be needless](old-relay-blinds-states.md).
 
 **Test.** `ArrivalPathsTest`, `RelayWatchTest`, and the fault check's chore `arrival`.
+
+## Revoked tokens: a fix that was undone
+
+[A writer whose token is revoked](arrival-with-writers-locked-out.md#a-revoked-token) gets status 401, and its time is sealed as empty. So a process was made to remember for ten minutes the tokens that left its file, and to count a post with one as a refusal.
+
+That broke A3, by which a revoked token can do nothing. The cost was thought to be ten minutes of gaps, but a gap also makes every key of a state unknown. A model that tested the fix sent one empty post with a revoked token that no writer used, and 40 of 40 later verdicts on a state were `undecided`.
 
 ## What is open
 
@@ -32,6 +36,6 @@ Take two runs in which such a process is paused, and a sale must be paid within 
 
 To leave a gap for as long as any process is silent would keep S13, but one dead machine would then make every such source's verdicts `undecided`. Records with times of their own do not have this fault.
 
-Likewise, a writer whose token was revoked long ago, or before that process started, sends just what a stranger can. If that left a gap, anybody could blind the source for good.
+A post with a revoked token leaves no gap, since a thief could send just the same. A gap at the revocation itself would keep A3, and was not built.
 
-`CoverageTest.byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere` is expected to fail.
+`CoverageTest.byArrivalNoTimeIsSealedWhileAPostMayHangElsewhere` and `ArrivalPathsTest.aSourceKnowsThatItsWriterHasLostItsToken` are expected to fail.

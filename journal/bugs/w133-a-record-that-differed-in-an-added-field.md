@@ -36,8 +36,17 @@ The heap holds the same ids as before. If a record has a value in an added field
 
 To look through all 500,000 took 25 ms from memory. A post that must read them from the disk holds up its source for longer, which was not measured.
 
-**Limits.**
+The digests also count against a post's memory, so the largest post has shrunk. A model that tested the fix sent lines with 20 undeclared members to a heap of 1,200 MiB. It got status 413 for 45,000 lines, which 0.2.0 takes, and 200 for 30,000.
 
-- A record that 0.2.0 saved has no such digests, and nothing else of its value. It is taken as before, if a field is added within `repeats_within` of the upgrade.
+## What is open
+
+Each case takes two records with one id, within `repeats_within`, on either side of a field's declaration. The first three need different events to share an id, so an id for each event avoids them.
+
+- The second is dropped if it differs only by lacking the field, or by having `null` in it. A model that tested the fix found this, in two runs of two.
+- The second is dropped whatever its value if 0.2.0 saved the first, which then has no digests.
+- The same holds if the field comes after a record's first 65,536 members.
 - A value is digested as it is written. A writer that sends `10` before the declaration, and the same record with `10.0` after it, gets both saved.
-- Only a record's first 65,536 members are digested.
+
+No fix for the first was built. The journal has one digest of a member's path and value together, so it cannot say whether the first record had that path. A digest of the path as well would mend it, with another version of the journal. To save whatever is in doubt would save a resent record twice, if it has some other undeclared member.
+
+`RepeatsWithAddedFieldsTest` has a test for each, which is expected to fail.

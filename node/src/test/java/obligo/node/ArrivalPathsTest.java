@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import obligo.golden.KnownBug;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,16 +40,29 @@ class ArrivalPathsTest {
   }
 
   @Test
-  void aSourceHearsOfAPostWhoseTokenWasJustRevoked() throws IOException {
+  void aSourceHearsOfNoPostWithARevokedToken() throws IOException {
     Grant role = Grant.parse("ledger:b");
     String token = cluster.secrets.tokens().issue(role);
-    Await.until("it serves", () -> post("log-0", "b", token) == 200);
+    Await.until("it knows the token", () -> post("b", "c", token) == 403);
+    assertThat(cluster.secrets.tokens().revoke(role)).isOne();
+    Await.until("it refuses", () -> post("b", "c", token) == 401);
+    for (int round = 0; round < 10; round++) {
+      assertThat(post("b", "b", token)).isEqualTo(401);
+      Await.until("it serves", () -> post("b", "b", cluster.token) == 200);
+      assertThat(status()).doesNotContain("revoked");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "arrival-paused-relay", fails = "the source knows")
+  void aSourceKnowsThatItsWriterHasLostItsToken() throws IOException {
+    Grant role = Grant.parse("ledger:c");
+    String token = cluster.secrets.tokens().issue(role);
+    Await.until("it serves", () -> post("c", "c", token) == 200);
     assertThat(cluster.secrets.tokens().revoke(role)).isOne();
     Await.until("it refuses", () -> post("c", "c", token) == 401);
-    assertThat(status()).doesNotContain("has been revoked");
-    Await.until(
-        "the source knows",
-        () -> post("log-0", "b", token) == 401 && status().contains("has been revoked"));
+    Await.until("it serves others", () -> post("c", "c", cluster.token) == 200);
+    assertThat(status()).as("the source knows").contains("revoked");
   }
 
   private String status() {

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.formats.Vocabulary;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.EventType;
 import obligo.model.Schema;
@@ -80,6 +84,42 @@ class RepeatsWithAddedFieldsTest {
     assertThat(savedWith(2, "'fee': 2, 'tip': {'sum': '10'}")).isOne();
     assertThat(savedWith(2, "'fee': 10, 'tip': {'sum': '3'}")).isOne();
     assertThat(savedWith(2, "'fee': 3, 'tip': {'sum': '2'}")).isOne();
+  }
+
+  @Test
+  @KnownBug(value = "W133", fails = "the second")
+  void oneThatLacksAValueOfARecordBeforeTheDeclarationIsSaved() {
+    assertThat(saved(0, "10")).isOne();
+    assertThat(saved(1, "null")).as("the second").isOne();
+  }
+
+  @Test
+  @KnownBug(value = "W133", fails = "the second")
+  void theSameValueInAnotherSpellingIsSavedOnce() {
+    assertThat(savedWith(0, "'tip': {'sum': 'a/b'}")).isOne();
+    assertThat(savedWith(2, "'tip': {'sum': 'a\\/b'}")).as("the second").isZero();
+  }
+
+  @Test
+  @KnownBug(value = "W133", fails = "the second")
+  void oneThatDiffersAfterVeryManyMembersIsSaved() {
+    String members =
+        IntStream.range(0, 70_000).mapToObj("'m%d': 0, "::formatted).collect(Collectors.joining());
+    assertThat(savedWith(0, members + "'fee': 10")).isOne();
+    assertThat(savedWith(1, members + "'fee': 500")).as("the second").isOne();
+  }
+
+  @Test
+  @KnownBug(value = "W133", fails = "the second")
+  void oneThatDiffersFromARecordWithNoDigestsIsSaved() {
+    assertThat(saved(0, "10")).isOne();
+    var entry = new ByteReader(entries.removeLast());
+    var older = new ByteWriter();
+    EpochPart.writeAll(EpochPart.readAll(entry), older);
+    EntryIds ids = EntryIds.read(entry);
+    new EntryIds(new byte[0], ids.stampMs(), ids.ids()).write(older);
+    entries.add(older.toByteArray());
+    assertThat(saved(1, "500")).as("the second").isOne();
   }
 
   private long saved(int known, String fee) {

@@ -41,9 +41,10 @@ public final class Api {
     forwarding = new Forwarding(peers);
     var formats = new RecordFormats(host, directory, schemas);
     var topics = new Topics(host, leaders, formats);
-    var sourceLeaders = new SourceLeaders(host, directory, peers, forwarding);
-    arrivals = new ArrivalPaths(host, directory, sourceLeaders);
-    events = new EventPosts(host, ingest, formats, sourceLeaders, metrics);
+    arrivals = new ArrivalPaths(host, directory);
+    events =
+        new EventPosts(
+            host, ingest, formats, new SourceLeaders(host, directory, peers, forwarding), metrics);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
     var ruleNames = new RuleNames(host, overviews);
@@ -166,8 +167,8 @@ public final class Api {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
         request.tokenInDoubt().ifPresent(token -> events.refusedUnchecked(request.path(), token));
-        arrivals.note(request);
         route.access().check(request);
+        arrivals.note(request);
         try {
           route.handler().handle(request, path);
         } catch (Problem problem) {

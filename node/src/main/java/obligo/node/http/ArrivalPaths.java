@@ -5,18 +5,16 @@ import java.util.regex.Pattern;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
-import obligo.node.security.Grant;
 import obligo.sources.Source;
 
 /**
  * A source by arrival takes any time without a post for empty. This tells it where its writers'
- * posts can be stopped on their way: at the processes that pass them on, and for a revoked token.
+ * posts can be stopped on their way: at the processes that pass them on.
  */
-record ArrivalPaths(Host host, Directory directory, SourceLeaders leaders) {
+record ArrivalPaths(Host host, Directory directory) {
   private static final Pattern PATH = Pattern.compile(EventPosts.PATH);
-  private static final String REVOKED = "its token has been revoked";
 
-  /** Hears of every request, before its token is checked. */
+  /** Hears of every request that is let in. */
   void note(Request request) {
     Matcher path = PATH.matcher(request.path());
     if (path.matches()) {
@@ -27,17 +25,9 @@ record ArrivalPaths(Host host, Directory directory, SourceLeaders leaders) {
   }
 
   private void note(Request request, int node) {
-    if (request.authenticated() && mayPost(request.grant(), node)) {
+    if (request.authenticated() && request.grant().mayWriteAs(host.cluster().nameOf(node))) {
       request.header(Peers.RELAY).ifPresent(process -> noteRelay(process, node));
-    } else if (request.grantWithdrawnLately().filter(it -> mayPost(it, node)).isPresent()
-        && !leaders.tellIfLedHere(node, REVOKED)
-        && !request.relayed()) {
-      leaders.tellEverySeat(node, REVOKED, request.token());
     }
-  }
-
-  private boolean mayPost(Grant grant, int node) {
-    return grant.mayWriteAs(host.cluster().nameOf(node));
   }
 
   /** A source watches its replicas anyway. */

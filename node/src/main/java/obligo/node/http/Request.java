@@ -200,12 +200,6 @@ final class Request implements AutoCloseable {
     return grant == null ? bearer().filter(tokens::mayBeGood) : Optional.empty();
   }
 
-  Optional<Grant> grantWithdrawnLately() {
-    return grant == null && tokenInDoubt().isEmpty()
-        ? bearer().flatMap(tokens::withdrawnLately)
-        : Optional.empty();
-  }
-
   private Problem unauthorized() {
     if (tokenInDoubt().isPresent()) {
       // A ledger takes a 401 as final.

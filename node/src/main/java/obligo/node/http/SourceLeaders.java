@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
@@ -63,36 +61,23 @@ final class SourceLeaders {
 
   /** The leader must not take a refused writer's silence for absence. This never blocks. */
   void tellOfRefusal(int node, String why, String token) {
-    if (!tellIfLedHere(node, why)) {
-      tellOthers(node, why, token, () -> findLeader(node, token).stream().toList());
-    }
-  }
-
-  boolean tellIfLedHere(int node, String why) {
     Optional<NodeSource> ledHere =
         host.journal(node).filter(JournalReplica::leading).flatMap(JournalReplica::source);
-    ledHere.ifPresent(source -> source.refused(why));
-    return ledHere.isPresent();
-  }
-
-  /** For a token that may not ask who leads. This never blocks. */
-  void tellEverySeat(int node, String why, String token) {
-    tellOthers(node, why, token, () -> host.cluster().seats().of(node));
-  }
-
-  private void tellOthers(int node, String why, String token, Supplier<List<String>> processes) {
-    if (!beingTold.add(node)) {
-      return;
+    if (ledHere.isPresent()) {
+      ledHere.get().refused(why);
+    } else if (beingTold.add(node)) {
+      Thread.startVirtualThread(() -> tellAnother(node, why, token));
     }
+  }
+
+  private void tellAnother(int node, String why, String token) {
     String target = pathOf(node) + "/events?" + REFUSED + "=" + URLEncoder.encode(why, UTF_8);
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            processes.get().forEach(it -> peers.call(it, target, "", token, SILENCE_MS).close());
-          } finally {
-            beingTold.remove(node);
-          }
-        });
+    try {
+      findLeader(node, token)
+          .ifPresent(leader -> peers.call(leader, target, "", token, SILENCE_MS).close());
+    } finally {
+      beingTold.remove(node);
+    }
   }
 
   private Optional<String> findLeader(int node, String token) {

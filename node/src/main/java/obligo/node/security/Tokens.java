@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,16 +40,6 @@ public final class Tokens {
   /** A copy empties the file before it fills it, which should put off no request. */
   private static final Duration TIME_TO_COPY = Duration.ofSeconds(5);
 
-  /** Time to give a writer its next token. A thief of the last one can leave gaps for as long. */
-  private static final Duration LATELY = Duration.ofMinutes(10);
-
-  private record Withdrawal(Grant grant, long nanos) {
-    boolean isOld() {
-      return System.nanoTime() - nanos > LATELY.toNanos();
-    }
-  }
-
-  private final Map<String, Withdrawal> withdrawals = new ConcurrentHashMap<>();
   private final Path file;
   private final WatchedSecret watched;
   private volatile Map<String, Grant> byHash;
@@ -75,7 +64,6 @@ public final class Tokens {
 
   private void load() {
     String text = "";
-    Map<String, Grant> before = byHash;
     try {
       text = SecretFiles.read(file);
       if (text.endsWith("\n") || !isFresh()) {
@@ -87,26 +75,7 @@ public final class Tokens {
         byHash = stillListedIn(text);
       }
       throw e;
-    } finally {
-      noteWithdrawals(before);
     }
-  }
-
-  private void noteWithdrawals(Map<String, Grant> before) {
-    withdrawals.values().removeIf(Withdrawal::isOld);
-    before.forEach(
-        (hash, grant) -> {
-          if (!byHash.containsKey(hash)) {
-            withdrawals.put(hash, new Withdrawal(grant, System.nanoTime()));
-          }
-        });
-  }
-
-  /** What a token allowed until it left the file, if this process has just seen that happen. */
-  public synchronized Optional<Grant> withdrawnLately(String token) {
-    return Optional.ofNullable(withdrawals.get(hash(token)))
-        .filter(it -> !it.isOld())
-        .map(Withdrawal::grant);
   }
 
   /** To write such a file again would lose its last token in silence. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class RelayWatchTest {
@@ -22,6 +23,15 @@ class RelayWatchTest {
     assertThat(silencesUntil(80_000)).isEmpty();
     answer = CompletableFuture.failedFuture(new IllegalStateException("it is down"));
     assertThat(silencesUntil(120_000)).hasSize(90).startsWith(80_900L);
+  }
+
+  @Test
+  @KnownBug(value = "old-relay-blinds-states", fails = "Expecting empty")
+  void aRelayThatNoWriterUsesAnyMoreLeavesNoGap() {
+    watch.passedOnBy("relay");
+    var _ = silencesUntil(15_000);
+    answer = CompletableFuture.failedFuture(new IllegalStateException("it is down"));
+    assertThat(silencesUntil(40_000)).isEmpty();
   }
 
   private List<Long> silencesUntil(long endMs) {
