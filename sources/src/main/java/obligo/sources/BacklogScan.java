@@ -96,7 +96,7 @@ final class BacklogScan {
       if (timeMs < cursor.greatestMs - statedLatenessMs()
           && timeMs >= live.sealedUntilMs()
           && matters.test(record)) {
-        stragglers.add(read.part().partition(), read.offsetAfter(i), timeMs);
+        stragglers.add(read.part().partition(), read.offsetAfter(i), timeMs, record.id());
       }
       cursor.greatestMs = Math.max(cursor.greatestMs, timeMs);
     }
@@ -113,12 +113,14 @@ final class BacklogScan {
     stragglers.dropSaved(
         (number, after) ->
             number < ends.size()
-                && live.offsets().of(number).offset() >= Math.min(after, ends.get(number)));
+                && live.offsets().of(number).offset() >= Math.min(after, ends.get(number)),
+        live::isRepeat);
   }
 
   /** If the seals that would make room wait for a straggler, its time ends as a gap. */
   void noteLackOfRoom() {
     var times = live.context().source().times();
+    stragglers.dropSaved((_, _) -> false, live::isRepeat);
     if (!stragglers.isEmpty()
         && times.epochAt(stragglersReachMs() - live.latenessMs())
             <= times.epochAt(live.sealedUntilMs())) {

@@ -213,6 +213,10 @@ public final class LiveSource {
     }
   }
 
+  boolean isRepeat(SourceRecord.Id id) {
+    return batcher.isRepeat(id);
+  }
+
   public boolean isOfATopic() {
     return source.isOfATopic();
   }

@@ -57,6 +57,16 @@ class BacklogScanTest {
   }
 
   @Test
+  void butNotThatOfARepeat() {
+    logs = List.of(new Log(50_000, it -> it == 49_999 ? sale(70, 7_000) : sale(it, it * 100)));
+    node = begun(TOPIC + ", 'repeats_within': '2h'", 1);
+    node.failOverFor(86_400_000);
+    readUntil(() -> node.sealedUntilMs() > 4_990_000);
+    assertThat(node.gaps()).isEmpty();
+    assertThat(node.status().records()).isEqualTo(new RecordCounts(49_999, 0, 1, 0));
+  }
+
+  @Test
   void soIsItIfTheJournalFillsFirst() {
     begin(new Log(260_000, it -> sale(it, it == 259_999 ? 1_500 : it)));
     readUntil(() -> node.sealedUntilMs() > 0);
@@ -95,8 +105,8 @@ class BacklogScanTest {
   @Test
   void manyStragglersShareLongerSlots() {
     var stragglers = new Stragglers();
-    LongStream.range(0, 50_000).forEach(it -> stragglers.add(0, it, it * 1000));
-    stragglers.dropSaved((_, after) -> after <= 7);
+    LongStream.range(0, 50_000).forEach(it -> stragglers.add(0, it, it * 1000, null));
+    stragglers.dropSaved((_, after) -> after <= 7, _ -> false);
     assertThat(stragglers.fromMs()).isEqualTo(4_000);
     assertThat(stragglers.giveUpOldest()).isEqualTo(8_000);
   }
