@@ -74,12 +74,20 @@ final class SourceTrace implements AutoCloseable {
               () -> Long.MAX_VALUE);
       batchers.put(node, new Batcher(context, firstEpoch));
     }
-    // As in a cluster, the list of writers orders records of the same time.
+    // As in a cluster, the list of writers orders records of the same time. A writer's rotated
+    // files follow each other.
     List<String> writers = source.timing().writers();
-    for (RecordFile file : files) {
-      int listed = file.writerAmong(writers).map(writers::indexOf).orElse(-1);
-      cursors.add(new Cursor(file, listed >= 0 ? listed : writers.size() + cursors.size()));
+    for (String writer : writers) {
+      files.stream()
+          .filter(file -> file.writerAmong(writers).filter(writer::equals).isPresent())
+          .sorted(
+              Comparator.comparingLong(RecordFile::earliestMs)
+                  .thenComparingLong(RecordFile::latestMs))
+          .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     }
+    files.stream()
+        .filter(file -> file.writerAmong(writers).isEmpty())
+        .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);
     report = new LatenessReport(source, files);

@@ -273,6 +273,18 @@ class TraceTest {
     assertThat(backtest()).containsExactly("0.0 " + verdict);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a-2030-01-30, a-2030-01-31", "a.1, a"})
+  void aWritersOlderFileComesFirstAmongEqualTimes(String older, String newer) throws IOException {
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a']}]}");
+    write(
+        "trace/till/" + older + ".jsonl",
+        line("tick", 0, 0) + line("tick", 1, 2000) + line("sale", 1, 2000));
+    write("trace/till/" + newer + ".jsonl", line("sale", 2, 2000) + line("tick", 0, 5000));
+    write("trace/bank.jsonl", line("paid", 1, 2000) + line("tick", 0, 5000));
+    assertThat(backtest()).containsExactlyInAnyOrder("20.0 met", "20.1 broken");
+  }
+
   @Test
   void aNodeIsCompleteOnlyAsFarAsItsSlowestWriter() throws IOException {
     write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a', 'b']}]}");
