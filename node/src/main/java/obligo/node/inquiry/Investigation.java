@@ -122,7 +122,8 @@ public final class Investigation {
     Optional<Search.Result> saved = sources.event(wanted.node, inquiry);
     if (saved.isEmpty()) {
       return fromTheLog(
-          "No answer came from " + node + ", which has the triggering event.", Travel.UNKNOWN);
+          "No answer came from " + node + ", which has the triggering event.",
+          rule.mayTravel() ? Travel.UNKNOWN : Travel.AS_ATOMS);
     }
     if (epoch < saved.get().firstKept()) {
       return fromTheLog(
