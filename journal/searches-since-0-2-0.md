@@ -23,8 +23,23 @@ Each search was by a model that had written none of the code, on real processes 
 | the later fixes of sites and backups | data of 0.2.0, second losses, partial backups, secrets | 2 losses, 1 wrong answer, 1 hang |
 | the fix of H65 | eight shapes of rule, failovers of full nodes | 1 hang |
 | the last fixes of late events and added types | random late events, logs with many types | 1 loss, 2 wrong answers, 2 others |
+| the core, at 00813cf4 | 93,000 instances with late triggers, states, changes of rules, switches of cores and faults. Of the promises, 34 held, 6 broke, and 161 were not checked | 2 wrong answers |
+| clients, at 00813cf4 | HTTP and Kafka sources, a sink through a restore, `backtest`, alerts in a real Prometheus | 2 losses, 4 wrong answers, 1 hang, 1 other |
+| the operator's tools, at 00813cf4 | upgrades, lost sites, moves, retention, killed `backup`, `restore` and `pack`; roles, revocation and secrets in logs | 1 loss, 3 wrong answers, 2 hangs |
+| the fixes of storage, restores and sites | data of 0.2.0, replacements under load, local journals | 1 wrong answer, 1 hang, 2 others |
+| the fixes of late events and HTTP sources | 30,000 late events with a restart, an upgrade with unsealed events | 1 loss, 2 others. One of those let a revoked token cause gaps, and that part was undone |
+| the fixes of backlogs and traces | an upgrade into a backlog of 264,000 events, rotated files | 1 wrong answer, 1 other |
 
-No search had idle cores for the promises of time. None killed a command half-way, and these last ones hardly tested security or alerts.
+No search had idle cores for the promises of time. None interrupted `lose-site`, `move`, `rules apply` or a rotation of certificates.
+
+## The checks at 00813cf4
+
+All 177 reproductions of known bugs ran, on shared cores, and 169 passed. H121 and P2 showed, and are open. H1 and H5 could not carry their load, and three scripts of W52 and W121 need a layout that is no longer the default.
+W124's could not close a node that had rightly halted: its journal is then compared with the log only by chance. With a pause before that close it passed.
+
+The fault check's suites `features`, `regressions`, `sites` and `tunings` ran with the seed 298061, on four cores each. 43 of 49 runs held.
+`crash-routers` found [a false reason](bugs/a-reason-took-trimmed-epochs-for-a-gap.md). `lulls-random`, `site-calm`, `site-cut`, `site-cut-spanning` and `site-lost-spanning` failed by lateness alone.
+So did `kafka` 402602, on full cores, once backlogs were scanned. We do not know whether the scan added to that.
 
 ## What the fixes cost
 

@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools at 00813cf4.
 
 **Tests.** `BackupTest.whatIsTornPartialOrMixedIsRefused`.
 
-**Cost.** A restored cluster has a file `secrets/revoked` from the start. If a second restore's clock is behind the first's, clients need that file.
+**Cost.** A restored cluster has a file `secrets/revoked` from the start. If a second restore's clock is behind the first's, clients need that file. By reading, so they do if a node that was added and revoked after the backup is added again.
