@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import obligo.engine.Core;
@@ -296,8 +297,18 @@ abstract class ExplainTest {
     return ReportJson.read(succeeded(cluster.get("c", "/v1/explain?" + query)), Explanation.class);
   }
 
+  /** A stall of this process makes the log elect again, and a search rightly says so meanwhile. */
   private Findings find(String query) {
-    return ReportJson.read(succeeded(cluster.get("c", "/v1/instances?" + query)), Findings.class);
+    List<Findings> tries = new ArrayList<>();
+    Await.until(
+        "the log answers",
+        () -> {
+          String answer = succeeded(cluster.get("c", "/v1/instances?" + query));
+          tries.add(ReportJson.read(answer, Findings.class));
+          return tries.getLast().notes().stream()
+              .noneMatch(note -> note.startsWith("No answer came from partition"));
+        });
+    return tries.getLast();
   }
 
   private static String succeeded(HttpResponse<String> answer) {
