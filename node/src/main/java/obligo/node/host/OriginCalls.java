@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.node.host.FolderOrigin.Kind;
@@ -67,17 +68,26 @@ record OriginCalls(SourceTime time, List<String> peers, List<String> pair) {
 
   /** Two seats can acknowledge posts while their site is cut off, and then be lost with it. */
   boolean mayHaveLostItsSite(long sinceMs) {
-    return sinceMs > 0
-        && !pair.isEmpty()
-        && pair.stream().allMatch(seat -> saysItIsNew(seat, sinceMs));
-  }
-
-  private boolean saysItIsNew(String seat, long sinceMs) {
-    return peers.contains(seat)
-        ? call(seat, sinceMs)
-            .handle((reply, failure) -> failure == null && KINDS.get(reply[0]) == Kind.NEW)
-            .join()
-        : time.folderSince(sinceMs) == Kind.NEW;
+    boolean isOfThePair = !peers.containsAll(pair);
+    if (sinceMs == 0 || pair.isEmpty() || (isOfThePair && time.folderSince(sinceMs) != Kind.NEW)) {
+      return false;
+    }
+    // The first denial settles it, so a dead seat is not waited for.
+    var areAllNew = new CompletableFuture<Boolean>();
+    List<String> others = pair.stream().filter(peers::contains).toList();
+    var awaited = new AtomicInteger(others.size());
+    for (String seat : others) {
+      var _ =
+          call(seat, sinceMs)
+              .whenComplete(
+                  (reply, failure) -> {
+                    boolean isNew = failure == null && reply[0] == KINDS.indexOf(Kind.NEW);
+                    if (!isNew || awaited.decrementAndGet() == 0) {
+                      areAllNew.complete(isNew);
+                    }
+                  });
+    }
+    return areAllNew.join();
   }
 
   /** Each saved post was on one of the others, so nothing is lost if all those were kept. */
