@@ -9,3 +9,5 @@ Found by a model that tested the fix for rotated files, which had caused it.
 **Fix.** A writer's files are ranked by their earliest and latest times.
 
 **Tests.** `TraceTest.aWritersOlderFileComesFirstAmongEqualTimes`.
+
+A model that tested this found the same with `"writers": "any"`, as in 0.2.0. Files whose names differ only in a number or a date are now ranked by their times too.

@@ -43,6 +43,7 @@ record RecordFile(
     Map<Integer, Long> latestMsByNode,
     Map<YearMonth, Long> firstLineByMonth,
     long disorderMs) {
+  private static final String ROTATION = "([-._][0-9].*)";
   static final Pattern NAME =
       Pattern.compile("(.*)\\.(jsonl|ndjson|json|csv|tsv)(\\.gz)?", Pattern.CASE_INSENSITIVE);
 
@@ -141,7 +142,12 @@ record RecordFile(
   /** The one that it is named after, perhaps with a number or a date, as a rotated log is. */
   Optional<String> writerAmong(List<String> writers) {
     return writers.stream()
-        .filter(name -> writer().matches(Pattern.quote(name) + "([-._][0-9].*)?"))
+        .filter(name -> writer().matches(Pattern.quote(name) + ROTATION + "?"))
         .max(Comparator.comparingInt(String::length));
+  }
+
+  /** Its name, without the number or the date of a rotated log. */
+  String stem() {
+    return writer().replaceFirst(ROTATION, "");
   }
 }

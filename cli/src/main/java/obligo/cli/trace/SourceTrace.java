@@ -77,16 +77,14 @@ final class SourceTrace implements AutoCloseable {
     // As in a cluster, the list of writers orders records of the same time. A writer's rotated
     // files follow each other.
     List<String> writers = source.timing().writers();
-    for (String writer : writers) {
-      files.stream()
-          .filter(file -> file.writerAmong(writers).filter(writer::equals).isPresent())
-          .sorted(
-              Comparator.comparingLong(RecordFile::earliestMs)
-                  .thenComparingLong(RecordFile::latestMs))
-          .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
-    }
     files.stream()
-        .filter(file -> file.writerAmong(writers).isEmpty())
+        .sorted(
+            Comparator.comparingInt(
+                    (RecordFile file) ->
+                        file.writerAmong(writers).map(writers::indexOf).orElse(writers.size()))
+                .thenComparing(file -> file.writerAmong(writers).orElseGet(file::stem))
+                .thenComparingLong(RecordFile::earliestMs)
+                .thenComparingLong(RecordFile::latestMs))
         .forEachOrdered(file -> cursors.add(new Cursor(file, cursors.size())));
     unfinished.addAll(cursors);
     sorter = new RecordSorter(times, schema);

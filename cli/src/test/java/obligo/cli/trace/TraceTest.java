@@ -274,9 +274,11 @@ class TraceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a-2030-01-30, a-2030-01-31", "a.1, a"})
-  void aWritersOlderFileComesFirstAmongEqualTimes(String older, String newer) throws IOException {
-    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': ['a']}]}");
+  @CsvSource({"a-2030-01-30, a-2030-01-31, true", "a.1, a, true", "a.2, a.1, false"})
+  void aWritersOlderFileComesFirstAmongEqualTimes(String older, String newer, boolean isNamed)
+      throws IOException {
+    String writers = isNamed ? "['a']" : "'any'";
+    write("sources.json", "{'sources': [{" + SOURCE + ", 'writers': " + writers + "}]}");
     write(
         "trace/till/" + older + ".jsonl",
         line("tick", 0, 0) + line("tick", 1, 2000) + line("sale", 1, 2000));
