@@ -14,3 +14,5 @@ At first it kept only what every file listed. A model that tested this restored 
 **Test.** `RestoredTokensTest`.
 
 **Cost.** Backups of e2d2d397 have no note, so restoring one needs one of the two options for tokens to work. So does a second restore, once the first one's folder is deleted.
+
+A model that tested that copied a later token into the first restored cluster, and revoked it there. A second restore brought it back. A revocation now adds what it found listed to `secrets/tokens-of-backup`, which `RestoredTokensTest` shows.

@@ -23,9 +23,6 @@ final class RestoredTokens {
   /** The file beside a cluster's tokens that names those of the cluster restored in its place. */
   private static final String SUCCESSOR = "tokens-successor";
 
-  /** The file beside a restored cluster's tokens that has all those of its backup. */
-  private static final String OF_THE_BACKUP = "tokens-of-backup";
-
   @Option(
       names = "--tokens",
       paramLabel = "FILE",
@@ -41,7 +38,7 @@ final class RestoredTokens {
   void withdrawRevoked(Secrets restored, boolean isTrial) throws IOException {
     Tokens tokens = restored.tokens();
     DurableFiles.replaceSecret(
-        tokens.file().resolveSibling(OF_THE_BACKUP), Files.readString(tokens.file()));
+        tokens.file().resolveSibling(Tokens.EVER_LISTED), Files.readString(tokens.file()));
     List<Path> lineage = takeLineage(restored);
     boolean isWhole = !lineage.isEmpty();
     for (Path file : lineage) {
@@ -57,7 +54,7 @@ final class RestoredTokens {
         int withdrawn =
             witness.equals(witnesses.getFirst())
                 ? tokens.keepOnlyThoseIn(witness)
-                : tokens.withdrawThoseDropped(witness.resolveSibling(OF_THE_BACKUP), witness);
+                : tokens.withdrawThoseDropped(witness.resolveSibling(Tokens.EVER_LISTED), witness);
         System.err.printf(
             "The backup's tokens still work, except for %d that %s no longer lists.%n",
             withdrawn, witness);

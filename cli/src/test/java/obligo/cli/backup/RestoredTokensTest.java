@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import obligo.formats.Folders;
@@ -81,6 +82,10 @@ class RestoredTokensTest {
     assertThat(workAfter("first", options)).containsExactly(reader);
 
     assertThat(workAfterReplacing("second")).containsExactly(reader, later);
+
+    Files.copy(tokens("old").file(), tokens("first").file(), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(tokens("first").revoke(later)).isOne();
+    assertThat(workAfterReplacing("third")).containsExactly(reader);
   }
 
   private List<Grant> workAfterReplacing(String target) {

@@ -32,6 +32,9 @@ import obligo.model.BadInput;
  * of any token.
  */
 public final class Tokens {
+  /** The file beside a restored cluster's tokens that has its backup's, and any that it revoked. */
+  public static final String EVER_LISTED = "tokens-of-backup";
+
   private static final String FORMAT = "format ";
   private static final String END = "end";
   private static final Pattern FORMAT_LINE = Pattern.compile(FORMAT + "(\\d{1,9})\\R");
@@ -130,6 +133,10 @@ public final class Tokens {
   /** Withdraws every token of a role, and says how many there were. */
   public int revoke(Grant grant) throws IOException {
     requireWholeIfThere();
+    if (Files.exists(file.resolveSibling(EVER_LISTED))) {
+      Map<String, Grant> now = listed();
+      var _ = new Tokens(file.resolveSibling(EVER_LISTED)).edit(all -> all.putAll(now));
+    }
     return -edit(all -> all.values().removeIf(grant::equals));
   }
 
