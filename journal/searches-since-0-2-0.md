@@ -29,6 +29,7 @@ Each search was by a model that had written none of the code, on real processes 
 | the fixes of storage, restores and sites | data of 0.2.0, replacements under load, local journals | 1 wrong answer, 1 hang, 2 others |
 | the fixes of late events and HTTP sources | 30,000 late events with a restart, an upgrade with unsealed events | 1 loss, 2 others. One of those let a revoked token cause gaps, and that part was undone |
 | the fixes of backlogs and traces | an upgrade into a backlog of 264,000 events, rotated files | 1 wrong answer, 1 other |
+| the last fixes, at 03ae19af | late triggers across changes of rules, second restores, a site replaced machine by machine | 1 wrong answer, 1 security hole, 1 other |
 
 No search had idle cores for the promises of time. None interrupted `lose-site`, `move`, `rules apply` or a rotation of certificates.
 
@@ -67,4 +68,15 @@ We ran it again with 270 s for each run, at e2d2d397 and bc09eafb. No verdict wa
 | 5 | e2d2d397 | 0 | 117, 324 ms | 7.4 | 5.6% |
 | 6 | bc09eafb | 0 | 116, 324 ms | 7.6 | 5.6% |
 
-So the fixes cost this workload nothing that three runs can show. `orders` has not been compared.
+At 03ae19af we ran it for 15 s, and then `bench --folder` with 15 s of `orders` on 20 nodes, at 50,000 events a second with 1,000 rules. No verdict was wrong, of 9.9 and 1.2 million in each run.
+
+| run | commit | Meridian: late | median, 99.9th percentile | cores | `orders`: late | median, 99.9th percentile | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | e2d2d397 | 638 | 123, 366 ms | 7.9 | 0 | 196, 622 ms | 8.1 |
+| 2 | 03ae19af | 0 | 121, 336 ms | 7.9 | 0 | 199, 643 ms | 8.3 |
+| 3 | e2d2d397 | 0 | 118, 331 ms | 7.8 | 0 | 193, 609 ms | 7.6 |
+| 4 | 03ae19af | 0 | 117, 326 ms | 7.7 | 0 | 201, 686 ms | 8.3 |
+| 5 | e2d2d397 | 0 | 117, 336 ms | 7.5 | 0 | 199, 652 ms | 8.7 |
+| 6 | 03ae19af | 0 | 117, 346 ms | 7.8 | 0 | 194, 645 ms | 7.8 |
+
+The percentiles include the warm-up. So the fixes cost neither workload anything that three runs can show. Neither has sources or local journals, which did get slower.

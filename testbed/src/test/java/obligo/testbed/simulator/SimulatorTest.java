@@ -159,6 +159,12 @@ class SimulatorTest {
     assertEveryInvariantHolds(Mode.RENDEZVOUS_SILENT, 15);
   }
 
+  @Test
+  @KnownBug(value = "long-count-waits", core = "new", fails = "broke SILENCE_DELAYS_NOTHING_ELSE")
+  void norALongCountThatTheOtherMembersHaveBroken() {
+    assertEveryInvariantHolds(Mode.RENDEZVOUS_SILENT, 1_010_298_879_220L, 1);
+  }
+
   /** Random seeds hardly ever have a hub with no nodes and no rules that stalls just then. */
   @Test
   void journalsWaitForAnIdleHubThatHasJustBeenGivenARule() {
@@ -302,6 +308,10 @@ class SimulatorTest {
   }
 
   private void assertEveryInvariantHolds(Mode mode, int seeds) {
+    assertEveryInvariantHolds(mode, firstSeed, seeds);
+  }
+
+  private static void assertEveryInvariantHolds(Mode mode, long firstSeed, int seeds) {
     List<Campaign.Failure> failures = new ArrayList<>();
     var campaign = new Campaign(Optional.of(mode), failures::add);
     campaign.run(firstSeed, seeds);
