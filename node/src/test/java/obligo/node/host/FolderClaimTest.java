@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import obligo.formats.Format;
 import obligo.formats.UnreadableData;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +73,15 @@ class FolderClaimTest {
     FolderClaim.claim(folder, "a", DIGEST);
 
     assertThat(folder.resolve("owner")).hasContent(sound);
+  }
+
+  @Test
+  @KnownBug(value = "torn-label", fails = "formats had no versions")
+  void norIsOneThatIsTornJustAfterItsFirstLine() throws IOException {
+    FolderClaim.claim(folder, "a", DIGEST);
+    Files.writeString(folder.resolve("owner"), OWNER);
+
+    assertThatCode(() -> FolderClaim.claim(folder, "a", DIGEST)).doesNotThrowAnyException();
   }
 
   private static String label(String manifest) {
