@@ -1,6 +1,7 @@
 # The last check after 0.2.0
 
 It ran on a build of **03ae19af**, on 9 January 2027, by a model that wrote none of the program. Only the [hurried runs](#hurried-runs) are of an earlier commit. Each other run had a fresh seed of its own, and all but `calm-timed` had `--crowded`.
+Three small fixes came after it: of rotated files in `backtest`, of tokens in a second restore, and of a source's failover where two of its seats share a site.
 **The cores were not idle:** another build and its tests could use all 32 of the machine's. So lateness here says little.
 
 **16 of 22 runs of the fault check held, and 6 failed.** They had 3,390,777 instances. One failed because a process did not start again, and the others by lateness.
@@ -28,7 +29,7 @@ In `amnesia`, the file `owner` of one of the log's processes was cut at byte 30 
 [The manual](../docs/faults.md) says that a replica with a damaged disk catches up.
 
 It repeated twice on a single process whose `owner` was cut to 30 bytes. With the file whole, or cut to 10, 29, 31 or 70 bytes, the process ran.
-`Format.requireVersions` refuses an empty list of formats, and `FolderClaimTest` expects that refusal. This check neither fixed it nor added a test.
+`Format.requireVersions` refuses an empty list of formats, and `FolderClaimTest` expects that refusal. It is [a known issue](bugs/torn-label.md).
 
 ## Runs that held
 
