@@ -20,6 +20,7 @@ In these entries, the *old core* is the [default core](../docs/cores.md). The *c
 - [How a ledger notices that its node has moved](client-failover.md)
 - [The HTTP port: Netty, and what a client may hold](http-on-netty.md)
 - [Plain events over HTTP](events-over-http.md)
+- [The identity of a record](record-identity.md)
 - [Kafka, in and out](kafka.md)
 - [Seals that were guesses](seals-that-were-guesses.md)
 - [Limits at ingest, and bounded evidence](limits-at-ingest.md)

@@ -38,7 +38,7 @@ To look through all 500,000 took 25 ms from memory. A post that must read them f
 
 The digests also count against a post's memory, so the largest post has shrunk. A model that tested the fix sent lines with 20 undeclared members to a heap of 1,200 MiB. It got status 413 for 45,000 lines, which 0.2.0 takes, and 200 for 30,000.
 
-## What is open
+## The cases that this left
 
 Each case takes two records with one id, within `repeats_within`, on either side of a field's declaration. The first three need different events to share an id, so an id for each event avoids them.
 
@@ -47,6 +47,6 @@ Each case takes two records with one id, within `repeats_within`, on either side
 - The same holds if the field comes after a record's first 65,536 members.
 - A value is digested as it is written. A writer that sends `10` before the declaration, and the same record with `10.0` after it, gets both saved.
 
-No fix for the first was built. The journal has one digest of a member's path and value together, so it cannot say whether the first record had that path. A digest of the path as well would mend it, with another version of the journal. To save whatever is in doubt would save a resent record twice, if it has some other undeclared member.
+[The identity of a record](../record-identity.md) mended all but the second, and `RepeatsWithAddedFieldsTest` has a test for each.
 
-`RepeatsWithAddedFieldsTest` has a test for each, which is expected to fail.
+**No design can mend the second.** Take a journal of 0.2.0 with one record. It holds the same bytes whether that record's undeclared `amount` was 10 or 500. A record with 500 now arrives: it must be saved in one history, and dropped in the other. The same holds of a journal of version 8, when the second record lacks `amount`: any digest of 32 bits may be that of some amount, or of another member. So it is an assumption of an upgrade: for a source whose `id` is one pointer that different events share, no field is declared within `repeats_within` of it.

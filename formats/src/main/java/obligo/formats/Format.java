@@ -33,9 +33,10 @@ public enum Format {
    * source began to watch, a batch's late events, and the order of a post's changes of states.
    * Version 7 adds to a topic's offsets a digest of the last message that was read, to a batch how
    * late its events are and where it restates, and to a snapshot all late events. Version 8 adds to
-   * a post the digests of its records' undeclared members, and a list of its late events.
+   * a post the digests of its records' undeclared members, and a list of its late events. Version 9
+   * adds the paths of those members.
    */
-  JOURNAL(Scope.STORED, 'J', 2, 8),
+  JOURNAL(Scope.STORED, 'J', 2, 9),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
@@ -121,7 +122,7 @@ public enum Format {
    * Numbers the sets of formats that releases have written. A release opens a folder of its own
    * level or any earlier one, and refuses a later one.
    */
-  public static final int LEVEL = 7;
+  public static final int LEVEL = 8;
 
   /** The manifests of level 1 name no level. */
   private static final Pattern NAMED_LEVEL = Pattern.compile("level\\.(\\d{1,9}) ");

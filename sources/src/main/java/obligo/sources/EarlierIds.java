@@ -15,9 +15,9 @@ public record EarlierIds(List<SourceRecord.Id> ids, boolean mayStillLead, Member
   public static final EarlierIds NONE = new EarlierIds(List.of(), false, MemberDigests.NONE);
 
   /** Whether the id is one of these, and the record that was saved with it had other values. */
-  boolean differsFrom(SourceRecord.Id id, byte[] itsUndeclaredMembers) {
+  boolean differsFrom(SourceRecord.Id id, MemberDigests.Undeclared itsMembers) {
     int form = ids.indexOf(id);
-    return form >= 0 && members.hasMoreThan(form, itsUndeclaredMembers);
+    return form >= 0 && members.differsFrom(form, itsMembers);
   }
 
   /** What must be saved beside the record's id for such a leader to know a repeat of it. */

@@ -57,8 +57,7 @@ final class EarlierRecords {
     for (SourceRecord record : records) {
       for (SourceRecord.Id id : record.earlierIds().ids()) {
         if (inHeap.contains(id)
-            && Optional.ofNullable(record.id()).filter(inHeap::contains).isEmpty()
-            && record.earlierIds().differsFrom(id, MemberDigests.NONE.undeclared())) {
+            && Optional.ofNullable(record.id()).filter(inHeap::contains).isEmpty()) {
           seconds.add(inHeap.stampMsOf(id) / 1000);
         }
       }
@@ -71,7 +70,7 @@ final class EarlierRecords {
     private final List<SourceRecord> records;
     private final Set<SourceRecord.Id> wanted = new HashSet<>();
     private final Set<SourceRecord.Id> ids = new HashSet<>();
-    private final Map<SourceRecord.Id, byte[]> members = new HashMap<>();
+    private final Map<SourceRecord.Id, MemberDigests.Undeclared> members = new HashMap<>();
 
     Found(List<SourceRecord> records) {
       this.records = records;
@@ -92,7 +91,7 @@ final class EarlierRecords {
 
     boolean isRepeat(SourceRecord record) {
       for (SourceRecord.Id id : record.idsOfOriginals()) {
-        byte[] its = members.get(id);
+        MemberDigests.Undeclared its = members.get(id);
         if ((inHeap.contains(id) || ids.contains(id))
             && (its == null || !record.earlierIds().differsFrom(id, its))) {
           return true;

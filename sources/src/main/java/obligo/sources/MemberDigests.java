@@ -1,87 +1,57 @@
 package obligo.sources;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import obligo.model.EventType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Digests of a record's members, as they were written. Any member may be declared as a field later,
- * and only these then tell a record that differs in it from one that is sent again. A digest of the
- * whole record would not do, since a shipper may change a member of its own.
+ * Digests of a record's members, for a source whose records are also told apart by their declared
+ * fields. Any member may be declared later, and only these then tell a record that differs in it
+ * from one that is sent again. A digest of the whole record would not do, since a shipper may
+ * change a member of its own.
  *
- * <p>While a record is read, a <b>member</b> is a word with its path's digest in the upper half,
- * and that of its path and value in the lower.
- *
- * @param undeclared four bytes for each member that is no field
- * @param added for each added field in turn, or {@link #ABSENT}
+ * @param added for each added field in turn
  */
-@SuppressWarnings("ArrayRecordComponent") // These are never compared.
-public record MemberDigests(byte[] undeclared, int[] added) {
-  static final MemberDigests NONE = new MemberDigests(new byte[0], new int[0]);
+public record MemberDigests(Undeclared undeclared, List<Added> added) {
+  static final MemberDigests NONE =
+      new MemberDigests(new Undeclared(IntBuffer.allocate(0), new int[0]), List.of());
 
-  /** The path of the object that holds the fields. */
-  static final int ROOT = 0;
-
-  private static final int ABSENT = 0;
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
-
-  static int path(int outer, String name) {
-    return (int) HASHER.hashLongLongToLong(outer, HASHER.hashCharsToLong(name));
-  }
-
-  static long member(int path, byte[] text, int from, int end) {
-    int digest =
-        (int) HASHER.hashLongLongToLong(path, HASHER.hashBytesToLong(text, from, end - from));
-    return (long) path << Integer.SIZE | Integer.toUnsignedLong(digest);
-  }
-
-  /** Sorts the members of a type's records by its fields. */
-  static Function<long[], MemberDigests> sorterFor(EventType type) {
-    Map<Integer, Integer> placeAmongAdded = new HashMap<>();
-    for (int field = 0; field < type.fields().size(); field++) {
-      int path = ROOT;
-      for (String name : type.fields().get(field).name().split("\\.", -1)) {
-        path = path(path, name);
-      }
-      placeAmongAdded.put(path, field - type.firstFields());
-    }
-    int addedFields = type.added().size();
-    return members -> {
-      var undeclared = ByteBuffer.allocate(Integer.BYTES * members.length);
-      int[] added = new int[addedFields];
-      for (long member : members) {
-        Integer place = placeAmongAdded.get((int) (member >> Integer.SIZE));
-        if (place == null) {
-          undeclared.putInt((int) member);
-        } else if (place >= 0) {
-          added[place] = (int) member;
-        }
-      }
-      return new MemberDigests(Arrays.copyOf(undeclared.array(), undeclared.position()), added);
-    };
-  }
-
-  /** With the copies that are made on the way into an entry. */
-  long heapBytes() {
-    return 96 + 4L * (undeclared.length + added.length);
-  }
+  /** The digest of a member that is missing or null. */
+  static final int ABSENT = 0;
 
   /**
-   * Whether it has a value that a record lacked which was saved with so many added fields, and
-   * those undeclared members.
+   * The members that are no fields.
+   *
+   * @param paths one for each value. Null in journals of version 8, which digested each value as it
+   *     was spelled
    */
-  boolean hasMoreThan(int savedFields, byte[] savedMembers) {
-    var saved = ByteBuffer.wrap(savedMembers).asIntBuffer();
-    return Arrays.stream(added)
-        .skip(savedFields)
-        .filter(value -> value != ABSENT)
-        .anyMatch(
-            value -> IntStream.range(0, saved.limit()).allMatch(at -> saved.get(at) != value));
+  @SuppressWarnings("ArrayRecordComponent") // These are never compared.
+  public record Undeclared(@Nullable IntBuffer paths, int[] values) {
+    private boolean differsIn(Added field) {
+      if (paths == null) {
+        return field.spelling != ABSENT
+            && Arrays.stream(values).noneMatch(value -> value == field.spelling);
+      }
+      for (int at = 0; at < values.length; at++) {
+        if (paths.get(at) == field.path) {
+          return values[at] != field.value;
+        }
+      }
+      return field.value != ABSENT;
+    }
+  }
+
+  /** The digests of an added field's path, of its value, and of that as it was spelled. */
+  public record Added(int path, int value, int spelling) {}
+
+  /** With the copies that are made on the way into an entry. Records share their paths. */
+  long heapBytes() {
+    return 80 + 3L * Integer.BYTES * undeclared.values.length + 32L * added.size();
+  }
+
+  /** Whether a record that was saved with so many added fields had other values in the rest. */
+  boolean differsFrom(int savedFields, Undeclared saved) {
+    return added.stream().skip(savedFields).anyMatch(saved::differsIn);
   }
 }

@@ -181,8 +181,11 @@ public final class RecordCsv implements RecordReader {
       }
     }
     Source.Shape shape = maker.shape();
-    for (JsonPointer pointer :
-        Arrays.asList(shape.type(), shape.time(), shape.id(), shape.node())) {
+    List<@Nullable JsonPointer> pointers =
+        new ArrayList<>(Arrays.asList(shape.type(), shape.time()));
+    pointers.addAll(shape.idPointers());
+    pointers.add(shape.node());
+    for (JsonPointer pointer : pointers) {
       if (pointer != null && columnOf(nameOf(pointer)) < 0) {
         throw new BadInput(
             "sources.json points to the column %s, but the first row, which must name the columns, has %s"
@@ -203,13 +206,15 @@ public final class RecordCsv implements RecordReader {
           "it names other columns than the first row, or in another order; give each export its own file");
     }
     String prefix = shape.fields().matches() ? "" : nameOf(shape.fields()) + ".";
+    List<@Nullable String> id = new ArrayList<>();
+    shape.idPointers().forEach(pointer -> id.add(part(pointer)));
     return maker.make(
-        new RecordMaker.Parts(part(shape.type()), time(), part(shape.id()), part(shape.node())),
+        new RecordMaker.Parts(part(shape.type()), time(), id, part(shape.node())),
         type ->
             maker
                 .events()
                 .ofTexts(type, name -> value(prefix + name, type.field(name).orElseThrow())),
-        new long[0],
+        null,
         Long.MAX_VALUE);
   }
 

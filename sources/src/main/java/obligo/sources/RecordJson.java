@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.LongConsumer;
-import obligo.formats.ByteOrderMark;
 import obligo.formats.DecodedSize;
 import obligo.formats.Json;
 import obligo.formats.JsonLines;
@@ -32,16 +31,17 @@ import tools.jackson.core.JsonToken;
  * fields.
  */
 public final class RecordJson {
-  private static final int PARTS = 4;
   private static final int TYPE = 0;
-  private static final int ID = 2;
+  private static final int TIME = 1;
+  private static final int NODE = 2;
+
+  /** The id's parts are this one and all after it. */
+  private static final int ID = 3;
+
   private static final Step NOWHERE = new Step();
 
   /** A record, its id and its places in lists, without its event's fields. */
   private static final long RECORD_BYTES = 192;
-
-  /** No more of a record's are digested, which bounds the heap that they take. */
-  private static final int MOST_MEMBERS = 1 << 16;
 
   /** One step of the source's pointers, with the parts whose pointers end there. */
   private record Step(Map<String, Step> next, List<Integer> parts) {
@@ -58,9 +58,11 @@ public final class RecordJson {
     this.maker = maker;
     Source.Shape shape = maker.shape();
     add(TYPE, shape.type());
-    add(1, shape.time());
-    add(ID, shape.id());
-    add(3, shape.node());
+    add(TIME, shape.time());
+    add(NODE, shape.node());
+    for (int at = 0; at < shape.idPointers().size(); at++) {
+      add(ID + at, shape.idPointers().get(at));
+    }
     fields = stepAt(shape.fields());
   }
 
@@ -84,9 +86,9 @@ public final class RecordJson {
    * @param memory is told of the heap that they take, and may throw
    */
   public List<SourceRecord> read(byte[] body, int node, long nowMs, LongConsumer memory) {
-    memory.accept(2 * JsonLines.bufferBytes(body.length));
+    memory.accept(2 * JsonLines.bufferBytes(longestToken(body)));
     List<SourceRecord> records = new ArrayList<>();
-    try (var reader = readerOf(body, nowMs)) {
+    try (var reader = readerOf(body, nowMs, memory)) {
       for (SourceRecord record = reader.next(); record != null; record = reader.next()) {
         if (record.matters() && record.node() != SourceRecord.NO_NODE && record.node() != node) {
           throw new BadInput(reader.where() + "this record is another node's; post it there");
@@ -98,10 +100,26 @@ public final class RecordJson {
     return records;
   }
 
+  /**
+   * A bound on what a parser must buffer: no string or number spans a quote that is not escaped.
+   */
+  private static int longestToken(byte[] body) {
+    int longest = 0;
+    int start = 0;
+    for (int at = 0; at < body.length; at += body[at] == '\\' ? 2 : 1) {
+      if (body[at] == '"') {
+        longest = Math.max(longest, at - start);
+        start = at;
+      }
+    }
+    return Math.max(longest, body.length - start);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only that one is shared.
   static long heapOf(SourceRecord record) {
     Event event = record.event();
     return RECORD_BYTES
-        + (record.id() == null ? 0 : record.earlierIds().members().heapBytes())
+        + (record.earlierIds() == EarlierIds.NONE ? 0 : record.earlierIds().members().heapBytes())
         + (event == null ? DecodedSize.of(record.type()) : DecodedSize.ofFields(event));
   }
 
@@ -112,7 +130,7 @@ public final class RecordJson {
       return maker.stamped(
           SourceRecord.nothingAt(SourceRecord.NO_TIME), message.timestampMs(), nowMs);
     }
-    try (var reader = readerOf(value, nowMs)) {
+    try (var reader = readerOf(value, nowMs, _ -> {})) {
       SourceRecord record = reader.next();
       if (record == null || reader.next() != null) {
         throw new BadInput("a message must hold one JSON object");
@@ -126,26 +144,24 @@ public final class RecordJson {
     return new Reader(JsonLines.parser(first), JsonLines.parser(second), null, Long.MAX_VALUE);
   }
 
-  private Reader readerOf(byte[] text, long nowMs) {
-    boolean hasIds = maker.shape().id() != null;
-    return new Reader(JsonLines.parser(text), JsonLines.parser(text), hasIds ? text : null, nowMs);
+  private Reader readerOf(byte[] text, long nowMs, LongConsumer memory) {
+    Source.Identity id = maker.shape().id();
+    var members = id != null && id.andFields() ? new MemberDigester(text, memory) : null;
+    return new Reader(JsonLines.parser(text), JsonLines.parser(text), members, nowMs);
   }
 
   private final class Reader implements RecordReader {
     private final JsonParser ahead;
     private final JsonParser behind;
     private final long nowMs;
-    private final @Nullable String[] found = new String[PARTS];
+    private final @Nullable String[] found = new String[ID + maker.shape().idPointers().size()];
     private int line;
 
-    /** What is being read, if it needs {@link MemberDigests}. No field is added during a file. */
-    private final byte @Nullable [] text;
+    /** Null unless fields tell records apart. No field is added during a file. */
+    private final @Nullable MemberDigester members;
 
-    private long[] members = new long[16];
-    private int memberCount;
-
-    Reader(JsonParser ahead, JsonParser behind, byte @Nullable [] text, long nowMs) {
-      this.text = text;
+    Reader(JsonParser ahead, JsonParser behind, @Nullable MemberDigester members, long nowMs) {
+      this.members = members;
       this.ahead = ahead;
       this.behind = behind;
       this.nowMs = nowMs;
@@ -186,13 +202,19 @@ public final class RecordJson {
 
     private SourceRecord readRecord() {
       Arrays.fill(found, null);
-      memberCount = 0;
+      if (members != null) {
+        members.beginRecord();
+      }
       findParts(root, OptionalInt.empty());
       SourceRecord record =
           maker.make(
-              new RecordMaker.Parts(found[TYPE], found[1], found[ID], found[3]),
+              new RecordMaker.Parts(
+                  found[TYPE],
+                  found[TIME],
+                  Arrays.asList(found).subList(ID, found.length),
+                  found[NODE]),
               type -> readFields(type, maker.shape().fields()),
-              Arrays.copyOf(members, memberCount),
+              members,
               nowMs);
       if (record.event() == null) {
         behind.skipChildren();
@@ -213,15 +235,15 @@ public final class RecordJson {
           && token != JsonToken.VALUE_NULL
           && !step.parts.contains(TYPE)
           && !step.parts.contains(ID)) {
-        addMember(member(path.getAsInt(), Objects.requireNonNull(text)));
+        Objects.requireNonNull(members).add(path.getAsInt(), ahead);
       }
       if (token.isStructStart()) {
         OptionalInt outer =
-            step == fields && text != null ? OptionalInt.of(MemberDigests.ROOT) : path;
+            step == fields && members != null ? OptionalInt.of(MemberDigester.ROOT) : path;
         for (String key = nextKey(ahead); key != null; key = nextKey(ahead)) {
           Step next = step.next.getOrDefault(key, NOWHERE);
           if (outer.isPresent() && token == JsonToken.START_OBJECT) {
-            findParts(next, OptionalInt.of(MemberDigests.path(outer.getAsInt(), key)));
+            findParts(next, OptionalInt.of(MemberDigester.path(outer.getAsInt(), key)));
           } else if (next == NOWHERE) {
             ahead.skipChildren();
           } else {
@@ -236,26 +258,6 @@ public final class RecordJson {
           found[part] = ahead.getString();
         }
       }
-    }
-
-    private void addMember(long member) {
-      if (memberCount < MOST_MEMBERS) {
-        members = memberCount < members.length ? members : Arrays.copyOf(members, 2 * memberCount);
-        members[memberCount++] = member;
-      }
-    }
-
-    /** A string is not decoded, since payload may be longer than the parser allows. */
-    private long member(int path, byte[] whole) {
-      int from = ByteOrderMark.lengthIn(whole) + (int) ahead.currentTokenLocation().getByteOffset();
-      if (ahead.currentToken() != JsonToken.VALUE_STRING) {
-        return MemberDigests.member(path, whole, from, from + ahead.getStringLength());
-      }
-      int end = from + 1;
-      while (end < whole.length && whole[end] != '"') {
-        end += whole[end] == '\\' ? 2 : 1;
-      }
-      return MemberDigests.member(path, whole, from + 1, Math.min(end, whole.length));
     }
 
     /** Goes through the value that the second parser has just begun. */

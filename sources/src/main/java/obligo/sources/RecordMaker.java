@@ -35,12 +35,15 @@ import tools.jackson.core.JsonPointer;
 public final class RecordMaker {
   /** The texts that a source's pointers found in one record. */
   record Parts(
-      @Nullable String type, @Nullable String time, @Nullable String id, @Nullable String node) {}
+      @Nullable String type,
+      @Nullable String time,
+      List<@Nullable String> id,
+      @Nullable String node) {}
 
   private record Declared(
       EventType type,
       List<UnaryOperator<Event>> inEachForm,
-      Function<long[], MemberDigests> sortMembers,
+      MemberDigester.Fields paths,
       boolean changesState) {}
 
   private final Source source;
@@ -87,7 +90,7 @@ public final class RecordMaker {
               IntStream.rangeClosed(0, type.added().size())
                   .mapToObj(form -> AddedTypes.storing(type.form(form), first))
                   .toList(),
-              MemberDigests.sorterFor(type),
+              MemberDigester.Fields.of(type),
               states.stream()
                   .anyMatch(
                       it -> List.of(it.from().name(), it.to().name()).contains(type.name()))));
@@ -111,10 +114,15 @@ public final class RecordMaker {
    * Throws {@link BadInput} if a part is missing or wrong. Nothing but a type is required of a
    * record that is passed over.
    *
-   * @param members see {@link MemberDigests}
+   * @param members has been given the record's members, or is null if no field can be added
+   *     meanwhile
    * @param nowMs the node's clock, which the record's time may not be far ahead of
    */
-  SourceRecord make(Parts parts, Function<EventType, Event> fields, long[] members, long nowMs) {
+  SourceRecord make(
+      Parts parts,
+      Function<EventType, Event> fields,
+      @Nullable MemberDigester members,
+      long nowMs) {
     String type = require("type", shape().type(), parts.type);
     Declared known = declared.get(type);
     boolean restates = type.equals(shape().restatingType());
@@ -124,7 +132,7 @@ public final class RecordMaker {
               timeNs(parts, nowMs),
               type,
               null,
-              id(parts, Event.UNDECLARED, 0),
+              id(parts, type, Event.UNDECLARED, 0),
               EarlierIds.NONE,
               false,
               true,
@@ -137,22 +145,21 @@ public final class RecordMaker {
         timeNs(parts, nowMs),
         known.type.name(),
         stored,
-        id(parts, stored, known.inEachForm.size() - 1),
-        earlierIds(parts, known, event, members),
+        id(parts, type, stored, known.inEachForm.size() - 1),
+        members == null ? EarlierIds.NONE : earlierIds(parts, known, event, members),
         known.changesState,
         restates,
         node(parts));
   }
 
-  private EarlierIds earlierIds(Parts parts, Declared known, Event event, long[] members) {
-    if (shape().id() == null) {
-      return EarlierIds.NONE;
-    }
+  private EarlierIds earlierIds(Parts parts, Declared known, Event event, MemberDigester members) {
     List<SourceRecord.Id> ids = new ArrayList<>();
     for (int form = 0; form < known.inEachForm.size() - 1; form++) {
-      ids.add(Objects.requireNonNull(id(parts, known.inEachForm.get(form).apply(event), form)));
+      ids.add(
+          Objects.requireNonNull(
+              id(parts, known.type.name(), known.inEachForm.get(form).apply(event), form)));
     }
-    return new EarlierIds(List.copyOf(ids), !areFieldsNoted, known.sortMembers.apply(members));
+    return new EarlierIds(List.copyOf(ids), !areFieldsNoted, members.digests(known.paths));
   }
 
   /** If it has a good time, it still shows how far its writer has come. */
@@ -224,20 +231,26 @@ public final class RecordMaker {
   }
 
   /**
-   * The event is part of the digest. So an id that is not unique, such as an order's or a count
-   * that each writer keeps, never makes a different event pass for a repeat. So is the number of
-   * added fields that were looked for, since to lack one is not the same as to have had it dropped.
+   * Where fields count, the event is part of the digest. So an id that is not unique, such as an
+   * order's, never makes a different event pass for a repeat. So is the number of added fields that
+   * were looked for, since to lack one is not the same as to have had it dropped.
    */
-  private SourceRecord.@Nullable Id id(Parts parts, Event event, int addedFields) {
-    JsonPointer pointer = shape().id();
-    if (pointer == null) {
+  private SourceRecord.@Nullable Id id(Parts parts, String type, Event event, int addedFields) {
+    Source.Identity identity = shape().id();
+    if (identity == null) {
       return null;
     }
     var bytes = new ByteWriter(96);
-    bytes.writeText(require("id", pointer, parts.id));
-    codec.writeEvent(event, bytes);
-    if (addedFields > 0) {
-      bytes.writeVarint(addedFields);
+    for (int at = 0; at < parts.id.size(); at++) {
+      bytes.writeText(require("id", identity.pointers().get(at), parts.id.get(at)));
+    }
+    if (identity.andFields()) {
+      codec.writeEvent(event, bytes);
+      if (addedFields > 0) {
+        bytes.writeVarint(addedFields);
+      }
+    } else {
+      bytes.writeText(type);
     }
     return SourceRecord.Id.of(hasher.hashBytesTo128Bits(bytes.toByteArray()));
   }

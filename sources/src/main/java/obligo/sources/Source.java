@@ -49,9 +49,21 @@ public record Source(
       JsonPointer fields,
       @Nullable JsonPointer time,
       @Nullable TimeUnit unit,
-      @Nullable JsonPointer id,
+      @Nullable Identity id,
       @Nullable JsonPointer node,
-      @Nullable String restatingType) {}
+      @Nullable String restatingType) {
+    /** The pointers to the parts of a record's id, if it has one. */
+    List<JsonPointer> idPointers() {
+      return id == null ? List.of() : id.pointers;
+    }
+  }
+
+  /**
+   * What two records of one type must share for the second to be a repeat.
+   *
+   * @param andFields whether they must share their declared fields as well
+   */
+  public record Identity(List<JsonPointer> pointers, boolean andFields) {}
 
   /**
    * Whom a node waits for, and how long.

@@ -131,9 +131,19 @@ record SourceJson(Json source, RuleSet rules) {
             .orElse(JsonPointer.empty()),
         isByArrival || isByRecord ? null : pointer(time),
         source.find("unit").map(SourceJson::unit).orElse(null),
-        optionalPointer("id").orElse(null),
+        source.find("id").map(SourceJson::identity).orElse(null),
         optionalPointer("node").orElse(null),
         restatingType);
+  }
+
+  private static Source.Identity identity(Json id) {
+    if (id.isText()) {
+      return new Source.Identity(List.of(pointer(id)), /* andFields= */ true);
+    } else if (id.elements().isEmpty()) {
+      throw id.bad("must have a pointer, as [\"/uid\"] does");
+    }
+    return new Source.Identity(
+        id.elements().stream().map(SourceJson::pointer).toList(), /* andFields= */ false);
   }
 
   private Source.Timing timing(Source.Shape shape) {

@@ -14,6 +14,8 @@ import obligo.formats.Format;
 import obligo.golden.Golden;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GoldenPostsTest {
   private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
@@ -41,10 +43,11 @@ class GoldenPostsTest {
     assertThat(node.status().records()).isEqualTo(new RecordCounts(1, 0, 0, 0));
   }
 
-  @Test
-  void theIdsInAPostOfVersionSevenAreKnown() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"journal.7", "journal.8"})
+  void theIdsInAPostOfAnEarlierVersionAreKnown(String version) throws IOException {
     var node = new TestNode("'lateness': '2s', 'writers': ['a']");
-    node.inherit(Files.readAllBytes(Golden.DATA.resolve("journal.7/source-post")));
+    node.inherit(Files.readAllBytes(Golden.DATA.resolve(version + "/source-post")));
     node.failOverFor(30_000);
     assertThat(node.post("a", sale(1, 19_001) + sale(4, 19_002)))
         .isEqualTo(new RecordCounts(1, 0, 1, 0));

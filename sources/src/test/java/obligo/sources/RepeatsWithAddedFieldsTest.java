@@ -2,15 +2,19 @@ package obligo.sources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Vocabulary;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.EventType;
 import obligo.model.Schema;
@@ -25,7 +29,7 @@ class RepeatsWithAddedFieldsTest {
           .schema()
           .type(0)
           .firstDeclaredWith(1);
-  private static final Source SOURCE = Shop.source("'time': 'arrival', 'id': '/n'");
+  private Source source = Shop.source("'time': 'arrival', 'id': '/n'");
 
   private final List<byte[]> entries = new ArrayList<>();
   private long stampMs;
@@ -34,7 +38,7 @@ class RepeatsWithAddedFieldsTest {
     var batcher =
         new Batcher(
             new SourceContext(
-                SOURCE,
+                source,
                 0,
                 /* expectsHistory= */ false,
                 schema(0),
@@ -42,7 +46,7 @@ class RepeatsWithAddedFieldsTest {
                 EpochLimits.NONE,
                 (_, _, reader) -> entries.forEach(reader),
                 () -> 1 << 24),
-            SOURCE.times().epochAt(Shop.NOON_MS));
+            source.times().epochAt(Shop.NOON_MS));
     entries.forEach(entry -> batcher.add(new ByteReader(entry)));
     return batcher;
   }
@@ -87,21 +91,40 @@ class RepeatsWithAddedFieldsTest {
   }
 
   @Test
-  @KnownBug(value = "W133", fails = "the second")
   void oneThatLacksAValueOfARecordBeforeTheDeclarationIsSaved() {
     assertThat(saved(0, "10")).isOne();
     assertThat(saved(1, "null")).as("the second").isOne();
+    assertThat(saved(1, "10") + saved(1, "null")).as("both again").isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'tip': {'sum': 'a/b'} | 'tip': {'sum': 'a\\/b'}
+          'tip': {'sum': '\\u00e9'} | 'tip': {'sum': '\u00e9'}
+          'fee': 10.0 | 'fee': 10
+          'fee': 1e1, 'far': 1e999999999999 | 'fee': 10
+          """)
+  void theSameValueInAnotherSpellingIsSavedOnce(String first, String second) {
+    assertThat(savedWith(0, first)).isOne();
+    assertThat(savedWith(2, second)).as("the second").isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 2", "2, 0", "2, 2"})
+  void aListOfPointersAloneDecidesWhateverIsDeclared(int known, int thenKnown) {
+    source = Shop.source("'time': 'arrival', 'id': ['/n', '/fee']");
+    assertThat(savedWith(known, "'fee': 10, 'tip': {'sum': '2'}")).isOne();
+    assertThat(savedWith(thenKnown, "'fee': 10, 'tip': {'sum': '3'}")).isZero();
+    assertThat(savedWith(thenKnown, "'fee': 500, 'tip': {'sum': '2'}")).isOne();
+    assertThatThrownBy(() -> savedWith(thenKnown, "'fee': null"))
+        .hasMessageContaining("there is no id at /fee");
   }
 
   @Test
-  @KnownBug(value = "W133", fails = "the second")
-  void theSameValueInAnotherSpellingIsSavedOnce() {
-    assertThat(savedWith(0, "'tip': {'sum': 'a/b'}")).isOne();
-    assertThat(savedWith(2, "'tip': {'sum': 'a\\/b'}")).as("the second").isZero();
-  }
-
-  @Test
-  @KnownBug(value = "W133", fails = "the second")
   void oneThatDiffersAfterVeryManyMembersIsSaved() {
     String members =
         IntStream.range(0, 70_000).mapToObj("'m%d': 0, "::formatted).collect(Collectors.joining());
@@ -109,17 +132,34 @@ class RepeatsWithAddedFieldsTest {
     assertThat(savedWith(1, members + "'fee': 500")).as("the second").isOne();
   }
 
+  /** Version 8 digested each value as it was spelled, and kept no paths. */
   @Test
-  @KnownBug(value = "W133", fails = "the second")
-  void oneThatDiffersFromARecordWithNoDigestsIsSaved() {
-    assertThat(saved(0, "10")).isOne();
+  void theDigestsOfVersionEightTellARecordFromARepeat() {
+    assertThat(savedWith(0, "'tip': {'sum': 'a\\/b'}")).isOne();
+    Hasher64 hasher = Hashing.xxh3_64();
+    int path = MemberDigester.path(MemberDigester.path(MemberDigester.ROOT, "tip"), "sum");
+    long value = hasher.hashLongLongToLong(path, hasher.hashBytesToLong("a\\/b".getBytes(UTF_8)));
+    var members = new ByteWriter();
+    members.writeBytes(ByteBuffer.allocate(4).putInt((int) value).array());
     var entry = new ByteReader(entries.removeLast());
     var older = new ByteWriter();
     EpochPart.writeAll(EpochPart.readAll(entry), older);
     EntryIds ids = EntryIds.read(entry);
-    new EntryIds(new byte[0], ids.stampMs(), ids.ids()).write(older);
+    new EntryIds(members.toByteArray(), false, ids.stampMs(), ids.ids()).write(older);
     entries.add(older.toByteArray());
-    assertThat(saved(1, "500")).as("the second").isOne();
+    assertThat(savedWith(2, "'tip': {'sum': 'a\\/b'}")).isZero();
+    assertThat(savedWith(2, "'tip': {'sum': 'c'}")).isOne();
+  }
+
+  /** Before there were digests, it was charged 16 MiB for the parsers, and 256 bytes a record. */
+  @Test
+  void digestsLeaveRoomForALargePost() {
+    String members =
+        IntStream.range(0, 20).mapToObj("'m%d': 'abc', "::formatted).collect(Collectors.joining());
+    String line = ("{" + members + "'type': 'sale', 'n': 1}\n").replace('\'', '"');
+    var charged = new AtomicLong();
+    var _ = json(0).read(line.repeat(45_000).getBytes(UTF_8), 0, Shop.NOON_MS, charged::addAndGet);
+    assertThat(charged).hasValueBetween(45_000L * 20 * 4, (16 << 20) + 45_000L * 256);
   }
 
   private long saved(int known, String fee) {
@@ -128,19 +168,21 @@ class RepeatsWithAddedFieldsTest {
 
   /** Only the first post has a byte order mark. */
   private long savedWith(int known, String members) {
-    var vocabulary = new Vocabulary(schema(known), Shop.NODES);
-    var maker =
-        new RecordMaker(SOURCE, vocabulary, List.of(), schema(0), 7, /* areFieldsNoted= */ false);
     String line =
         "%s{'type': 'sale', 'n': 1, %s}"
             .formatted(entries.isEmpty() ? "\ufeff" : "", members)
             .replace('\'', '"');
-    List<SourceRecord> records =
-        new RecordJson(maker).read(line.getBytes(UTF_8), 0, Shop.NOON_MS, _ -> {});
+    List<SourceRecord> records = json(known).read(line.getBytes(UTF_8), 0, Shop.NOON_MS, _ -> {});
     stampMs += 1500;
     Batcher.Placed placed = successor().place(records, 0, stampMs, _ -> {});
     entries.add(placed.entry());
     return placed.counts().saved();
+  }
+
+  private RecordJson json(int known) {
+    var vocabulary = new Vocabulary(schema(known), Shop.NODES);
+    return new RecordJson(
+        new RecordMaker(source, vocabulary, List.of(), schema(0), 7, /* areFieldsNoted= */ false));
   }
 
   private static Schema schema(int added) {
